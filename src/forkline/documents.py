@@ -4,15 +4,17 @@ import json
 import numbers
 import re
 import reprlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRequestError
+from forkline.schema import PoolingOptions
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
+_MAX_FIELD_DEPTH = 2  # a bound in `score_range` by metric
 _ERROR_LOCATION = re.compile(r"(?P<reason>.*) - at (?:`key` in )?`\$\.(?P<field>\w+)\S*`")
 
 
@@ -40,7 +42,7 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
             raise InvalidRequestError(
                 f"unknown field {name[:100]!r}; expected one of {sorted(known_names)}"
             )
-    values = {name: _convert_number(value) for name, value in fields.items() if value is not None}
+    values = {name: _convert_value(value) for name, value in fields.items() if value is not None}
     try:
         document = msgspec.convert(values, document_type)
         msgspec.json.encode(document)
@@ -60,9 +62,26 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
     return document
 
 
-def _convert_number(value: object) -> object:
-    """Return a NumPy scalar as a built-in number, and 200.0 as 200."""
-    if isinstance(value, int) or not isinstance(value, numbers.Real):
+def build_pooling_options(**fields: object) -> PoolingOptions:
+    """Validate the keyword arguments of `pool`, `explain` or `compare`. None selects a default.
+
+    Raises:
+        InvalidRequestError: The message names the argument and its value.
+    """
+    if isinstance(fixed_kinds := fields.get("fixed_kinds"), str):
+        fields["fixed_kinds"] = [fixed_kinds]
+    return convert_document(fields, PoolingOptions)
+
+
+def _convert_value(value: object, depth: int = 0) -> object:
+    """Return containers as built-in types, a NumPy scalar as a number, and 200.0 as 200."""
+    if isinstance(value, int | str | bytes) or depth > _MAX_FIELD_DEPTH:
         return value
-    number = float(value)
-    return int(number) if number.is_integer() else number
+    if isinstance(value, numbers.Real):
+        number = float(value)
+        return int(number) if number.is_integer() and abs(number) < 2**53 else number
+    if isinstance(value, Mapping):
+        return {key: _convert_value(item, depth + 1) for key, item in value.items()}
+    if isinstance(value, Iterable):
+        return [_convert_value(item, depth + 1) for item in value]
+    return value

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import force_setattr
 
 EvidenceKind = Literal["test_case", "prompt", "observation", "base_model"]
 RunState = Literal["open", "sealing", "sealed", "deleted"]
@@ -13,14 +14,63 @@ MAX_PARTITION_COUNT = 64
 DEFAULT_CONFIDENCE = 0.95
 NDJSON_TYPE = "application/x-ndjson"
 
+_Name = Annotated[str, Meta(min_length=1, max_length=1024)]
+_ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
+# The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union that has
+# a fixed-length tuple, so the length is a constraint.
+ScoreRange = Annotated[tuple[_ScoreBound, ...], Meta(min_length=2, max_length=2)]
 
-class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The body of `PUT /v1/runs/{run_id}`."""
+
+class MethodOptions(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
+    """The options of the statistical method that a run stores.
+
+    Defaults are omitted when encoded, so a node of an earlier release can read every run that uses
+    no later option. They are therefore part of the stored format, and must not change.
+    """
 
     confidence: Annotated[float, Meta(gt=0, lt=1)] = DEFAULT_CONFIDENCE
+    fixed_kinds: tuple[EvidenceKind, ...] = ()  # sorted and distinct
+    # One range for every metric, or a range for each named metric.
+    score_range: ScoreRange | Annotated[dict[_Name, ScoreRange], Meta(max_length=64)] | None = None
+    cluster_by: _Name | None = None  # the tag whose tests are correlated
+    # The lineage depth whose subtrees are replicates. None: the first fork.
+    branch_depth: Annotated[int, Meta(ge=0, le=256)] | None = None
+    metric: _Name | None = None  # the metric of `estimate` and `interval`
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "fixed_kinds", tuple(sorted(set(self.fixed_kinds))))
+        by_metric = self.score_range if isinstance(self.score_range, dict) else {}
+        for bounds in by_metric.values() or [self.score_range]:
+            if isinstance(bounds, tuple) and not bounds[0] < bounds[1]:
+                raise ValueError(
+                    f"score_range must be [lowest, highest] with lowest < highest, "
+                    f"got {list(bounds)}"
+                )
+
+    def get_score_range(self, metric: str) -> ScoreRange | None:
+        """Return the range that is declared for `metric`, if any."""
+        ranges = self.score_range
+        return ranges.get(metric) if isinstance(ranges, dict) else ranges
+
+
+class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
+    """Every input of `pool`, `explain` and `compare` other than the records.
+
+    `forkline.documents.build_pooling_options` validates one.
+    """
+
+    # Pool only the tests that have all of these tag values.
+    where: Annotated[dict[_Name, str], Meta(max_length=64)] = {}
+
+
+class RunConfig(MethodOptions, frozen=True, kw_only=True):
+    """The body of `PUT /v1/runs/{run_id}`."""
+
+    require_scores: bool = False  # refuse a record without `scores`
     expected_workers: Annotated[int, Meta(ge=1, le=10**9)] | None = None
     auto_seal: bool = False
-    fixed_kinds: tuple[EvidenceKind, ...] = ()
     labels: Annotated[
         dict[Annotated[str, Meta(max_length=128)], Annotated[str, Meta(max_length=1024)]],
         Meta(max_length=64),
@@ -29,8 +79,14 @@ class RunConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     partition_count: Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)] | None = None
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         if self.auto_seal and self.expected_workers is None:
             raise ValueError("auto_seal is true, so expected_workers is required, got null")
+
+    def get_pooling_options(self) -> PoolingOptions:
+        """Return the options of the run's own result."""
+        names = MethodOptions.__struct_fields__
+        return PoolingOptions(**{name: getattr(self, name) for name in names})
 
 
 class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +108,11 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     # Sealed run: distinct records in the result.
     received_count: int | None
     has_late_records: bool
+    score_range: ScoreRange | dict[str, ScoreRange] | None = None
+    cluster_by: str | None = None
+    branch_depth: int | None = None
+    metric: str | None = None
+    require_scores: bool = False
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

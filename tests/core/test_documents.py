@@ -2,12 +2,13 @@
 
 import re
 
+import msgspec
 import numpy as np
 import pytest
 
-from forkline.documents import convert_document, decode_document
+from forkline.documents import build_pooling_options, convert_document, decode_document
 from forkline.errors import InvalidRequestError
-from forkline.schema import RunConfig
+from forkline.schema import PoolingOptions, RunConfig
 
 
 @pytest.mark.parametrize(
@@ -41,6 +42,15 @@ def test_numpy_scalars_are_numbers():
         (b'{"labels": {"%s": ""}}' % (b"x" * 200), "labels={'xxx"),
         (b'{"labels": {"a": "\\ud800"}}', "'\\ud800' has a lone surrogate"),
         (b'{"auto_seal": true}', "expected_workers is required"),
+        (b'{"score_range": [1, 1]}', "lowest < highest, got [1.0, 1.0]"),
+        (b'{"score_range": {"cost": [2, 1]}}', "lowest < highest, got [2.0, 1.0]"),
+        (b'{"score_range": [0, NaN]}', "score_range=[0, nan]"),
+        (b'{"score_range": [0, Infinity]}', "score_range=[0, inf]"),
+        (b'{"score_range": [0, 1, 2]}', "score_range=[0, 1, 2]"),
+        (b'{"score_range": "0,1"}', "score_range='0,1'"),
+        (b'{"cluster_by": ""}', "cluster_by=''"),
+        (b'{"branch_depth": -1}', "branch_depth=-1"),
+        (b'{"where": {"repo": "a"}}', "unknown field 'where'"),
         (b'{"workers": null}', "unknown field 'workers'"),
         (b"[]", "must be an object, got []"),
         (b"{", "malformed JSON"),
@@ -51,3 +61,26 @@ def test_numpy_scalars_are_numbers():
 def test_error_names_the_field_and_value(body, message):
     with pytest.raises(InvalidRequestError, match=re.escape(message)):
         decode_document(body, RunConfig)
+
+
+def test_pooling_options_accept_python_spellings():
+    options = build_pooling_options(
+        confidence=np.float32(0.5),
+        fixed_kinds=(kind for kind in ["prompt", "base_model", "prompt"]),
+        score_range={"cost": np.array([0, 2.5])},
+        metric=None,
+        where={"repo": "a"},
+    )
+    assert options == PoolingOptions(
+        confidence=0.5,
+        fixed_kinds=("base_model", "prompt"),
+        score_range={"cost": (0.0, 2.5)},
+        where={"repo": "a"},
+    )
+    assert (options.get_score_range("cost"), options.get_score_range("other")) == ((0, 2.5), None)
+    assert build_pooling_options(fixed_kinds="prompt").fixed_kinds == ("prompt",)
+
+
+def test_unused_options_are_not_encoded():
+    """A node of release 0.1.0 refuses a configuration with a field that it does not know."""
+    assert msgspec.json.encode(RunConfig(expected_workers=3)) == b'{"expected_workers":3}'
