@@ -159,7 +159,8 @@ class Appender:
             revisions[stream.stream_id] = stream.revision
             opened_epochs[stream.stream_id] = stream.epochs
             batches.append(self._build_batch(writer, submissions))
-        deadline = min(submissions[0].deadline for submissions in grouped.values())
+        # A rerouted submission is older than its neighbors, and must not shorten their time.
+        deadline = max(s.deadline for submissions in grouped.values() for s in submissions)
         request = Append(stream.replicas, revisions, opened_epochs, batches)
         replies = await self._quorums.gather(
             stream, request, AppendReply, deadline - self._loop.time()

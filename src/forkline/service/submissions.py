@@ -3,9 +3,10 @@
 import asyncio
 import functools
 from collections.abc import Callable
+from itertools import takewhile
 
 from forkline.concurrency import Coalescer, retry_while_unavailable
-from forkline.errors import OverloadedError, RunSealedError
+from forkline.errors import OverloadedError, RunSealedError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.replication.appender import Appender, StreamWriter, Submission
@@ -16,9 +17,18 @@ from forkline.service.lifecycle import Lifecycle
 PENDING_BUDGET_FRACTION = 1 / 16
 # A process that starts under load meets every open run at once, and then lists them in one read.
 MAX_SEPARATE_READS = 4
+# Submissions that arrived together fail with their group's error, which names the cause. Only one
+# that is older than its group by this fraction of the timeout expires alone.
+EXPIRY_DELAY_FRACTION = 0.02
 
 
 class Submissions:
+    """Answers each submission once, by its own deadline.
+
+    Submissions share appends and metadata reads. Shared work lasts until the latest deadline of its
+    members, so an old submission cannot fail a fresh one.
+    """
+
     def __init__(self, lifecycle: Lifecycle, pack_batch: Callable[[list[bytes]], bytes]) -> None:
         settings = lifecycle.context.settings
         # Runs last seen open. They need no metadata store until a replica reports a fence.
@@ -27,6 +37,8 @@ class Submissions:
         self._loop = asyncio.get_running_loop()
         self._timeout_seconds = settings.request_timeout_seconds
         self._max_cached_runs = 2 * settings.max_open_runs
+        self._deadlines: dict[asyncio.Future[None], float] = {}  # of unanswered ones, ascending
+        self._is_expiry_scheduled = False
         self._pending_bytes = 0
         self._max_pending_bytes = int(
             settings.memory_budget_bytes * PENDING_BUDGET_FRACTION / settings.ingress_count
@@ -57,6 +69,9 @@ class Submissions:
         size = sum(map(len, records))
         self._pending_bytes += size
         submission = Submission(records, size, self._loop.time() + self._timeout_seconds, future)
+        self._deadlines[future] = submission.deadline
+        if not self._is_expiry_scheduled:
+            self._expire_submissions()
         writer = self._writers.get(run_id)
         if writer is not None and records:
             self._appender.append(writer, submission)
@@ -81,12 +96,27 @@ class Submissions:
     def _finish(self, submissions: list[Submission], error: BaseException | None) -> None:
         for submission in submissions:
             self._pending_bytes -= submission.size
-            if submission.future.cancelled():
+            self._deadlines.pop(submission.future, None)
+            if submission.future.done():
                 continue
             if outcome := error or submission.durable_error:
                 submission.future.set_exception(outcome)
             else:
                 submission.future.set_result(None)
+
+    def _expire_submissions(self) -> None:
+        """Fail the submissions past their deadlines, and schedule this for the next one."""
+        delay_seconds = EXPIRY_DELAY_FRACTION * self._timeout_seconds
+        cutoff = self._loop.time() - delay_seconds
+        for future in list(takewhile(lambda f: self._deadlines[f] <= cutoff, self._deadlines)):
+            del self._deadlines[future]
+            if not future.done():
+                message = f"no quorum stored the records within {self._timeout_seconds:.3g} s"
+                future.set_exception(UnavailableError(message))
+        self._is_expiry_scheduled = bool(self._deadlines)
+        if self._deadlines:
+            wait_seconds = max(next(iter(self._deadlines.values())) - cutoff, delay_seconds)
+            self._loop.call_later(wait_seconds, self._expire_submissions)
 
     def _reroute(self, stream: Stream, submissions: list[Submission]) -> None:
         run_id = get_run_id(stream.stream_id)
@@ -102,7 +132,7 @@ class Submissions:
     async def _route_all(self, run_id: str) -> None:
         """Route in groups, so that a storm of submissions makes few metadata reads."""
         while submissions := self._unrouted.pop(run_id, None):
-            timeout_seconds = min(s.deadline for s in submissions) - self._loop.time()
+            timeout_seconds = max(s.deadline for s in submissions) - self._loop.time()
             try:
                 await retry_while_unavailable(
                     functools.partial(self._route, run_id, submissions),
