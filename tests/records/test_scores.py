@@ -45,11 +45,14 @@ def test_score_range_scales_the_precision_of_equal_scores():
 
 
 def test_repeats_of_a_test_case_are_one_sample():
-    expected = Record.from_scores({"a": 0.5, "b": 1, "c": 0}, worker_id="w")
-    assert expected.sample_count == 3
-    assert Record.from_scores({"a": [1, 0], "b": [1, 1], "c": 0}, worker_id="w") == expected
-    evidence = {"test_case": list("abcab")}
-    assert Record.from_scores([1, 1, 0, 0, 1], evidence, worker_id="w") == expected
+    records = [
+        Record.from_scores({"a": 0.5, "b": 1, "c": 0}, worker_id="w"),
+        Record.from_scores({"a": [1, 0], "b": [1, 1], "c": 0}, worker_id="w"),
+        Record.from_scores([1, 1, 0, 0, 1], {"test_case": list("abcab")}, worker_id="w"),
+    ]
+    assert {(item.estimate, item.precision, item.sample_count) for item in records} == {
+        (0.5, 12, 3)
+    }
 
 
 def test_other_kinds_are_added_to_the_test_cases():
@@ -66,7 +69,7 @@ def test_other_kinds_are_added_to_the_test_cases():
         ({"a": None}, {}, r"scores\['a'\] must be a number"),
         ({1: 0.5}, {}, "key of scores"),
         ({"a": 1}, {"evidence": ["b"]}, "evidence must be"),
-        ({"a": 2}, {"score_range": (0, 1)}, "score_range must be"),
+        ({"a": 2}, {"score_range": (0, 1)}, r"scores\['a'\] must be within score_range"),
         ([1, math.nan], {"evidence": ["a", "b"]}, r"scores\[1\] must be finite"),
         ([1, 0], {}, "evidence must be"),
     ],

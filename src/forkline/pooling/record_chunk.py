@@ -9,7 +9,13 @@ import numpy as np
 from forkline.errors import CorruptDataError
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.records.layout import KEY_SIZE, KEYS_OFFSET
+from forkline.records.layout import (
+    ESTIMATE_OFFSET,
+    EVIDENCE_COUNT_OFFSET,
+    KEY_SIZE,
+    KEYS_OFFSET,
+    STORED_SIZE_OFFSET,
+)
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Array
 
@@ -18,9 +24,9 @@ CHUNK_BYTES = 2**20
 _MAX_CHUNK_RECORDS = CHUNK_BYTES // KEYS_OFFSET + 1
 
 # Offsets from the start of a record, in 8-byte words.
-_STORED_SIZE_WORD = 4
-ESTIMATE_WORD = 5  # followed by precision and sample_count
-_EVIDENCE_COUNT_WORD = 8  # the upper half is path_size
+_STORED_SIZE_WORD = STORED_SIZE_OFFSET // 8
+ESTIMATE_WORD = ESTIMATE_OFFSET // 8  # followed by precision and sample_count
+_EVIDENCE_COUNT_WORD = EVIDENCE_COUNT_OFFSET // 8  # the upper half is path_size
 KEYS_WORD = KEYS_OFFSET // 8
 
 # Columns of `RecordChunk.records`. Masks and paths are addressed in bytes.

@@ -7,26 +7,29 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from forkline.records import limits, validation
-from forkline.records.identifiers import (
-    SHA256_HEX_LENGTH,
-    compute_name_key,
-    is_sha256_digest,
-    normalize_id,
-)
+from forkline.records import limits, score_columns, score_validation, validation
+from forkline.records.identifiers import SHA256_HEX_LENGTH, compute_name_key, resolve_id
 from forkline.records.layout import (
     ALIGNMENT,
     CANONICAL_HEADER,
     CANONICAL_OFFSET,
+    DEFAULT_METRIC,
     ENVELOPE,
-    FORMAT_VERSION,
     KEY_SIZE,
     KEYS_OFFSET,
     KIND_MASKS,
+    SCORED_VERSION,
+    TAIL_HEADER,
+    TEST_CASE_MASK,
+    UNSCORED_VERSION,
     UNSPECIFIED_KIND_MASK,
 )
+from forkline.records.scores import summarize_columns
 
 _STRINGS_DECODER = msgspec.msgpack.Decoder(list[str])
+_NAMES_DECODER = msgspec.msgpack.Decoder(list[str | None])
+_TAGS_DECODER = msgspec.msgpack.Decoder(list[dict[str, str] | None])
+_encode_sorted = msgspec.msgpack.Encoder(order="sorted").encode
 
 
 class Sections(NamedTuple):
@@ -40,6 +43,8 @@ class Sections(NamedTuple):
     path: bytes
     names: bytes
     metadata: bytes
+    tags: bytes = b""
+    scores: bytes = b""  # non-empty exactly in version 2
 
 
 def _decode_digests(ids: Collection[Any]) -> list[bytes] | None:
@@ -55,12 +60,10 @@ def _decode_digests(ids: Collection[Any]) -> list[bytes] | None:
 def compute_keys(field: str, ids: Collection[Any], names: set[str]) -> list[bytes]:
     """Return the keys of `ids` in any order, and add the IDs that are not digests to `names`."""
     keys = []
-    for evidence_id in map(normalize_id, set(validation.validate_names(field, ids))):
-        if is_sha256_digest(evidence_id):
-            keys.append(binascii.unhexlify(evidence_id))
-        else:
-            keys.append(compute_name_key(evidence_id))
-            names.add(evidence_id)
+    for key, name in map(resolve_id, set(validation.validate_names(field, ids))):
+        keys.append(key)
+        if name is not None:
+            names.add(name)
     return keys
 
 
@@ -92,12 +95,18 @@ def join_sections(
     path: bytes,
     names: bytes,
     metadata: bytes,
+    tags: bytes = b"",
+    scores: bytes = b"",
 ) -> bytes:
     """Return the stored record that consists of these sections, with its record ID."""
+    version, tail = UNSCORED_VERSION, names
+    if scores:
+        version = SCORED_VERSION
+        tail = b"".join((TAIL_HEADER.pack(len(names), len(tags)), names, tags, scores))
     header = CANONICAL_HEADER.pack(
-        estimate, precision, sample_count, len(masks), len(path), len(names), FORMAT_VERSION
+        estimate, precision, sample_count, len(masks), len(path), len(tail), version
     )
-    canonical = b"".join((header, keys, masks, path, names))
+    canonical = b"".join((header, keys, masks, path, tail))
     size = CANONICAL_OFFSET + len(canonical) + len(metadata)
     padding = bytes(-size % ALIGNMENT)
     validation.check_limit("record", size, limits.MAX_RECORD_SIZE, "bytes")
@@ -107,10 +116,10 @@ def join_sections(
 
 def get_canonical_end(stored: bytes | memoryview) -> int:
     """Return the offset at which the canonical encoding ends and the metadata starts."""
-    _, _, _, evidence_count, path_size, names_size, _ = CANONICAL_HEADER.unpack_from(
+    _, _, _, evidence_count, path_size, tail_size, _ = CANONICAL_HEADER.unpack_from(
         stored, CANONICAL_OFFSET
     )
-    return int(KEYS_OFFSET + evidence_count * (KEY_SIZE + 1) + path_size + names_size)
+    return int(KEYS_OFFSET + evidence_count * (KEY_SIZE + 1) + path_size + tail_size)
 
 
 def compute_record_id(stored: bytes | memoryview) -> bytes:
@@ -121,41 +130,99 @@ def compute_record_id(stored: bytes | memoryview) -> bytes:
 def split_sections(stored: bytes) -> Sections:
     """Return the sections of one stored record."""
     metadata_size = ENVELOPE.unpack_from(stored)[2]
-    estimate, precision, sample_count, evidence_count, path_size, names_size, _ = (
+    estimate, precision, sample_count, evidence_count, path_size, tail_size, version = (
         CANONICAL_HEADER.unpack_from(stored, CANONICAL_OFFSET)
     )
     masks_offset = KEYS_OFFSET + evidence_count * KEY_SIZE
     path_offset = masks_offset + evidence_count
     names_offset = path_offset + path_size
-    metadata_offset = names_offset + names_size
+    tags_offset = scores_offset = metadata_offset = names_offset + tail_size
+    path = stored[path_offset:names_offset]
+    if version == SCORED_VERSION:
+        names_size, tags_size = TAIL_HEADER.unpack_from(stored, names_offset)
+        names_offset += TAIL_HEADER.size
+        tags_offset = names_offset + names_size
+        scores_offset = tags_offset + tags_size
     return Sections(
         estimate,
         precision,
         sample_count,
         stored[KEYS_OFFSET:masks_offset],
         stored[masks_offset:path_offset],
-        stored[path_offset:names_offset],
-        stored[names_offset:metadata_offset],
+        path,
+        stored[names_offset:tags_offset],
         stored[metadata_offset : metadata_offset + metadata_size],
+        stored[tags_offset:scores_offset],
+        stored[scores_offset:metadata_offset],
     )
+
+
+def _encode_scored_fields(
+    fields: Mapping[str, Any], path: bytes, metadata: bytes, score_range: object
+) -> bytes:
+    table = score_validation.validate_scores(fields["scores"])
+    tags = score_validation.validate_tags(fields.get("tags"), table.names.keys())
+    names, masks_by_key = dict(table.names), dict.fromkeys(table.names, TEST_CASE_MASK)
+    evidence = fields.get("evidence")
+    for field, mask, ids in validation.split_evidence(() if evidence is None else evidence, True):
+        for key, name in map(resolve_id, validation.validate_names(field, ids)):
+            names[key] = names.get(key) or name
+            if mask != UNSPECIFIED_KIND_MASK or key not in masks_by_key:
+                masks_by_key[key] = masks_by_key.get(key, 0) | mask
+    keys = sorted(masks_by_key)
+    masks = bytes(map(masks_by_key.__getitem__, keys))
+    validation.check_limit("evidence", count_ids(masks), limits.MAX_IDS_PER_RECORD, "IDs")
+    columns = score_columns.build_columns(table.scores_by_metric, keys)
+    if score_range is not None:
+        ids = [names[key] or key.hex() for key in keys]
+        for column in columns:
+            score_validation.check_column_in_range(column, score_range, ids)
+    derived = summarize_columns(columns, score_range)
+    estimate, precision, sample_count = (
+        default if fields.get(field) is None else fields[field]
+        for field, default in zip(validation.DERIVED_FIELDS, derived, strict=False)
+    )
+    return join_sections(
+        validation.validate_estimate(estimate),
+        validation.validate_precision(precision),
+        validation.validate_sample_count(sample_count),
+        b"".join(keys),
+        masks,
+        path,
+        msgspec.msgpack.encode(list(map(names.get, keys))) if any(names.values()) else b"",
+        metadata,
+        _encode_sorted(list(map(tags.get, keys))) if tags else b"",
+        score_columns.encode_columns(columns, masks),
+    )
+
+
+def count_ids(masks: bytes) -> int:
+    """Return the number of IDs that the record lists: a key counts once for each of its kinds."""
+    return int.from_bytes(masks).bit_count()
 
 
 def encode_fields(
     fields: Mapping[str, Any],
     evidence_encoder: Callable[[object], tuple[bytes, bytes, bytes]] = encode_evidence,
+    score_range: object = None,
 ) -> bytes:
-    """Validate a record given as a mapping and return its stored bytes."""
+    """Validate a record given as a mapping and return its stored bytes.
+
+    `score_range` bounds the scores, and sets the precision that is derived from equal scores.
+    """
     validation.validate_field_names(fields)
-    path = validation.validate_path(fields.get("lineage", []), fields["worker_id"])
+    path = msgspec.msgpack.encode(
+        validation.validate_path(fields.get("lineage", []), fields["worker_id"])
+    )
+    metadata = validation.encode_metadata(fields.get("metadata"))
+    if fields.get("scores") is not None:
+        return _encode_scored_fields(fields, path, metadata, score_range)
+    score_validation.validate_tags(fields.get("tags"), scored_keys=())
     estimate = validation.validate_estimate(fields["estimate"])
     precision = validation.validate_precision(fields["precision"])
     sample_count = validation.validate_sample_count(fields["sample_count"])
     keys, masks, names = evidence_encoder(fields["evidence"])
-    metadata = validation.encode_metadata(fields.get("metadata"))
-    encoded_path = msgspec.msgpack.encode(path)
-    return join_sections(
-        estimate, precision, sample_count, keys, masks, encoded_path, names, metadata
-    )
+    return join_sections(estimate, precision, sample_count, keys, masks, path, names, metadata)
 
 
 def decode_path(sections: Sections) -> list[str]:
@@ -168,6 +235,9 @@ def decode_ids(sections: Sections) -> list[str]:
     ids = sections.keys.hex(" ", KEY_SIZE).split(" ")
     if not sections.names:
         return ids
+    if sections.scores:
+        names_by_index = _NAMES_DECODER.decode(sections.names)
+        return [name or digest for name, digest in zip(names_by_index, ids, strict=True)]
     names = {compute_name_key(name).hex(): name for name in _STRINGS_DECODER.decode(sections.names)}
     return list(map(names.get, ids, ids))
 
@@ -176,13 +246,40 @@ def decode_evidence(sections: Sections) -> list[str] | dict[str, list[str]]:
     """Return the evidence as a flat list, or by kind if it was given by kind."""
     ids, masks = decode_ids(sections), sections.masks
     distinct_masks = set(masks)
-    if distinct_masks == {UNSPECIFIED_KIND_MASK}:
+    if UNSPECIFIED_KIND_MASK in distinct_masks:
         return ids
     return {
         kind: [id_ for id_, mask in zip(ids, masks, strict=True) if mask & kind_mask]
         for kind, kind_mask in KIND_MASKS.items()
         if any(mask & kind_mask for mask in distinct_masks)
     }
+
+
+def decode_scores(sections: Sections) -> dict[str, Any]:
+    """Return the JSON form of `scores`, in key order. A single repeat is given without a list."""
+    ids = decode_ids(sections)
+    scores_by_metric = {
+        column.metric: {
+            ids[index]: repeats[0] if len(repeats) == 1 else list(repeats)
+            for index, repeats in column.iterate_repeats()
+        }
+        for column in score_columns.decode_columns(sections.scores, sections.masks)
+    }
+    if scores_by_metric.keys() == {DEFAULT_METRIC}:
+        return scores_by_metric[DEFAULT_METRIC]
+    scores_by_id: dict[str, dict[str, Any]] = {id_: {} for id_ in ids}
+    for metric, scores in scores_by_metric.items():
+        for id_, score in scores.items():
+            scores_by_id[id_][metric] = score
+    return {id_: scores for id_, scores in scores_by_id.items() if scores}
+
+
+def decode_tags(sections: Sections) -> dict[str, dict[str, str]]:
+    """Return the JSON form of `tags`, in key order."""
+    if not sections.tags:
+        return {}
+    pairs = zip(decode_ids(sections), _TAGS_DECODER.decode(sections.tags), strict=True)
+    return {id_: tags for id_, tags in pairs if tags}
 
 
 def decode_fields(
@@ -199,6 +296,10 @@ def decode_fields(
         "evidence": evidence_decoder(sections),
         "lineage": lineage,
     }
+    if sections.scores:
+        fields["scores"] = decode_scores(sections)
+    if sections.tags:
+        fields["tags"] = decode_tags(sections)
     if sections.metadata:
         fields["metadata"] = msgspec.json.decode(sections.metadata)
     return fields

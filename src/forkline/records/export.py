@@ -33,7 +33,7 @@ def _render_digests(keys: bytes, masks: bytes, kind_mask: int, text: Bytes) -> i
 
 def _render_evidence(sections: canonical.Sections) -> object:
     """Return a value whose JSON equals that of `canonical.decode_evidence`."""
-    if sections.names:
+    if sections.names or sections.scores:
         return canonical.decode_evidence(sections)
     keys, masks = sections.keys, sections.masks
     text = np.empty(len(masks) * _ELEMENT_SIZE + 1, np.uint8)

@@ -58,7 +58,7 @@ class Workspace:
         except (msgspec.DecodeError, ValueError):
             return None
         absent_count = (lineage is UNSET) + (metadata is UNSET)
-        if key_count == 0 or field_count + absent_count != len(validation.FIELDS):
+        if key_count == 0 or field_count + absent_count != len(_Residual.__struct_fields__):
             return None  # The evidence is empty, or a field occurs twice.
         masks_offset = SORTED_OFFSET + key_count * KEY_SIZE
         return canonical.join_sections(

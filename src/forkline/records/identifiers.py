@@ -30,6 +30,14 @@ def is_sha256_digest(normalized_id: str) -> bool:
     return len(normalized_id) == SHA256_HEX_LENGTH and bool(_SHA256_HEX.fullmatch(normalized_id))
 
 
+def resolve_id(evidence_id: str) -> tuple[bytes, str | None]:
+    """Return the key of a valid ID, and its normalized text unless it is a SHA-256 digest."""
+    normalized_id = normalize_id(evidence_id)
+    if is_sha256_digest(normalized_id):
+        return bytes.fromhex(normalized_id), None
+    return compute_name_key(normalized_id), normalized_id
+
+
 def compute_name_key(name: str) -> bytes:
     """Return the key of a normalized ID that is not a SHA-256 digest."""
     return hashlib.sha256(_NAME_DOMAIN + name.encode()).digest()

@@ -141,15 +141,26 @@ def are_keys_equal(_: Any, left: Any, left_offset: Any, right: Any, right_offset
     return types.boolean(left, types.intp, right, types.intp), generate
 
 
-@_define_intrinsic
-def load_word(_: Any, data: Any, offset: Any) -> Any:
-    """Return the 8 bytes at any `offset` as a little-endian uint64."""
+def _define_load(stored_type: Any, size: int, result_type: Any) -> Callable[..., Any]:
+    """Return an intrinsic `(data, offset)` that loads `size` little-endian bytes at any offset."""
 
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        pointer = _get_pointer(context, builder, signature, arguments, 0, ir.VectorType(_BYTE, 8))
-        return builder.bitcast(builder.load(pointer, align=1), ir.IntType(64))
+    def load(_: Any, data: Any, offset: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            vector_type = ir.VectorType(_BYTE, size)
+            pointer = _get_pointer(context, builder, signature, arguments, 0, vector_type)
+            vector = builder.load(pointer, align=1)
+            value = builder.bitcast(vector, context.get_value_type(stored_type))
+            return context.cast(builder, value, stored_type, result_type)
 
-    return types.uint64(data, types.intp), generate
+        return result_type(data, types.intp), generate
+
+    return _define_intrinsic(load)
+
+
+load_word = _define_load(types.uint64, 8, types.uint64)
+load_float: Callable[[Bytes, int], float] = _define_load(types.float64, 8, types.float64)
+load_uint32: Callable[[Bytes, int], int] = _define_load(types.uint32, 4, types.int64)
+load_uint16: Callable[[Bytes, int], int] = _define_load(types.uint16, 2, types.int64)
 
 
 @_define_intrinsic
@@ -199,12 +210,3 @@ def copy_bytes(source: Bytes, source_offset: int, target: Bytes, offset: int, si
     if offset + size > len(target):
         raise IndexError("copy_bytes writes out of bounds")
     _copy_array(source[source_offset : source_offset + size], target[offset:])
-
-
-@compile_inline
-def load_uint32(data: Bytes, offset: int) -> int:
-    """Return the little-endian uint32 at `offset`."""
-    value = 0
-    for index in range(4):
-        value |= int(np.int64(data[offset + index]) << (8 * index))
-    return value

@@ -2,7 +2,6 @@
 
 import json
 import re
-from collections import Counter
 from collections.abc import Iterable, Iterator
 from enum import StrEnum
 from typing import Any
@@ -11,7 +10,7 @@ from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records import json_scan, limits
 from forkline.records.canonical import encode_fields
 from forkline.records.fast_path import thread_state
-from forkline.records.validation import check_limit, format_value, prefix_error
+from forkline.records.validation import JsonObject, check_limit, format_value, prefix_error
 
 # Concatenated files can have a byte-order mark before any record.
 _BYTE_ORDER_MARK = b"\xef\xbb\xbf"
@@ -40,20 +39,10 @@ _TRANSITIONS = {
 }
 
 
-class _JsonObject(dict[str, Any]):
-    """A JSON object that remembers a repeated name, whose earlier value a dict would drop."""
-
-    def __init__(self, pairs: list[tuple[str, Any]]) -> None:
-        super().__init__(pairs)
-        self.repeated_name = None
-        if len(self) < len(pairs):
-            self.repeated_name = Counter(name for name, _ in pairs).most_common(1)[0][0]
-
-
 def _load_json(text: bytes) -> Any:
     # Unlike msgspec, `json` accepts NaN and lone surrogates, so validation can name the field.
     try:
-        return json.loads(text.decode(), object_pairs_hook=_JsonObject)
+        return json.loads(text.decode(), object_pairs_hook=JsonObject)
     except UnicodeDecodeError as error:
         line_offset = text.count(b"\n", 0, error.start)
         message = f"text is not UTF-8 at byte 0x{text[error.start]:02x}"
@@ -70,13 +59,7 @@ def _load_json(text: bytes) -> Any:
 
 def encode_json_record(text: bytes) -> bytes:
     """Return the stored record of one JSON object. This is the general parser."""
-    fields = _load_json(text)
-    stored = encode_fields(fields)
-    for parent, value in (("", fields), ("evidence.", fields["evidence"])):
-        if isinstance(value, _JsonObject) and value.repeated_name is not None:
-            field = parent + value.repeated_name
-            raise InvalidRecordError(f"{field} occurs more than once", field=field)
-    return stored
+    return encode_fields(_load_json(text))
 
 
 def _build_limit_error(text: bytes, status: int, field_offset: int) -> LimitExceededError:

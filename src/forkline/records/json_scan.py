@@ -23,6 +23,7 @@ SCRATCH_SIZE = RESIDUAL_OFFSET + limits.MAX_RECORD_SIZE
 # Any record past these limits is also past a limit of one of its fields.
 MAX_DEPTH = 2 * limits.MAX_METADATA_DEPTH
 MAX_VALUE_COUNT = limits.MAX_IDS_PER_RECORD + limits.MAX_METADATA_SIZE
+MAX_SCORED_VALUE_COUNT = limits.MAX_SCORES_PER_RECORD + limits.MAX_TAGS_PER_RECORD
 
 # IRREGULAR: the record's end is known, but only the general parser can interpret it.
 DIGESTS_ONLY, HAS_OTHER_IDS, IRREGULAR, MALFORMED, TRUNCATED, TOO_DEEP, TOO_MANY_VALUES = range(7)
@@ -33,7 +34,7 @@ _NULL = tuple(b"null")
 _PREFIX = b'"sha256:'
 _PREFIX_WORD = int.from_bytes(_PREFIX, "little")
 _PREFIX_LENGTH = len(_PREFIX)
-_EVIDENCE_NAME = b'"evidence"'
+_EVIDENCE_NAME, _SCORES_NAME, _TAGS_NAME = b'"evidence"', b'"scores"', b'"tags"'
 _TEST_CASE_NAME, _PROMPT_NAME, _OBSERVATION_NAME, _BASE_MODEL_NAME = (
     f'"{kind}"'.encode() for kind in KIND_MASKS
 )
@@ -120,7 +121,8 @@ def scan_record(text: bytes, offset: int, scratch: Bytes) -> tuple[int, int, int
     status = DIGESTS_ONLY
     depth = key_count = comma_count = field_count = seen_masks = 0
     next_mask = list_mask = 0  # of the next array, and of the array of IDs that is open
-    is_in_evidence = False
+    is_in_evidence = is_in_scores = False
+    scored_count = 0
     field_offset = offset
     previous = 0  # the last character outside strings and whitespace, or a closing quote
     while offset < end:
@@ -148,6 +150,8 @@ def scan_record(text: bytes, offset: int, scratch: Bytes) -> tuple[int, int, int
                 field_count += 1
                 field_offset = offset
                 is_in_evidence = _is_name(text, offset, token_end, _EVIDENCE_NAME)
+                is_in_scores = _is_name(text, offset, token_end, _SCORES_NAME)
+                is_in_scores |= _is_name(text, offset, token_end, _TAGS_NAME)
                 next_mask = UNSPECIFIED_KIND_MASK * is_in_evidence
             elif is_name and is_in_evidence:
                 next_mask = _get_kind_mask(text, offset, token_end)
@@ -155,8 +159,12 @@ def scan_record(text: bytes, offset: int, scratch: Bytes) -> tuple[int, int, int
                     status = IRREGULAR
                 seen_masks |= next_mask
         elif character == _COMMA:
-            comma_count += 1
-            if comma_count + key_count > MAX_VALUE_COUNT:
+            comma_count += not is_in_scores
+            scored_count += is_in_scores
+            if (
+                comma_count + key_count > MAX_VALUE_COUNT
+                or scored_count > 2 * MAX_SCORED_VALUE_COUNT
+            ):
                 return TOO_MANY_VALUES, token_end, 0, 0, 0, field_offset
         elif character in (_CLOSE_ARRAY, _CLOSE_OBJECT):
             depth -= 1

@@ -10,6 +10,11 @@ MAX_ID_LENGTH = 1024  # characters of an evidence ID, a worker ID or a lineage e
 MAX_LINEAGE_DEPTH = 256
 MAX_METADATA_SIZE = 64 * 2**10  # bytes of compact JSON
 MAX_METADATA_DEPTH = 32
+MAX_METRICS_PER_RECORD = 64
+MAX_REPEATS = 10_000  # scores of one test case and metric
+MAX_SCORES_PER_RECORD = 500_000  # over all test cases, metrics and repeats
+MAX_TAG_NAMES_PER_RECORD = 32
+MAX_TAGS_PER_RECORD = 500_000  # over all test cases
 
 # Within these magnitudes every sum and product of the pooling method is finite in float64.
 MAX_ESTIMATE_MAGNITUDE = 1e30

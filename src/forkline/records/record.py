@@ -7,9 +7,13 @@ import msgspec
 
 from forkline.records import canonical
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.records.scores import Scores, collect_scores, summarize_scores
+from forkline.records.raw_scores import RawScores, ScoreRange, convert_raw_scores
+from forkline.records.score_columns import decode_columns
 
 Evidence: TypeAlias = Collection[str] | Mapping[str, Collection[str]]
+Repeats: TypeAlias = float | Collection[float]
+Scores: TypeAlias = Mapping[str, Repeats | Mapping[str, Repeats]]
+Tags: TypeAlias = Mapping[str, Mapping[str, str]]
 
 
 class Record:
@@ -23,6 +27,9 @@ class Record:
         evidence: A list of IDs, or lists by kind: test_case, prompt, observation, base_model.
         lineage: The ancestors, from the root snapshot to the parent.
         metadata: A JSON object that is stored but is no part of the record ID or the result.
+        scores: By test case ID: a number or bool, a list of repeats, or a mapping of those by
+            metric. With it, `estimate`, `precision`, `sample_count` and `evidence` are optional.
+        tags: By test case ID: text values by name, such as `{"repo": "django"}`.
 
     Raises:
         InvalidRecordError: A field is invalid or past a limit.
@@ -34,12 +41,15 @@ class Record:
     def __init__(
         self,
         worker_id: str,
-        estimate: float,
-        precision: float,
-        sample_count: int,
-        evidence: Evidence,
+        estimate: float | None = None,
+        precision: float | None = None,
+        sample_count: int | None = None,
+        evidence: Evidence | None = None,
         lineage: Sequence[str] = (),
         metadata: Mapping[str, Any] | None = None,
+        *,
+        scores: Scores | None = None,
+        tags: Tags | None = None,
     ) -> None:
         self._stored = canonical.encode_fields(
             {
@@ -50,6 +60,8 @@ class Record:
                 "evidence": evidence,
                 "lineage": lineage,
                 "metadata": metadata,
+                "scores": scores,
+                "tags": tags,
             }
         )
 
@@ -61,32 +73,35 @@ class Record:
     @classmethod
     def from_scores(
         cls,
-        scores: Scores,
+        scores: RawScores,
         evidence: Evidence | None = None,
         *,
         worker_id: str,
         lineage: Sequence[str] = (),
         metadata: Mapping[str, Any] | None = None,
-        score_range: tuple[float, float] | None = None,
+        tags: Tags | None = None,
+        score_range: ScoreRange | None = None,
     ) -> Self:
         """Build a record from raw scores: numbers, or bools for pass and fail.
 
         The record is valid even if all scores are equal or there is only one.
 
         Args:
-            scores: A mapping from test case ID to its score or to the scores of its repeats, which
-                are averaged. Or a list of scores, with `evidence`.
+            scores: A mapping as for `Record`, a pandas Series indexed by test case ID, or a
+                DataFrame with a column for each metric; the record keeps these scores. Or a list
+                of scores, with `evidence`; the record keeps only their mean and its precision.
             evidence: With a mapping, the IDs of kinds other than test_case. With a list, all the
                 evidence; if it has one test case ID for each score, repeats are averaged.
-            score_range: The lowest and highest possible score. It sets the precision when all
-                scores are equal; the default width is the larger of 1 and the score's magnitude.
+            score_range: The lowest and highest possible score, or a mapping of those by metric.
+                It sets the precision when all scores are equal; the default width is the larger
+                of 1 and the score's magnitude.
 
         Raises:
             InvalidRecordError: A score is not a finite number, or another argument is invalid.
         """
-        values, all_evidence = collect_scores(scores, evidence)
-        estimate, precision = summarize_scores(values, score_range)
-        return cls(worker_id, estimate, precision, len(values), all_evidence, lineage, metadata)
+        fields = convert_raw_scores(scores, evidence, score_range)
+        fields |= {"worker_id": worker_id, "lineage": lineage, "metadata": metadata, "tags": tags}
+        return cls.from_stored(canonical.encode_fields(fields, score_range=score_range))
 
     @classmethod
     def from_stored(cls, stored: bytes) -> Self:
@@ -132,6 +147,23 @@ class Record:
     def evidence(self) -> list[str] | dict[str, list[str]]:
         """A copy of the distinct normalized IDs: flat or by kind, as they were given."""
         return canonical.decode_evidence(self._sections)
+
+    @property
+    def scores(self) -> dict[str, Any] | None:
+        """A copy of the scores by normalized test case ID, or None. A pass is 1 and a failure 0."""
+        sections = self._sections
+        return canonical.decode_scores(sections) if sections.scores else None
+
+    @property
+    def metrics(self) -> list[str]:
+        """The sorted names of the metrics. A score given without one has the metric `score`."""
+        sections = self._sections
+        return [column.metric for column in decode_columns(sections.scores, sections.masks)]
+
+    @property
+    def tags(self) -> dict[str, dict[str, str]] | None:
+        """A copy of the tags by normalized test case ID, or None."""
+        return canonical.decode_tags(self._sections) or None
 
     @property
     def lineage(self) -> list[str]:

@@ -1,10 +1,19 @@
 """The structural check that kernels apply to a stored record before they index into it."""
 
 from forkline.records.intrinsics import Bytes, compile_inline, compile_kernel, load_uint32
-from forkline.records.layout import ALIGNMENT, FORMAT_VERSION, KEY_SIZE, KEYS_OFFSET
-
-_STORED_SIZE, _METADATA_SIZE = 32, 36
-_EVIDENCE_COUNT, _PATH_SIZE, _NAMES_SIZE, _VERSION = 64, 68, 72, 76
+from forkline.records.layout import (
+    ALIGNMENT,
+    EVIDENCE_COUNT_OFFSET,
+    KEY_SIZE,
+    KEYS_OFFSET,
+    METADATA_SIZE_OFFSET,
+    PATH_SIZE_OFFSET,
+    SCORED_VERSION,
+    STORED_SIZE_OFFSET,
+    TAIL_SIZE_OFFSET,
+    UNSCORED_VERSION,
+    VERSION_OFFSET,
+)
 
 
 @compile_inline
@@ -15,18 +24,19 @@ def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[in
     """
     if offset + KEYS_OFFSET > len(data):
         return 0, 0
-    size = load_uint32(data, offset + _STORED_SIZE)
-    evidence_count = load_uint32(data, offset + _EVIDENCE_COUNT)
+    size = load_uint32(data, offset + STORED_SIZE_OFFSET)
+    evidence_count = load_uint32(data, offset + EVIDENCE_COUNT_OFFSET)
     content_size = (
         KEYS_OFFSET
         + evidence_count * (KEY_SIZE + 1)
-        + load_uint32(data, offset + _PATH_SIZE)
-        + load_uint32(data, offset + _NAMES_SIZE)
-        + load_uint32(data, offset + _METADATA_SIZE)
+        + load_uint32(data, offset + PATH_SIZE_OFFSET)
+        + load_uint32(data, offset + TAIL_SIZE_OFFSET)
+        + load_uint32(data, offset + METADATA_SIZE_OFFSET)
     )
     if size > available_size or size != (content_size + ALIGNMENT - 1) & -ALIGNMENT:
         return 0, 0
-    if evidence_count == 0 or load_uint32(data, offset + _VERSION) != FORMAT_VERSION:
+    version = load_uint32(data, offset + VERSION_OFFSET)
+    if evidence_count == 0 or not UNSCORED_VERSION <= version <= SCORED_VERSION:
         return 0, 0
     return size, evidence_count
 

@@ -5,6 +5,7 @@ import math
 import numbers
 import reprlib
 import unicodedata
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
@@ -14,13 +15,23 @@ from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records import limits
 from forkline.records.layout import KIND_MASKS, UNSPECIFIED_KIND_MASK
 
-REQUIRED_FIELDS = ("worker_id", "estimate", "precision", "sample_count", "evidence")
-FIELDS = frozenset((*REQUIRED_FIELDS, "lineage", "metadata"))
+DERIVED_FIELDS = ("estimate", "precision", "sample_count", "evidence")  # optional with `scores`
+FIELDS = frozenset(("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags"))
 
 _METADATA_ENCODER = msgspec.json.Encoder(order="sorted")
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = _VALUE_FORMATTER.maxother = 100
 _VALUE_FORMATTER.maxlevel = 2
+
+
+class JsonObject(dict[str, Any]):
+    """A JSON object that remembers a repeated name, whose earlier value a dict would drop."""
+
+    def __init__(self, pairs: list[tuple[str, Any]]) -> None:
+        super().__init__(pairs)
+        self.repeated_name = None
+        if len(self) < len(pairs):
+            self.repeated_name = Counter(name for name, _ in pairs).most_common(1)[0][0]
 
 
 def format_value(value: object) -> str:
@@ -59,15 +70,28 @@ def build_unknown_field_error(
     return InvalidRecordError(f"unknown field {field!r}; {hint}", field=field)
 
 
+def check_distinct_names(value: object, field_template: str, **details: Any) -> None:
+    """Refuse a JSON object that repeats a name. `field_template` has `{}` in place of the name."""
+    if isinstance(value, JsonObject) and value.repeated_name is not None:
+        name = value.repeated_name[:100].encode(errors="backslashreplace").decode()
+        field = name.join(field_template.rsplit("{}", 1))
+        raise InvalidRecordError(f"{field} occurs more than once", field=field, **details)
+
+
 def validate_field_names(fields: object) -> None:
     """Check that `fields` is a mapping with every required field and no unknown one."""
     if not isinstance(fields, dict | Mapping):
         raise InvalidRecordError(f"a record must be an object, got {format_value(fields)}")
     if not FIELDS.issuperset(fields):
         raise build_unknown_field_error(next(key for key in fields if key not in FIELDS), FIELDS)
-    for field in REQUIRED_FIELDS:
-        if field not in fields:
-            raise InvalidRecordError(f"{field} is required", field=field)
+    check_distinct_names(fields, "{}")
+    check_distinct_names(fields.get("evidence"), "evidence.{}")
+    if "worker_id" not in fields:
+        raise InvalidRecordError("worker_id is required", field="worker_id")
+    if fields.get("scores") is None:
+        for field in DERIVED_FIELDS:
+            if field not in fields:
+                raise InvalidRecordError(f"{field} is required without scores", field=field)
 
 
 def validate_number(field: str, value: object) -> float:
@@ -136,6 +160,13 @@ def validate_name(field: str, value: object) -> str:
     return name
 
 
+def validate_tag_value(field: str, value: object) -> str:
+    """Return the value of a tag, which is a name or the empty string."""
+    if not isinstance(value, str):
+        raise build_field_error(field, "a string", value)
+    return validate_name(field, value) if value else ""
+
+
 def validate_names(field: str, values: Iterable[object]) -> list[str]:
     """Return the elements of the list `field`, each checked by `validate_name`."""
     return [
@@ -163,7 +194,9 @@ def is_list_like(value: object) -> bool:
     )
 
 
-def split_evidence(evidence: Any) -> list[tuple[str, int, Collection[Any]]]:
+def split_evidence(
+    evidence: Any, can_be_empty: bool = False
+) -> list[tuple[str, int, Collection[Any]]]:
     """Return the field name, kind mask and unchecked IDs of each non-empty list in `evidence`."""
     if is_list_like(evidence):
         id_lists = [("evidence", UNSPECIFIED_KIND_MASK, evidence)]
@@ -178,7 +211,7 @@ def split_evidence(evidence: Any) -> list[tuple[str, int, Collection[Any]]]:
     else:
         raise build_field_error("evidence", "a list of IDs or an object of lists by kind", evidence)
     id_count = sum(len(ids) for _, _, ids in id_lists)
-    if id_count == 0:
+    if id_count == 0 and not can_be_empty:
         raise build_field_error("evidence", "non-empty", evidence)
     check_limit("evidence", id_count, limits.MAX_IDS_PER_RECORD, "IDs")
     return [id_list for id_list in id_lists if len(id_list[2])]

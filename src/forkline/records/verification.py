@@ -47,7 +47,6 @@ def _encode_names(sections: canonical.Sections) -> bytes:
 
 
 def _encode_again(sections: canonical.Sections) -> bytes:
-    _check_sizes(sections)
     _check_masks(sections.masks)
     *lineage, worker_id = canonical.decode_path(sections)
     return canonical.join_sections(
@@ -69,7 +68,12 @@ def verify_record(stored: bytes) -> None:
     """
     validation.check_limit("record", len(stored), limits.MAX_RECORD_SIZE, "bytes")
     try:
-        expected = _encode_again(canonical.split_sections(stored))
+        sections = canonical.split_sections(stored)
+        _check_sizes(sections)
+        if sections.scores:
+            expected = canonical.encode_fields(canonical.decode_fields(stored))
+        else:
+            expected = _encode_again(sections)
     except InvalidRecordError:
         raise
     except (msgspec.DecodeError, ValueError, struct.error, RecursionError) as error:

@@ -1,0 +1,121 @@
+"""Access from kernels to the names, tags and scores of a stored record. See `layout`.
+
+`data` is a byte array and every offset is an index into it. `is_record_buffer` checks the sizes
+that these functions rely on, and every buffer from a batch or an archive has passed that check.
+
+    _, tags_offset, offset, end = locate_tail(data, record_offset)
+    while offset < end:
+        name_offset, name_size, is_pass_fail, value_count, next_offset = read_column(
+            data, offset, key_count
+        )
+        expand_column(data, record_offset, offset, counts, values)
+        offset = next_offset
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkline.records.intrinsics import (
+    Bytes,
+    compile_inline,
+    compile_kernel,
+    load_float,
+    load_uint16,
+    load_uint32,
+)
+from forkline.records.layout import (
+    COLUMN_HEADER_SIZE,
+    EVIDENCE_COUNT_OFFSET,
+    KEY_SIZE,
+    KEYS_OFFSET,
+    PASS_FAIL_BITS,
+    PATH_SIZE_OFFSET,
+    SCORED_VERSION,
+    TAIL_HEADER_SIZE,
+    TAIL_SIZE_OFFSET,
+    TEST_CASE_MASK,
+    VERSION_OFFSET,
+)
+from forkline.records.message_pack import read_container, skip_element
+
+
+@compile_inline
+def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
+    """Return the offsets of a record's names, tags and scores, and of the end of its scores.
+
+    A section that the record lacks is empty: its offset equals the next.
+    """
+    key_count = load_uint32(data, record_offset + EVIDENCE_COUNT_OFFSET)
+    path_size = load_uint32(data, record_offset + PATH_SIZE_OFFSET)
+    start = record_offset + KEYS_OFFSET + key_count * (KEY_SIZE + 1) + path_size
+    end = start + load_uint32(data, record_offset + TAIL_SIZE_OFFSET)
+    if load_uint32(data, record_offset + VERSION_OFFSET) != SCORED_VERSION:
+        return start, end, end, end
+    tags_offset = start + TAIL_HEADER_SIZE + load_uint32(data, start)
+    return start + TAIL_HEADER_SIZE, tags_offset, tags_offset + load_uint32(data, start + 4), end
+
+
+@compile_inline
+def read_column(data: Bytes, offset: int, key_count: int) -> tuple[int, int, bool, int, int]:
+    """Describe the column at `offset`, of a record with `key_count` keys.
+
+    Returns:
+        The offset and size of the metric's name in UTF-8; whether every score is 0 or 1; the
+        number of scores; and the offset of the next column.
+    """
+    value_count, repeat_count = load_uint32(data, offset), load_uint16(data, offset + 4)
+    name_offset, name_size = offset + COLUMN_HEADER_SIZE, load_uint16(data, offset + 6)
+    is_pass_fail = data[offset + 8] == PASS_FAIL_BITS
+    values_offset = name_offset + name_size + (0 if repeat_count else 2 * key_count)
+    values_size = (value_count + 7) >> 3 if is_pass_fail else 8 * value_count
+    return name_offset, name_size, is_pass_fail, value_count, values_offset + values_size
+
+
+@compile_kernel
+def expand_column(
+    data: Bytes,
+    record_offset: int,
+    offset: int,
+    counts: NDArray[np.int32],
+    values: NDArray[np.float64],
+) -> None:
+    """Write each key's number of scores to `counts`, and all the scores to `values`, in key order.
+
+    `counts` needs an element for each key of the record, and `values` one for each score.
+    """
+    key_count = load_uint32(data, record_offset + EVIDENCE_COUNT_OFFSET)
+    name_offset, name_size, is_pass_fail, value_count, _ = read_column(data, offset, key_count)
+    repeat_count, position = load_uint16(data, offset + 4), name_offset + name_size
+    if repeat_count:
+        masks = data[record_offset + KEYS_OFFSET + key_count * KEY_SIZE :]
+        for index in range(key_count):
+            counts[index] = repeat_count if masks[index] & TEST_CASE_MASK else 0
+    else:
+        for index in range(key_count):
+            counts[index] = load_uint16(data, position + 2 * index)
+        position += 2 * key_count
+    if is_pass_fail:
+        bits = data[position:]
+        for index in range(value_count):
+            values[index] = (bits[index >> 3] >> (index & 7)) & 1
+    else:
+        for index in range(value_count):
+            values[index] = load_float(data, position + 8 * index)
+
+
+@compile_kernel
+def locate_elements(data: Bytes, offset: int, end: int, offsets: NDArray[np.int64]) -> bool:
+    """Locate each key's element in the non-empty names or tags section `data[offset:end]`.
+
+    The MessagePack value of key i is `data[offsets[i] : offsets[i + 1]]`: nil (one byte), a string
+    or a map. Equal names or tags have equal bytes. `offsets` needs an element for each key and one
+    more. Returns whether the section is well-formed.
+    """
+    count, offset = read_container(data, offset, end)
+    if not 0 <= count < len(offsets):
+        return False
+    for index in range(count):
+        offsets[index] = offset
+        offset = skip_element(data, offset, end)
+    offsets[count] = offset
+    return offset == end
