@@ -5,7 +5,8 @@ import itertools
 
 import pytest
 
-from forkline.errors import CorruptDataError
+import forkline.importers
+from forkline.errors import CorruptDataError, InvalidRecordError
 from forkline.records import archive
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
 from tests.records.factories import make_fields, make_stored_records
@@ -73,3 +74,23 @@ def test_full_verification_detects_a_record_damaged_before_writing(path):
     assert archive.verify_checksums(path) == info
     with pytest.raises(CorruptDataError, match="another record ID"):
         archive.verify_archive(path)
+
+
+def test_description_is_stored_and_checksummed(path):
+    records = make_stored_records(2, shared_count=1, unique_count=1)
+    archive.write_archive(path, records, description=b"configuration")
+    assert archive.read_description(path) == b"configuration"
+    assert read_records(path) == records
+    path.write_bytes(path.read_bytes().replace(b"configuration", b"Configuration"))
+    for read in (archive.read_description, archive.verify_checksums, archive.verify_archive):
+        with pytest.raises(CorruptDataError, match="checksum"):
+            read(path)
+
+
+def test_archive_is_read_as_a_record_file(path):
+    records = make_stored_records(5, shared_count=1, unique_count=1)
+    archive.write_archive(path, records)
+    assert list(forkline.importers.read_records(path)) == records
+    path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(InvalidRecordError, match=r"run\.archive: archive is damaged"):
+        list(forkline.importers.read_records(path))

@@ -10,6 +10,11 @@ from tests.server.harness import make_record
 RUN = "/v1/runs/{run_id}"
 NODE = "/v1/cluster/nodes/{node_name}"
 RECORDS = [make_record(index) | {"lineage": ["root", f"fork-{index % 2}"]} for index in range(4)]
+SCORED = {
+    "worker_id": RECORDS[0]["worker_id"],
+    "scores": {"a": True, "b": [1, 0], "c": {"score": 1, "cost": [0.03]}},
+    "tags": {"a": {"repo": "django"}},
+}
 
 # Method, path, expected status and request options, in order.
 CALLS = [
@@ -26,6 +31,10 @@ CALLS = [
     ("post", f"{RUN}/records", 422, {"json": RECORDS[0] | {"precision": 0}}),
     ("post", f"{RUN}/records", 422, {"json": RECORDS[0] | {"score": 1}}),
     ("post", f"{RUN}/records", 422, {"json": RECORDS[0] | {"sample_count": 0}}),
+    ("post", f"{RUN}/records", 200, {"json": SCORED}),
+    ("post", f"{RUN}/records", 422, {"json": SCORED | {"scores": None, "tags": None}}),
+    ("post", f"{RUN}/records", 422, {"json": SCORED | {"scores": {"a": "pass"}}}),
+    ("post", f"{RUN}/records", 422, {"json": SCORED | {"tags": {"a": {"repo": 1}}}}),
     ("post", f"{RUN}/seal", 409, {}),
     ("post", f"{RUN}/seal", 422, {"json": {"force": True}}),
     ("post", f"{RUN}/seal", 200, {"json": {"allow_incomplete": True}}),

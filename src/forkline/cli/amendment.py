@@ -10,8 +10,8 @@ from forkline.cli.text import format_count, print_notice
 from forkline.client import Client
 from forkline.client.batches import join_lines
 from forkline.client.request import build_run_path
-from forkline.client.verification import compute_record_set_digest
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
+from forkline.records.set_digest import compute_record_set_digest
 from forkline.results import Result
 
 MAX_NAMED_WORKERS = 10

@@ -1,6 +1,5 @@
 """Everything that one reducer knows about a run: record IDs, one evidence partition, columns."""
 
-import hashlib
 from dataclasses import dataclass, replace
 from functools import cached_property
 
@@ -13,6 +12,7 @@ from forkline.pooling.key_table import KeyTable
 from forkline.pooling.queries import RecordColumns
 from forkline.pooling.record_chunk import WORD_OFFSET, Buffer, RecordChunk, iterate_chunks
 from forkline.pooling.record_table import RecordTable
+from forkline.records.set_digest import hash_sorted_ids
 
 
 @dataclass(frozen=True)
@@ -25,7 +25,7 @@ class RecordOrder:
     @cached_property
     def digest(self) -> str:
         """The `record_set_digest`."""
-        return hashlib.sha256(self.record_ids.data).hexdigest()
+        return hash_sorted_ids(self.record_ids.data)
 
 
 class RunIndex:

@@ -7,7 +7,6 @@ ordinal of the earlier copy is listed as superseded; readers skip it.
 Every reader raises `CorruptDataError` for a damaged file.
 """
 
-import hashlib
 import os
 import tempfile
 from array import array
@@ -25,11 +24,13 @@ from forkline.records.canonical import compute_record_id
 from forkline.records.dictionary import BlockDecoder, BlockEncoder
 from forkline.records.encoding import Buffer, get_metadata, iterate_record_views, rank_metadata
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.set_digest import hash_sorted_ids
 
 __all__ = [
     "ArchiveInfo",
     "iterate_archive",
     "read_archive_info",
+    "read_description",
     "read_record_ids",
     "verify_archive",
     "verify_checksums",
@@ -91,27 +92,33 @@ def _join_sorted(record_ids: bytes | bytearray) -> bytes:
     return np.sort(np.frombuffer(record_ids, f"S{RECORD_ID_SIZE}")).tobytes()
 
 
-def write_archive(path: str | Path, record_buffers: Iterable[Buffer]) -> ArchiveInfo:
+def write_archive(
+    path: str | Path, record_buffers: Iterable[Buffer], description: bytes = b""
+) -> ArchiveInfo:
     """Write the distinct records of `record_buffers` to `path` and fsync the file.
 
     The caller passes a temporary path, renames the file and fsyncs the directory.
+    `description` is stored with a checksum and is not interpreted.
     """
     encoder = BlockEncoder(DICTIONARY_CAPACITY)
     compressor = zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL)
     with open(path, "wb") as file, tempfile.TemporaryFile(dir=Path(path).parent) as metadata_file:
         copies = _CopyFilter(metadata_file)
         file.write(archive_format.HEADER)
+        archive_format.write_frame(file, description)
         for chunk in _iterate_chunks(record_buffers, copies):
             archive_format.write_frame(file, compressor.compress(encoder.encode(chunk)))
         record_count = len(copies.ordinals_by_id)
         id_array = np.fromiter(copies.ordinals_by_id, f"S{RECORD_ID_SIZE}", record_count)
         record_ids = _join_sorted(id_array.tobytes())
-        digest = hashlib.sha256(record_ids).digest()
+        digest = hash_sorted_ids(record_ids)
         superseded = np.array(sorted(copies.superseded_ordinals), _ORDINAL).tobytes()
-        archive_format.write_trailer(file, record_ids, superseded, record_count, digest)
+        archive_format.write_trailer(
+            file, record_ids, superseded, record_count, bytes.fromhex(digest)
+        )
         file.flush()
         os.fsync(file.fileno())
-        return ArchiveInfo(record_count, digest.hex(), file.tell())
+        return ArchiveInfo(record_count, digest, file.tell())
 
 
 def read_archive_info(path: str | Path) -> ArchiveInfo:
@@ -120,11 +127,17 @@ def read_archive_info(path: str | Path) -> ArchiveInfo:
         return FrameReader(file).info
 
 
+def read_description(path: str | Path) -> bytes:
+    """Return the `description` of `write_archive`, without reading the records."""
+    with open(path, "rb") as file:
+        return FrameReader(file).read_description()
+
+
 def _read_record_ids(reader: FrameReader) -> bytes:
     record_ids = reader.read_record_ids()
     if (
         len(record_ids) != reader.info.record_count * RECORD_ID_SIZE
-        or hashlib.sha256(record_ids).hexdigest() != reader.info.record_set_digest
+        or hash_sorted_ids(record_ids) != reader.info.record_set_digest
     ):
         raise reader.build_error("the record IDs do not match the footer")
     return record_ids

@@ -1,7 +1,8 @@
 """The container of an archive: a header, checksummed frames and a footer.
 
     header   magic and version
-    frames   one per chunk of records, then the sorted record IDs, then the superseded ordinals
+    frames   the caller's description (from version 2); one per chunk of records; the sorted
+             record IDs; the superseded ordinals
     footer   a frame of fixed size that locates the last two frames
 
 A frame's checksum is seeded with its offset, so a frame in the wrong position is also corrupt.
@@ -18,7 +19,10 @@ import xxhash
 from forkline.errors import CorruptDataError
 from forkline.records.encoding import Buffer
 
-HEADER = b"\x89FLA" + struct.pack("<I", 1)
+ARCHIVE_MAGIC = b"\x89FLA"
+ARCHIVE_VERSION = 2
+_VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2)}
+HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)
 _FRAME_HEADER = struct.Struct("<QQ")  # payload size, XXH3-64 of the payload
 _FOOTER = struct.Struct("<QQQ32s")  # offsets of the last two frames, record count, set digest
 _FOOTER_FRAME_SIZE = _FRAME_HEADER.size + _FOOTER.size
@@ -56,8 +60,9 @@ class FrameReader:
         self._file = file
         size = os.fstat(file.fileno()).st_size
         header = file.read(len(HEADER))
-        if header != HEADER:
+        if header not in _VERSIONS_BY_HEADER:
             raise self.build_error(f"header is {header!r}, expected {HEADER!r}")
+        self.version = _VERSIONS_BY_HEADER[header]
         self._footer_offset = size - _FOOTER_FRAME_SIZE
         footer = self._read_last_frame(self._footer_offset, size)
         self._ids_offset, self._superseded_offset, record_count, digest = _FOOTER.unpack(footer)
@@ -68,6 +73,10 @@ class FrameReader:
     def build_error(self, reason: str) -> CorruptDataError:
         """Return an error that names the file."""
         return CorruptDataError(f"archive {self._file.name}: {reason}")
+
+    def read_description(self) -> bytes:
+        """Return the payload of the description frame. Version 1 has none."""
+        return self._read_frame(len(HEADER), self._ids_offset) if self.version > 1 else b""
 
     def read_record_ids(self) -> bytes:
         """Return the payload of the record ID frame."""
@@ -80,6 +89,8 @@ class FrameReader:
     def iterate_chunks(self) -> Iterator[bytes]:
         """Yield the payload of each chunk frame."""
         offset = len(HEADER)
+        if self.version > 1:
+            offset += _FRAME_HEADER.size + len(self.read_description())
         while offset < self._ids_offset:
             payload = self._read_frame(offset, self._ids_offset)
             offset += _FRAME_HEADER.size + len(payload)

@@ -2,12 +2,16 @@
 
 import codecs
 import json
+import tempfile
 from collections.abc import Iterable, Iterator
 from functools import partial
 from itertools import chain
 from typing import BinaryIO
 
-from forkline.errors import InvalidRecordError
+from forkline.errors import CorruptDataError, InvalidRecordError
+from forkline.records.archive import iterate_archive, verify_archive
+from forkline.records.archive_format import ARCHIVE_MAGIC
+from forkline.records.encoding import split_records
 from forkline.records.ingest import iterate_partial
 from forkline.records.json_parser import RecordParser
 from forkline.records.partial_format import PARTIAL_MAGIC
@@ -34,11 +38,26 @@ def convert_to_utf8(chunks: Iterator[bytes]) -> Iterator[bytes]:
         raise InvalidRecordError(f"the text is not valid {encoding}: {error}") from None
 
 
+def _iterate_archived_records(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    # An archive is read from its footer, and the input can be a pipe.
+    with tempfile.NamedTemporaryFile() as file:
+        file.writelines(chunks)
+        file.flush()
+        try:
+            verify_archive(file.name)
+        except CorruptDataError as error:
+            raise InvalidRecordError(str(error).replace(file.name, "is damaged")) from None
+        for buffer in iterate_archive(file.name):
+            yield from split_records(buffer)
+
+
 def parse_record_chunks(chunks: Iterable[bytes]) -> Iterator[bytes]:
-    """Yield the stored records of JSON, JSON Lines or an encoded Partial."""
+    """Yield the stored records of JSON, JSON Lines, an encoded Partial or an archive."""
     chunks = iter(chunks)
     first_chunk = next(chunks, b"")
     chunks = chain([first_chunk], chunks)
     if first_chunk.startswith(PARTIAL_MAGIC):
         return iterate_partial(b"".join(chunks))
+    if first_chunk.startswith(ARCHIVE_MAGIC):
+        return _iterate_archived_records(chunks)
     return iter(RecordParser(convert_to_utf8(chunks)))

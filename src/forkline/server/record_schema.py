@@ -1,26 +1,55 @@
 """The shape of a JSON record, for the OpenAPI document. `forkline.records` validates records."""
 
+from collections.abc import Sequence
 from typing import Annotated, Any
 
 import msgspec
 from msgspec import Meta
 
 from forkline.records import limits
+from forkline.records.validation import DERIVED_FIELDS
 from forkline.schema import EvidenceKind
 
 _Id = Annotated[str, Meta(min_length=1, max_length=limits.MAX_ID_LENGTH)]
 _Ids = Annotated[list[_Id], Meta(max_length=limits.MAX_IDS_PER_RECORD)]
+_Score = Annotated[float, Meta(ge=-limits.MAX_ESTIMATE_MAGNITUDE, le=limits.MAX_ESTIMATE_MAGNITUDE)]
+_Precision = Annotated[float, Meta(ge=limits.MIN_PRECISION, le=limits.MAX_PRECISION)]
+_SampleCount = Annotated[int, Meta(ge=1, le=limits.MAX_SAMPLE_COUNT)]
+_Repeats = Annotated[list[_Score | bool], Meta(min_length=1, max_length=limits.MAX_REPEATS)]
+_Metrics = Annotated[
+    dict[_Id, _Score | bool | _Repeats],
+    Meta(min_length=1, max_length=limits.MAX_METRICS_PER_RECORD),
+]
+_Scores = Annotated[
+    dict[_Id, _Score | bool | _Repeats | _Metrics],
+    Meta(min_length=1, max_length=limits.MAX_IDS_PER_RECORD),
+]
+_TagValue = Annotated[str, Meta(max_length=limits.MAX_ID_LENGTH)]
+_Tags = Annotated[dict[_Id, _TagValue], Meta(max_length=limits.MAX_TAG_NAMES_PER_RECORD)]
 
 
 class RecordDocument(msgspec.Struct, forbid_unknown_fields=True):
     """One worker's report. `precision` is 1 / variance of `estimate`."""
 
     worker_id: _Id
-    estimate: Annotated[
-        float, Meta(ge=-limits.MAX_ESTIMATE_MAGNITUDE, le=limits.MAX_ESTIMATE_MAGNITUDE)
-    ]
-    precision: Annotated[float, Meta(ge=limits.MIN_PRECISION, le=limits.MAX_PRECISION)]
-    sample_count: Annotated[int, Meta(ge=1, le=limits.MAX_SAMPLE_COUNT)]
-    evidence: dict[EvidenceKind, _Ids] | _Ids
+    estimate: _Score | None = None
+    precision: _Precision | None = None
+    sample_count: _SampleCount | None = None
+    evidence: dict[EvidenceKind, _Ids] | _Ids | None = None
     lineage: Annotated[list[_Id], Meta(max_length=limits.MAX_LINEAGE_DEPTH)] = []
     metadata: dict[str, Any] | None = None
+    scores: _Scores | None = None
+    tags: dict[_Id, _Tags] | None = None
+
+
+def _require_values(fields: Sequence[str]) -> dict[str, Any]:
+    properties = {field: {"not": {"type": "null"}} for field in fields}
+    return {"required": list(fields), "properties": properties}
+
+
+_REQUIREMENTS = {"anyOf": [_require_values(["scores"]), _require_values(DERIVED_FIELDS)]}
+# msgspec drops the extra schema of a union's member, so it is repeated for the whole union.
+RecordsBody = Annotated[
+    RecordDocument | list[Annotated[RecordDocument, Meta(extra_json_schema=_REQUIREMENTS)]],
+    Meta(extra_json_schema={"allOf": [_REQUIREMENTS]}),
+]

@@ -7,7 +7,7 @@ from forkline.schema import NDJSON_TYPE, Acknowledgement, ClusterStatus, RunConf
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
-from forkline.server.record_schema import RecordDocument
+from forkline.server.record_schema import RecordsBody
 from forkline.server.routing import Route
 
 _RUN = "/v1/runs/{run_id}"
@@ -16,7 +16,7 @@ _MISSING_RUN = (errors.RunNotFoundError, errors.RunDeletedError)
 
 SUBMIT_ROUTE: Route[handlers.Backend] = Route(
     "POST", f"{_RUN}/records", handlers.submit_records, "submit",
-    body_type=RecordDocument | list[RecordDocument], max_body_size=MAX_BODY_SIZE,
+    body_type=RecordsBody, max_body_size=MAX_BODY_SIZE,
     response_type=Acknowledgement,
     errors=(*_MISSING_RUN, errors.InvalidRecordError, errors.RunSealedError,
             errors.StorageFullError),

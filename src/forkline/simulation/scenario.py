@@ -10,8 +10,8 @@ import numpy as np
 
 from forkline.client import AsyncClient
 from forkline.client.batches import join_lines
-from forkline.client.verification import compute_record_set_digest
 from forkline.errors import RunExistsError, RunSealedError
+from forkline.records.set_digest import compute_record_set_digest
 from forkline.results import Result
 from forkline.schema import DEFAULT_CONFIDENCE
 from forkline.simulation.fleet import Acknowledgements, run_fleet

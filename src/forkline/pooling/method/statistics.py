@@ -1,7 +1,5 @@
 """Builds the `Result` of a record set."""
 
-import hashlib
-
 import msgspec
 import numpy as np
 
@@ -20,6 +18,7 @@ from forkline.pooling.method.interval import (
     compute_margins,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import METHOD_VERSION, Disagreement, NaiveEstimate, Result
 
 # Below this fraction of the discounts' sum, the expected Q is rounding error.
@@ -46,7 +45,7 @@ def build_empty_result(columns: RecordColumns) -> Result:
         reexecuted_worker_count=int(np.count_nonzero(records_per_worker > 1)),
         expected_workers=None,
         is_incomplete=False,
-        record_set_digest=hashlib.sha256(columns.record_ids.tobytes()).hexdigest(),
+        record_set_digest=hash_sorted_ids(columns.record_ids.tobytes()),
         estimate=None,
         interval=None,
         evidence_interval=None,
