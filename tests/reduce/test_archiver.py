@@ -30,6 +30,10 @@ def test_archive_replaces_the_log(tmp_path, records):
 
     async def run():
         async with cluster.start() as client:
+            with pytest.raises(UnavailableError, match="abandoned"):
+                await client.build_archive(closed, str(path))
+            assert not path.exists()
+            path.touch()
             digest = await client.build_archive(closed, str(path))
             assert digest == json.loads(expected_result)["record_set_digest"]
             assert await client.verify_archive(str(path)) == digest

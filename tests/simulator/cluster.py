@@ -8,14 +8,17 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
+from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
 from forkline.metadata.registry import Registry
+from forkline.reduce.client import ReducerClient
+from forkline.reduce.messages import Ping
 from forkline.replication.messages import GetStatus
 from forkline.replication.reconciler import SupersededError
-from forkline.rpc.transport import REPLICA_ROLE, Handlers
+from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
 from forkline.service.cluster import ClusterService
 from forkline.service.replica_node import run_replica_node
@@ -27,11 +30,12 @@ from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import ProcessLoop, Scheduler
 from tests.simulator.metadata import METADATA_NAME, MetadataServer, SimulatedStore
 from tests.simulator.network import Network, Server, SimulatedTransport
-from tests.simulator.reducers import SimulatedReducers
+from tests.simulator.reducers import SimulatedReducer
 
 CLUSTER_ID = b"simulated"
 RESERVED_DISK_BYTES = MIB
 UNIX_TIME_AT_START = 1_800_000_000
+REDUCER_ROLES = (f"{REDUCER_ROLE_PREFIX}0", ARCHIVER_ROLE)
 
 
 @dataclass(frozen=True)
@@ -61,7 +65,6 @@ class Cluster:
         self.metadata = MetadataServer(
             ProcessLoop(self.scheduler, METADATA_NAME), rng, self.checker.check_metadata_writes
         )
-        self.file_systems: dict[str, FileSystem] = {}  # by host
         self.machines: list[Machine] = []  # including replaced ones
         self.nodes: dict[str, Machine] = {}  # the newest machine of each node that is not removed
         # Each is called once, with the machine on which the named event next occurs.
@@ -79,7 +82,6 @@ class Cluster:
         host = node_name if node_name not in self.nodes else f"{node_name}r{len(self.machines)}"
         machine = self.nodes[node_name] = Machine(self, node_name, host)
         self.machines.append(machine)
-        self.file_systems[host] = machine.file_system
         return machine
 
     def notify(self, event: str, process_name: str) -> None:
@@ -106,15 +108,17 @@ class Cluster:
 
 
 class Machine:
-    """A disk, an ingress process and a replica process that is restarted when it fails."""
+    """A disk, an ingress, a reducer that also archives, and a replica that restarts if it fails."""
 
     def __init__(self, cluster: Cluster, node_name: str, host: str) -> None:
         self.node_name = node_name
         self.host = host
         self.replica_name, self.ingress_name = f"{host}.{REPLICA_ROLE}", f"{host}.ingress"
+        self.reducer_name = f"{host}.reducer"
         self.file_system = FileSystem(host, cluster.rng)
         self.ingress: Ingress | None = None
         self.replica_loop: ProcessLoop | None = None
+        self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
         self._cluster = cluster
         self._stop = asyncio.Event()
@@ -140,10 +144,13 @@ class Machine:
             loop.create_task(self._run_replica(loop, self._stop))
         if self.ingress is None:
             loop = self._create_loop(self.ingress_name)
-            context, _, reducers = self._create_devices(loop)
+            context, _ = self._create_devices(loop)
             asyncio._set_running_loop(loop)
-            self.ingress = Ingress(loop, RunService(context, reducers), ClusterService(context))
+            runs = RunService(context, ReducerClient(context))
+            self.ingress = Ingress(loop, runs, ClusterService(context))
             asyncio._set_running_loop(self._cluster.controller)
+        if self.reducer_loop is None:
+            self._start_reducer()
 
     def stop_replica(self) -> None:
         """Ask the replica to stop cleanly. `replica_loop` becomes None when it has."""
@@ -161,13 +168,20 @@ class Machine:
             ingress.loop.kill()
             ingress.loop.check_tasks()
 
+    def kill_reducer(self) -> None:
+        if loop := self.reducer_loop:
+            self.reducer_loop = None
+            loop.kill()
+            loop.check_tasks()
+
     def lose_power(self) -> None:
+        self.kill_reducer()
         self.kill_ingress()
         self.kill_replica()
         self.file_system.lose_power()
 
     def list_loops(self) -> list[ProcessLoop]:
-        loops = (self.replica_loop, self.ingress and self.ingress.loop)
+        loops = (self.replica_loop, self.reducer_loop, self.ingress and self.ingress.loop)
         return [loop for loop in loops if loop]
 
     def list_other_machines(self) -> list["Machine"]:
@@ -199,9 +213,18 @@ class Machine:
     def _create_loop(self, name: str) -> ProcessLoop:
         return ProcessLoop(self._cluster.scheduler, name, self._cluster.rng.randrange(10_000))
 
-    def _create_devices(
-        self, loop: ProcessLoop
-    ) -> tuple[NodeContext, SimulatedDisk, SimulatedReducers]:
+    def _start_reducer(self) -> None:
+        cluster = self._cluster
+        loop = self.reducer_loop = self._create_loop(self.reducer_name)
+        max_delay_seconds = cluster.options.max_reducer_delay_seconds
+        loop.draw_thread_seconds = lambda: max_delay_seconds * cluster.rng.random() ** 8
+        reducer = SimulatedReducer(*self._create_devices(loop), self.file_system)
+        handlers = reducer.get_handlers()
+        cluster.network.servers[loop.name] = Server(cluster.network, loop, handlers)
+        # A real reducer polls its replica, and so has a connection before its first request.
+        loop.create_task(retry_until_available(lambda: handlers[Ping](Ping())))
+
+    def _create_devices(self, loop: ProcessLoop) -> tuple[NodeContext, SimulatedDisk]:
         cluster = self._cluster
         registry = Registry(SimulatedStore(cluster.metadata, cluster.network, loop))
         directory = NodeDirectory(registry)
@@ -217,8 +240,7 @@ class Machine:
         disk = SimulatedDisk(
             self.file_system, loop, cluster.controller, cluster.rng, self._handle_disk_event
         )
-        delay_seconds = cluster.options.max_reducer_delay_seconds
-        return context, disk, SimulatedReducers(context, disk, cluster.file_systems, delay_seconds)
+        return context, disk
 
     def _handle_disk_event(self, event: str) -> None:
         if event != "interrupted":
@@ -227,13 +249,16 @@ class Machine:
             return
         rng = self._cluster.rng
         self._cluster.record_event("interrupted_disk_operation", self.host)
+        self.kill_reducer()  # the operation may be the archiver's
         rng.choice((self.kill_replica, self.lose_power))()
         self._cluster.controller.call_later(0.3 * rng.random() ** 3, self.start)
 
     async def _run_replica(self, loop: ProcessLoop, stop: asyncio.Event) -> None:
         cluster = self._cluster
-        context, disk, reducers = self._create_devices(loop)
-        node = Node(name=self.node_name, url=self.host, addresses={REPLICA_ROLE: (self.host, 0)})
+        context, disk = self._create_devices(loop)
+        addresses = {REPLICA_ROLE: (self.replica_name, 0)}
+        addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
+        node = Node(name=self.node_name, url=self.host, addresses=addresses)
         log = Log(disk, context.rng, cluster.options.segment_bytes)
 
         @asynccontextmanager
@@ -245,7 +270,7 @@ class Machine:
                 server.is_listening = False  # established connections stay open
 
         try:
-            await run_replica_node(context, node, log, reducers, serve, stop)
+            await run_replica_node(context, node, log, ReducerClient(context), serve, stop)
         except Exception as error:
             if loop.is_alive:
                 cluster.controller.call_soon(self._handle_exit, loop, error)

@@ -83,6 +83,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         self.scheduler = scheduler
         self.name = name
         self.is_alive = True
+        self.draw_thread_seconds: Callable[[], float] = lambda: 0
         self._clock_offset = clock_offset
         self._paused_until = 0.0
         self._ready: list[Handle] = []
@@ -113,6 +114,13 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         task = _NumberedTask(coro, self)
         self._tasks[task] = None
         return task
+
+    def run_in_executor(self, executor: Any, func: Any, *arguments: Any) -> asyncio.Future[Any]:
+        async def run_later() -> Any:
+            await asyncio.sleep(self.draw_thread_seconds())
+            return func(*arguments)
+
+        return self.create_task(run_later())
 
     def get_debug(self) -> bool:
         return False

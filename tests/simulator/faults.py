@@ -15,7 +15,7 @@ from tests.simulator.workload import Workload
 
 
 def list_process_names(machines: Iterable[Machine]) -> list[str]:
-    return [name for m in machines for name in (m.replica_name, m.ingress_name)]
+    return [name for m in machines for name in (m.replica_name, m.ingress_name, m.reducer_name)]
 
 
 class FaultInjector:
@@ -52,6 +52,10 @@ class FaultInjector:
 
     def kill_process(self, machine: Machine) -> None:
         self._rng.choice((machine.kill_ingress, machine.kill_replica, machine.kill_replica))()
+        self._restart_later(machine)
+
+    def kill_reducer(self, machine: Machine) -> None:
+        machine.kill_reducer()
         self._restart_later(machine)
 
     def cut_power(self, machine: Machine) -> None:
@@ -121,7 +125,7 @@ class FaultInjector:
         """Cut or delay one direction between a process and some others."""
         names = list_process_names(self._cluster.machines)
         sides = [
-            [self._rng.choice((machine.replica_name, machine.ingress_name))],
+            [self._rng.choice(list_process_names([machine]))],
             self._rng.sample(names, self._rng.randint(1, len(names))),
         ]
         self._rng.shuffle(sides)

@@ -13,7 +13,7 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.metadata.directory import NodeDirectory
-from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, R, Request
+from forkline.rpc.transport import Endpoint, Handlers, R, Request
 from tests.simulator.disk import resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 
@@ -131,7 +131,7 @@ class SimulatedTransport:
         self.loop = loop
         self._network = network
         self._directory = directory
-        self._servers: dict[str, Server] = {}  # the established connections, by node name
+        self._servers: dict[Endpoint, Server] = {}  # the established connections
 
     def call(
         self, endpoint: Endpoint, request: Request, reply_type: type[R], timeout_seconds: float
@@ -141,7 +141,7 @@ class SimulatedTransport:
         timer = self.loop.call_later(timeout_seconds, self._fail, endpoint, future, "timed out")
         call = _Call(self, future, timer, type(request).__name__, reply_type)
         body = msgspec.msgpack.encode(request)
-        server = self._servers.get(endpoint.node)
+        server = self._servers.get(endpoint)
         if server is not None and server.loop.is_alive:
             self._send(server, call, body)
         elif self.loop.is_alive:
@@ -150,13 +150,14 @@ class SimulatedTransport:
 
     async def _connect(self, endpoint: Endpoint, call: _Call, body: bytes) -> None:
         try:
-            host, _ = (await self._directory.get_node(endpoint.node)).addresses[REPLICA_ROLE]
+            node = await self._directory.get_node(endpoint.node)
         except UnavailableError as error:
             resolve_future(call.future, error)
             return
-        server = self._network.servers.get(f"{host}.{REPLICA_ROLE}")
+        process_name, _ = node.addresses.get(endpoint.role, ("", 0))
+        server = self._network.servers.get(process_name)
         if server is not None and server.is_listening and server.loop.is_alive:
-            self._servers[endpoint.node] = server
+            self._servers[endpoint] = server
             self._send(server, call, body)
         else:
             call.timer.cancel()
@@ -170,7 +171,7 @@ class SimulatedTransport:
             self._network.notify(f"send {call.kind}", self.loop.name)
 
     def _fail(self, endpoint: Endpoint, future: asyncio.Future[Any], reason: str) -> None:
-        self._servers.pop(endpoint.node, None)
+        self._servers.pop(endpoint, None)
         resolve_future(future, UnavailableError(f"{endpoint.node}: {reason}"))
 
 

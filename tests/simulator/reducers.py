@@ -1,20 +1,22 @@
-"""Small records, and `Reducers` that read them from the replicas' disks without pooling them."""
+"""Small records, and a reducer that reads them from its node's disk without pooling them.
+
+Callers reach it through production's `ReducerClient`, with its failover, pings and hedging.
+"""
 
 import asyncio
-import functools
 import hashlib
 import struct
-from collections.abc import AsyncIterator, Collection, Iterable, Mapping
-from typing import Literal
+from collections.abc import Collection, Iterable
 
 import msgspec
 
 from forkline.context import NodeContext
-from forkline.errors import CorruptDataError, ForklineError, UnavailableError
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.replication.messages import Locate, Location, ReportCorruption
+from forkline.reduce import messages
+from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.replication.reducers import RecordCounts, Selection
-from forkline.rpc.transport import Endpoint
+from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
 from forkline.storage.extents import EXTENT
 from forkline.storage.segment import compute_checksum
@@ -22,7 +24,6 @@ from tests.simulator.disk import File, FileSystem
 
 RECORD = struct.Struct(f"<{RECORD_ID_SIZE}sQ")  # record ID, worker number
 ARCHIVE_CHECKSUM_SIZE = 8
-LOCATE_TIMEOUT_SECONDS = 0.3
 
 
 class Document(msgspec.Struct):
@@ -41,8 +42,8 @@ def create_record(run_id: str, worker_number: int, attempt: int = 0) -> bytes:
     return RECORD.pack(record_id, worker_number)
 
 
-def split_records(buffer: bytes) -> list[bytes]:
-    return [buffer[offset : offset + RECORD.size] for offset in range(0, len(buffer), RECORD.size)]
+def split_records(buffer: bytes, size: int = RECORD.size) -> list[bytes]:
+    return [buffer[offset : offset + size] for offset in range(0, len(buffer), size)]
 
 
 def list_record_ids(records: Iterable[bytes]) -> list[bytes]:
@@ -65,97 +66,98 @@ def decode_archive(content: bytes) -> list[bytes]:
     return split_records(buffer)
 
 
-class SimulatedReducers:
-    """Runs in the calling process, and has no cache, so every answer comes from a disk."""
+class SimulatedReducer:
+    """The handlers of a node's reducer and archiver, on production's `LocalStorage`.
 
-    def __init__(
-        self,
-        context: NodeContext,
-        disk: Disk,
-        file_systems: Mapping[str, FileSystem],
-        max_delay_seconds: float,
-    ) -> None:
-        self._max_delay_seconds = max_delay_seconds
-        self._context = context
+    It has no cache, so every answer comes from its own machine's disk.
+    """
+
+    def __init__(self, context: NodeContext, disk: Disk, file_system: FileSystem) -> None:
+        self._rng = context.rng
         self._disk = disk
-        self._file_systems = file_systems
+        self._file_system = file_system
+        self._storage = LocalStorage(context)
+        self._exports: dict[messages.ReadExport, list[bytes]] = {}  # the records that remain
 
-    async def count_records(self, selection: Selection) -> RecordCounts:
-        return count_records(await self._read_any(selection))
+    def get_handlers(self) -> Handlers:
+        return {
+            messages.Ping: self._storage.answer_ping,
+            messages.CountSelection: self.count_selection,
+            messages.ComputeDocument: self.compute_document,
+            messages.ListRecordIds: self.list_record_ids,
+            messages.FindMissing: self.find_missing,
+            messages.BuildArchive: self.build_archive,
+            messages.VerifyArchive: self.verify_archive,
+            messages.OpenExport: self.open_export,
+            messages.ReadExport: self.read_export,
+        }
 
-    async def compute_result(
-        self, selection: Selection, state: Literal["provisional", "sealed"]
-    ) -> bytes:
-        records = await self._read_any(selection)
+    async def count_selection(self, request: messages.CountSelection) -> RecordCounts:
+        return count_records(await self._read_records(request.selection))
+
+    async def compute_document(self, request: messages.ComputeDocument) -> bytes:
+        records = await self._read_records(request.selection)
         counts = msgspec.structs.asdict(count_records(records))
-        return msgspec.json.encode({"state": state, **counts, "records": records})
+        return msgspec.json.encode({"state": request.state, **counts, "records": records})
 
-    compute_explanation = compute_result
+    async def list_record_ids(self, request: messages.ListRecordIds) -> bytes:
+        return b"".join(list_record_ids(await self._read_records(request.selection)))
 
-    async def list_record_ids(self, selection: Selection) -> bytes:
-        return b"".join(list_record_ids(await self._read_any(selection)))
+    async def find_missing(self, request: messages.FindMissing) -> list[bytes]:
+        present_ids = set(list_record_ids(await self._read_records(request.selection)))
+        return [record_id for record_id in request.record_ids if record_id not in present_ids]
 
-    async def find_missing(self, selection: Selection, record_ids: list[bytes]) -> list[bytes]:
-        present_ids = set(list_record_ids(await self._read_any(selection)))
-        return [record_id for record_id in record_ids if record_id not in present_ids]
+    async def build_archive(self, request: messages.BuildArchive) -> str:
+        content = encode_archive(b"".join(await self._read_records(request.selection)))
+        path = request.path.partition("/")[2]
 
-    async def export_records(self, selection: Selection) -> AsyncIterator[bytes]:
-        yield b"".join(await self._read_any(selection))
+        def write_archive() -> None:
+            self._disk.get_size(path)  # fails if the caller has abandoned the build
+            self._disk.write(path, 0, [content])
 
-    async def build_archive(self, selection: Selection, path: str) -> str:
-        records = await self._read_node(self._context.settings.name, selection)
-        content = encode_archive(b"".join(records))
         try:
-            write = functools.partial(self._disk.write, path.partition("/")[2], 0, [content])
-            await self._disk.run(write)
+            await self._disk.run(write_archive)
         except OSError as error:
             raise UnavailableError(f"the archiver cannot write {path}: {error}") from error
-        return await self.verify_archive(path)
+        return await self.verify_archive(messages.VerifyArchive(request.path))
 
-    async def verify_archive(self, path: str) -> str:
-        await self._wait_for_reducer()
-        return count_records(decode_archive(self._read_file(path))).record_set_digest
+    async def verify_archive(self, request: messages.VerifyArchive) -> str:
+        content = await asyncio.to_thread(self._read_file, request.path)
+        return count_records(decode_archive(content)).record_set_digest
 
-    async def _read_any(self, selection: Selection) -> list[bytes]:
-        replicas = list(selection.stream.replicas)
-        self._context.rng.shuffle(replicas)
-        causes = []
-        for node in sorted(replicas, key=lambda name: name not in selection.holders):
-            try:
-                return await self._read_node(node, selection)
-            except ForklineError as error:
-                causes.append(str(error))
-        raise UnavailableError("; ".join(causes))
+    async def open_export(self, request: messages.OpenExport) -> bytes:
+        exported_ids = set(split_records(request.exported_ids, RECORD_ID_SIZE))
+        records = await self._read_records(request.selection)
+        self._rng.shuffle(records)  # each replica stores the records in an order of its own
+        export_id = self._rng.randbytes(16)
+        records = [record for record in records if record[:RECORD_ID_SIZE] not in exported_ids]
+        self._exports[messages.ReadExport(export_id, 0)] = records
+        return export_id
 
-    async def _read_node(self, node: str, selection: Selection) -> list[bytes]:
-        call = self._context.transport.call
-        request = Locate(selection.stream, selection.batches, selection.holders)
-        for _ in range(2):
-            location = await call(Endpoint(node), request, Location, LOCATE_TIMEOUT_SECONDS)
-            await self._wait_for_reducer()
-            try:
-                return sorted(set(self._read_location(location)))
-            except CorruptDataError:
-                continue
-        report = ReportCorruption(selection.stream.stream_id)
-        call(Endpoint(node), report, object, LOCATE_TIMEOUT_SECONDS)
-        raise UnavailableError(f"{node} has a damaged copy of {report.stream_id!r}")
+    async def read_export(self, request: messages.ReadExport) -> messages.ExportPage | None:
+        if request not in self._exports:
+            raise UnavailableError("the export has expired")
+        records = self._exports.pop(request)
+        if not records:
+            return None
+        page_size = self._rng.randint(1, len(records))
+        next_request = messages.ReadExport(request.export_id, request.page_index + 1)
+        page, self._exports[next_request] = records[:page_size], records[page_size:]
+        return messages.ExportPage(b"".join(page), b"".join(list_record_ids(page)))
 
-    def _read_location(self, location: Location) -> list[bytes]:
-        if location.extents is None:
-            assert location.archive_path is not None
-            return decode_archive(self._read_file(location.archive_path))
-        records = []
-        for number, offset, size, _, checksum in EXTENT.iter_unpack(location.extents.table):
-            data = self._read_file(location.extents.segment_paths[number])[offset : offset + size]
+    async def _read_records(self, selection: Selection) -> list[bytes]:
+        return await self._storage.read_stream(selection, selection.batches, self._read_files)
+
+    def _read_files(self, files: StreamFiles) -> list[bytes]:
+        if files.archive_path is not None:
+            return decode_archive(self._read_file(files.archive_path))
+        records: set[bytes] = set()
+        for number, offset, size, _, checksum in EXTENT.iter_unpack(files.extent_table):
+            data = self._read_file(files.segment_paths[number])[offset : offset + size]
             if compute_checksum(data) != checksum:
                 raise CorruptDataError("a batch fails its checksum")
-            records += split_records(data)
-        return records
+            records.update(split_records(data))
+        return sorted(records)
 
     def _read_file(self, absolute_path: str) -> bytes:
-        host, _, path = absolute_path.partition("/")
-        return self._file_systems[host].files.get(path, File()).cached
-
-    async def _wait_for_reducer(self) -> None:
-        await asyncio.sleep(self._max_delay_seconds * self._context.rng.random() ** 8)
+        return self._file_system.files.get(absolute_path.partition("/")[2], File()).cached

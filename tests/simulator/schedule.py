@@ -17,6 +17,7 @@ TRIGGER_EVENTS = (
     *("receive Append", "reply Append", "reply ListBatches", "reply StoreBatches"),
     *("send ListBatches", "send StoreBatches", "send Locate", "send Survey", "send FetchBatches"),
     *("send ReadArchive", "reply CheckArchive", "send ApplyRun", "commit"),
+    *("receive ComputeDocument", "reply ComputeDocument", "reply ReadExport", "send BuildArchive"),
     *("rename archive", "rename spare", "rename segment"),
 )
 
@@ -140,7 +141,8 @@ class FaultSchedule:
     def _list_single_faults(self) -> list[Fault]:
         f = self._faults
         return [
-            *(f.kill_process, f.cut_power, f.cut_all_power, f.stop_cleanly, f.pause),
+            *(f.kill_process, f.kill_reducer, f.cut_power, f.cut_all_power),
+            *(f.stop_cleanly, f.pause),
             *(f.interrupt_write, f.fail_write, f.slow_disk, f.fill_disk),
             *(f.wipe_disk, f.roll_back_disk, f.roll_back_stopped, f.flip_bit, f.replace_machine),
             *(f.block_links, f.split_network, f.block_metadata),

@@ -4,6 +4,7 @@ import asyncio
 import random
 from collections.abc import Awaitable, Callable
 
+from forkline.reduce.placement import list_candidate_nodes
 from forkline.schema import RunConfig
 from tests.simulator import progress
 from tests.simulator.client import RunClient
@@ -27,7 +28,9 @@ class Script:
         self.checker = self.client.checker
 
     def list_replicas(self) -> list[Machine]:
-        return [self.cluster.nodes[name] for name in self.checker.stored.streams[0].replicas]
+        """Return the run's machines, in the order in which their reducers are asked."""
+        names = list_candidate_nodes(self.checker.stored.streams[0], 0)
+        return [self.cluster.nodes[name] for name in names]
 
     def block(
         self,

@@ -8,6 +8,7 @@ import random
 from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
+from forkline.reduce import client, liveness, local_storage
 from forkline.replication import archiver, reconciler, repair, replica
 from forkline.service import maintenance, replica_node, runs, submissions
 from forkline.storage import batch_store, log
@@ -25,6 +26,10 @@ SHORT_DELAYS = {
     (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
+    (client, "ARCHIVE_TIMEOUT_SECONDS"): 1.0,
+    (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
+    (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
+    (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
     (log, "SPARE_LIFETIME_SECONDS"): 1.0,
     (maintenance, "LATE_STREAM_SECONDS"): 0.2,
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,

@@ -76,7 +76,7 @@ def test_read_that_meets_a_fence_waits_for_the_seal():
         a, b, c = script.list_replicas()
         await leave_on_one_replica(script, holder=c, writer=a)
         script.block("ListBatches", sources=[b], targets=[c])
-        reduce = script.block("Locate", sources=[b], is_holding=True)
+        reduce = script.block("ComputeDocument", sources=[b], is_holding=True)
         seal = script.client.seal(b)
         await wait_one_step()
         script.block("ListBatches", sources=[c], targets=[a])
@@ -122,7 +122,7 @@ def test_fence_survives_a_restart():
         for kind in ("ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun", "reply list"):
             script.block(kind, targets=[c])
         assert await script.client.seal(b) == "ok"
-        script.block("Locate", sources=[a])
+        script.block("ComputeDocument", sources=[a])
         script.block("Append", targets=[b])
         await script.restart(a)
         submission = script.client.submit(c, [RECORD])

@@ -2,10 +2,13 @@
 
 import asyncio
 import errno
+import os
 import secrets
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from pathlib import Path
 
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.metadata.model import Stream
@@ -31,7 +34,7 @@ class _Export:
 class Archiver:
     def __init__(self, storage: LocalStorage) -> None:
         self._storage = storage
-        self._exports: dict[bytes, _Export] = {}  # those that wait for a `ReadExport`
+        self._exports: dict[ReadExport, _Export] = {}  # by the request that each waits for
 
     async def build_archive(self, request: BuildArchive) -> str:
         def write_archive(files: StreamFiles) -> str:
@@ -44,7 +47,8 @@ class Archiver:
             return archive.verify_archive(request.path).record_set_digest
 
         selection = request.selection
-        return await self._storage.read_stream(selection, selection.batches, write_archive)
+        with _hold_caller_file(request.path):
+            return await self._storage.read_stream(selection, selection.batches, write_archive)
 
     async def verify_archive(self, request: VerifyArchive) -> str:
         """Checksums suffice: the archive's builder has decoded and hashed every record."""
@@ -57,13 +61,12 @@ class Archiver:
     async def open_export(self, request: OpenExport) -> bytes:
         selection, export_id = request.selection, secrets.token_bytes(16)
         files = await self._storage.locate_files(selection, selection.batches)
-        self._suspend_export(
-            export_id, selection.stream, iterate_pages(files, request.exported_ids)
-        )
+        pages = iterate_pages(files, request.exported_ids)
+        self._suspend_export(ReadExport(export_id, 0), selection.stream, pages)
         return export_id
 
     async def read_export(self, request: ReadExport) -> ExportPage | None:
-        export = self._exports.pop(request.export_id, None)
+        export = self._exports.pop(request, None)
         if export is None:
             raise UnavailableError("the export has expired")
         export.expiry_timer.cancel()
@@ -72,18 +75,34 @@ class Archiver:
         except (CorruptDataError, OSError) as error:
             raise self._storage.report_corruption(export.stream, error) from None
         if page is not None:
-            self._suspend_export(request.export_id, export.stream, export.pages)
+            next_request = ReadExport(request.export_id, request.page_index + 1)
+            self._suspend_export(next_request, export.stream, export.pages)
         return page
 
     def _suspend_export(
-        self, export_id: bytes, stream: Stream, pages: Iterator[ExportPage]
+        self, next_request: ReadExport, stream: Stream, pages: Iterator[ExportPage]
     ) -> None:
         """Keep an export for its next page. The client of a dropped export opens another."""
         if len(self._exports) >= MAX_OPEN_EXPORTS:
             self._exports.pop(next(iter(self._exports))).expiry_timer.cancel()
         loop = asyncio.get_running_loop()
-        timer = loop.call_later(EXPORT_EXPIRY_SECONDS, self._exports.pop, export_id)
-        self._exports[export_id] = _Export(stream, pages, timer)
+        timer = loop.call_later(EXPORT_EXPIRY_SECONDS, self._exports.pop, next_request)
+        self._exports[next_request] = _Export(stream, pages, timer)
+
+
+@contextmanager
+def _hold_caller_file(path: str) -> Iterator[None]:
+    """Leave nothing at `path` if the caller removes it, as after a timeout or a restart."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY)
+    except FileNotFoundError:
+        raise UnavailableError(f"the build of {path} was abandoned") from None
+    try:
+        yield
+    finally:
+        if os.fstat(descriptor).st_nlink == 0:
+            Path(path).unlink(missing_ok=True)
+        os.close(descriptor)
 
 
 def iterate_pages(files: StreamFiles, exported_ids: bytes) -> Iterator[ExportPage]:

@@ -1,5 +1,6 @@
 """How ingress and replica processes use the reducers and the archiver. Loads no NumPy."""
 
+import itertools
 from collections.abc import AsyncIterator
 from typing import Any, Literal
 
@@ -66,13 +67,16 @@ class ReducerClient:
                 selection.stream, endpoints, request, bytes
             )
             try:
-                while page := await self._dispatcher.call_while_responsive(
-                    endpoint, ReadExport(export_id), _OPTIONAL_PAGE, MAX_EXPORT_SILENCE_SECONDS
-                ):
+                for page_index in itertools.count():
+                    read = ReadExport(export_id, page_index)
+                    page = await self._dispatcher.call_while_responsive(
+                        endpoint, read, _OPTIONAL_PAGE, MAX_EXPORT_SILENCE_SECONDS
+                    )
+                    if page is None:
+                        return
                     exported_ids += page.record_ids
                     failure_count = 0
                     yield page.ndjson
-                return
             except ForklineError:
                 failure_count += 1
                 if failure_count > len(endpoints):

@@ -100,7 +100,10 @@ class PartitionSums(msgspec.Struct, frozen=True):
 
 
 class BuildArchive(Request, frozen=True):
-    """Reply: the record set digest of the archive, as read back from `path`."""
+    """Reply: the record set digest of the archive, as read back from `path`.
+
+    The caller creates the file, and abandons the build by removing it.
+    """
 
     selection: Selection
     path: str
@@ -123,6 +126,7 @@ class ReadExport(Request, frozen=True):
     """Reply: the next `ExportPage`, or None at the end. After a failure, open another export."""
 
     export_id: bytes
+    page_index: int  # a repeated request fails, so that it cannot skip a page
 
 
 class ExportPage(msgspec.Struct, frozen=True):

@@ -155,9 +155,10 @@ class Archiver:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._build_slots:
             if not await self._copy_archive(stream, path):
-                absolute_path = self._archives.disk.get_absolute_path(path)
+                disk = self._archives.disk
+                await disk.run(functools.partial(disk.write, path, 0, []))
                 digest = await self._reducers.build_archive(
-                    select_final(run, stream), absolute_path
+                    select_final(run, stream), disk.get_absolute_path(path)
                 )
                 _check_digest(stream, digest)
 
