@@ -11,7 +11,19 @@ import msgspec
 TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent / ".tools"
 GENERATOR_PATH = TOOLS_DIRECTORY / "bin" / "loadgen"
 EVIDENCE_PATTERNS = ("shared", "inherited", "zipf", "distinct")
+ID_FORMATS = ("sha256", "sha1", "uuid", "base64", "name")
+SCORE_TYPES = ("none", "pass-fail", "graded")
 BUCKET_RATIO = 1.01  # histogram bucket b counts latencies of at most BUCKET_RATIO**b microseconds
+
+
+class Shape(msgspec.Struct, frozen=True, kw_only=True):
+    """How a record is written."""
+
+    ids: str = "sha256"
+    scores: str = "none"
+    noise_fraction: float = 0.0  # of the scores, drawn again by each worker
+    has_tags: bool = False
+    metadata_bytes: int = 0
 
 
 class Stream(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,6 +33,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     records_per_second: float
     worker_count: int
     evidence: tuple[str, ...]
+    shape: Shape = Shape()
     batch_size: int = 1
     read_interval_seconds: float = 0.0  # 0: no provisional reads
     max_run_count: int = 0  # 0: no limit
@@ -43,6 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     start_at: float = 0.0
     max_backlog_seconds: float = 5.0  # the load stops early once a request is this late
     attempt_timeout_seconds: float = 15.0
+    is_chunked: bool = False
     duplicate_fraction: float = 0.05
     leave_runs_open: bool = False
 
@@ -54,6 +68,7 @@ class RunSpec(msgspec.Struct, frozen=True):
     seed: int
     evidence: str
     worker_count: int
+    shape: Shape = Shape()
 
 
 class Series(msgspec.Struct, frozen=True):

@@ -14,7 +14,7 @@ import trustme
 from msgspec.structs import replace
 
 from benchmarks.generator import Stream, generate_load
-from benchmarks.options import build_plan
+from benchmarks.options import build_plan, build_shape
 from benchmarks.system import Node, System, find_free_ports, get_node_cpus, wait_until
 
 ROLES = ("ingress", "replica", "reducer", "archiver")
@@ -41,6 +41,7 @@ def _warm_up(options: argparse.Namespace, system: System) -> None:
         records_per_second=200,
         worker_count=200,
         evidence=("shared", "distinct"),
+        shape=build_shape(options),
         read_interval_seconds=0.5,
     )
     plan = build_plan(options, system, 1)

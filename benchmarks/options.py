@@ -7,7 +7,7 @@ import secrets
 import tempfile
 from pathlib import Path
 
-from benchmarks.generator import EVIDENCE_PATTERNS, Plan, Stream
+from benchmarks.generator import EVIDENCE_PATTERNS, ID_FORMATS, SCORE_TYPES, Plan, Shape, Stream
 from benchmarks.system import System
 
 # Shares of the load. Unequal shares keep the seals of the busy runs from coinciding.
@@ -43,6 +43,12 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--batch-size", type=int, default=DEFAULT_BATCH_SIZE, help="in batch mode")
     add("--connections", type=int, help="for each node; None: 1024, or 64 in batch mode")
     add("--evidence", choices=(*EVIDENCE_PATTERNS, "mixed"), default="shared", help=" ")
+    add("--ids", choices=ID_FORMATS, help="None: name with --scores, else sha256")
+    add("--scores", choices=SCORE_TYPES, default="none", help="per-test scores instead of a mean")
+    add("--noise", type=float, default=0.1, help="fraction of scores that each worker redraws")
+    add("--tags", action="store_true", help="tag each scored test with its repository")
+    add("--metadata-bytes", type=int, default=0, help="in each record")
+    add("--chunked", action="store_true", help="send bodies with chunked transfer coding")
     add("--workers", type=int, default=40_000, help="workers of a run")
     add("--equal-runs", action="store_true", help="give the open runs equal shares of the load")
     add("--read-interval", type=float, default=4.0, help="seconds between reads of an open run")
@@ -66,6 +72,17 @@ def prepare_process(options: argparse.Namespace) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
+def build_shape(options: argparse.Namespace) -> Shape:
+    """Return the record shape in `options`."""
+    return Shape(
+        ids=options.ids or ("sha256" if options.scores == "none" else "name"),
+        scores=options.scores,
+        noise_fraction=options.noise,
+        has_tags=options.tags,
+        metadata_bytes=options.metadata_bytes,
+    )
+
+
 def build_stream(options: argparse.Namespace, label: str, records_per_second: float) -> Stream:
     """Return a stream of runs with the size, evidence and read interval in `options`."""
     return Stream(
@@ -73,6 +90,7 @@ def build_stream(options: argparse.Namespace, label: str, records_per_second: fl
         records_per_second=records_per_second,
         worker_count=options.workers,
         evidence=EVIDENCE_PATTERNS if options.evidence == "mixed" else (options.evidence,),
+        shape=build_shape(options),
         batch_size=options.batch_size if options.mode == "batch" else 1,
         read_interval_seconds=options.read_interval,
     )
@@ -95,5 +113,6 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
         duration_seconds=options.warmup_seconds + options.seconds,
         connection_count=options.connections or (64 if options.mode == "batch" else 1024),
         keep_alive=options.mode != "connect",
+        is_chunked=options.chunked,
         streams=streams,
     )

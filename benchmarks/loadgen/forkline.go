@@ -48,6 +48,9 @@ func (f *forkline) appendRequest(buffer []byte, spec *RunSpec, workers []int) []
 	} else {
 		buffer = append(buffer, "Content-Type: application/x-ndjson\r\n"...)
 	}
+	if f.network.plan.IsChunked {
+		return appendChunkedBody(buffer, spec, workers)
+	}
 	buffer = append(buffer, "Content-Length:           \r\n\r\n"...)
 	bodyStart := len(buffer)
 	for _, worker := range workers {
@@ -56,6 +59,20 @@ func (f *forkline) appendRequest(buffer []byte, spec *RunSpec, workers []int) []
 	length := strconv.AppendInt(make([]byte, 0, contentLengthWidth), int64(len(buffer)-bodyStart), 10)
 	copy(buffer[bodyStart-len("\r\n\r\n")-len(length):], length)
 	return buffer
+}
+
+// appendChunkedBody sends each record as one chunk.
+func appendChunkedBody(buffer []byte, spec *RunSpec, workers []int) []byte {
+	buffer = append(buffer, "Transfer-Encoding: chunked\r\n\r\n"...)
+	for _, worker := range workers {
+		buffer = append(buffer, "000000\r\n"...)
+		start := len(buffer)
+		buffer = appendJSONRecord(buffer, spec, worker)
+		size := strconv.AppendInt(make([]byte, 0, contentLengthWidth), int64(len(buffer)-start), 16)
+		copy(buffer[start-len("\r\n")-len(size):], size)
+		buffer = append(buffer, "\r\n"...)
+	}
+	return append(buffer, "0\r\n\r\n"...)
 }
 
 func (*forkline) readReply(reader *bufio.Reader) error {

@@ -113,6 +113,7 @@ func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 		Seed:        hashPair(binary.LittleEndian.Uint64(digest[:]), l.plan.Seed),
 		Evidence:    stream.Evidence[(streamIndex+serial)%len(stream.Evidence)],
 		WorkerCount: stream.WorkerCount,
+		Shape:       stream.Shape,
 	}}
 	r.endpoints = l.network.getEndpoints(l.target.createRun(&r.RunSpec))
 	output <- r

@@ -30,6 +30,7 @@ type Plan struct {
 	AttemptTimeoutSeconds float64  `json:"attempt_timeout_seconds"`
 	ConnectionCount       int      `json:"connection_count"` // for each URL
 	KeepAlive             bool     `json:"keep_alive"`
+	IsChunked             bool     `json:"is_chunked"`
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
 	Streams               []Stream `json:"streams"`
@@ -42,6 +43,7 @@ type Stream struct {
 	BatchSize           int      `json:"batch_size"`
 	WorkerCount         int      `json:"worker_count"`
 	Evidence            []string `json:"evidence"` // successive runs cycle through these patterns
+	Shape               Shape    `json:"shape"`
 	ReadIntervalSeconds float64  `json:"read_interval_seconds"`
 	MaxRunCount         int      `json:"max_run_count"` // 0: no limit
 }

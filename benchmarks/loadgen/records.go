@@ -25,6 +25,7 @@ type RunSpec struct {
 	Seed        uint64 `json:"seed"`
 	Evidence    string `json:"evidence"`
 	WorkerCount int    `json:"worker_count"`
+	Shape       Shape  `json:"shape"`
 }
 
 // record holds each evidence ID as a 64-bit item, which the encoders expand to 256 bits.
@@ -103,31 +104,32 @@ func encodeHex(bits uint64) uint64 {
 	return nibbles + '0'*ones + ((nibbles+6*ones)>>4&ones)*('a'-'0'-10)
 }
 
-// appendIDs starts at a different item for each worker, so shared IDs are not in a fixed order.
-func appendIDs(buffer []byte, items []uint64, worker int) []byte {
-	text := [67]byte{0: '"', 65: '"', 66: ','}
+// appendItems starts at a different item for each worker, so shared IDs are not in a fixed order.
+// With appendValue, the items are the members of an object.
+func appendItems(buffer []byte, items []uint64, worker int, shape *Shape, appendValue itemWriter) []byte {
+	appendID := shape.getIDWriter()
 	rotation := worker % len(items)
 	for _, part := range [][]uint64{items[rotation:], items[:rotation]} {
 		for _, item := range part {
-			start := len(buffer)
-			buffer = append(buffer, text[:]...)
-			digits := (*[64]byte)(buffer[start+1:])
-			for word := range 4 {
-				bits := hashPair(item, uint64(word))
-				binary.LittleEndian.PutUint64(digits[word*16:], encodeHex(bits))
-				binary.LittleEndian.PutUint64(digits[word*16+8:], encodeHex(bits>>4))
+			buffer = append(appendID(append(buffer, '"'), item), '"')
+			if appendValue != nil {
+				buffer = appendValue(append(buffer, ':'), item)
 			}
+			buffer = append(buffer, ',')
 		}
 	}
 	return buffer[:len(buffer)-1]
 }
 
-// appendFields appends the JSON members other than evidence.
-func (r *record) appendFields(buffer []byte, worker int) []byte {
+// appendFields appends the JSON members other than evidence, scores, tags and metadata.
+func (r *record) appendFields(buffer []byte, worker int, hasMean bool) []byte {
 	buffer = strconv.AppendInt(append(buffer, `"worker_id":"w-`...), int64(worker), 10)
-	buffer = strconv.AppendFloat(append(buffer, `","estimate":`...), r.estimate, 'f', -1, 64)
-	buffer = strconv.AppendFloat(append(buffer, `,"precision":`...), r.precision, 'f', -1, 64)
-	buffer = strconv.AppendInt(append(buffer, `,"sample_count":`...), evidenceCount, 10)
+	buffer = append(buffer, '"')
+	if hasMean {
+		buffer = strconv.AppendFloat(append(buffer, `,"estimate":`...), r.estimate, 'f', -1, 64)
+		buffer = strconv.AppendFloat(append(buffer, `,"precision":`...), r.precision, 'f', -1, 64)
+		buffer = strconv.AppendInt(append(buffer, `,"sample_count":`...), evidenceCount, 10)
+	}
 	buffer = append(buffer, `,"lineage":["snapshot`...)
 	for level := 1; level < lineageDepth; level++ {
 		buffer = append(buffer, `","fork`...)
@@ -138,14 +140,25 @@ func (r *record) appendFields(buffer []byte, worker int) []byte {
 	return append(buffer, `"]`...)
 }
 
-// appendJSONRecord appends one line of about 13.6 KB.
+// appendJSONRecord appends one line. With the default shape it has about 13.6 KB.
 func appendJSONRecord(buffer []byte, spec *RunSpec, worker int) []byte {
 	var r record
 	r.generate(spec, worker)
-	buffer = r.appendFields(append(buffer, '{'), worker)
-	buffer = appendIDs(append(buffer, `,"evidence":{"test_case":[`...), r.items[:testCaseCount], worker)
-	buffer = appendIDs(append(buffer, `],"observation":[`...), r.items[testCaseCount:], worker)
-	return append(buffer, "]}}\n"...)
+	shape, workerSeed := &spec.Shape, hashPair(hashPair(spec.Seed, 2), uint64(worker))
+	appendScore := shape.getScoreWriter(workerSeed)
+	buffer = r.appendFields(append(buffer, '{'), worker, appendScore == nil)
+	if appendScore == nil {
+		buffer = appendItems(append(buffer, `,"evidence":{"test_case":[`...), r.items[:testCaseCount], worker, shape, nil)
+		buffer = appendItems(append(buffer, `],"observation":[`...), r.items[testCaseCount:], worker, shape, nil)
+		buffer = append(buffer, ']')
+	} else {
+		buffer = appendItems(append(buffer, `,"scores":{`...), r.items[:], worker, shape, appendScore)
+		if shape.HasTags {
+			buffer = appendItems(append(buffer, `},"tags":{`...), r.items[:], worker, shape, appendTags)
+		}
+	}
+	buffer = appendMetadata(append(buffer, '}'), shape.MetadataBytes, workerSeed)
+	return append(buffer, "}\n"...)
 }
 
 // appendBinaryRecord appends about 6.6 KB, with 32 bytes for each ID. Peers store it unparsed.
@@ -157,5 +170,5 @@ func appendBinaryRecord(buffer []byte, spec *RunSpec, worker int) []byte {
 			buffer = binary.LittleEndian.AppendUint64(buffer, hashPair(item, word))
 		}
 	}
-	return r.appendFields(buffer, worker)
+	return r.appendFields(buffer, worker, true)
 }

@@ -129,3 +129,49 @@ def test_pooled_interval_covers_the_true_value_and_the_naive_one_does_not():
 def test_invalid_parameter_is_named(parameter_type, name, value):
     with pytest.raises(forkline.InvalidRequestError, match=f"{name} .* got {value}"):
         parameter_type(**{name: value})
+
+
+@pytest.mark.parametrize("pattern", PATTERNS)
+def test_graded_scores_average_to_the_mean_that_the_worker_would_report(pattern):
+    parameters = {"worker_count": 5, "pattern": pattern, "fork_effect_stddev": 0.1}
+    scored = generate_records(**parameters, score_type="graded")
+    means = [np.mean(list(record["scores"].values())) for record in scored]
+    expected = [record["estimate"] for record in generate_records(**parameters)]
+    assert means == pytest.approx(expected, abs=1e-12)
+
+
+def test_pass_rate_is_the_true_value_despite_noise_and_fork_effects():
+    records = generate_records(
+        worker_count=2000,
+        ids_per_record=20,
+        pattern="distinct",
+        depth=1,
+        score_type="pass-fail",
+        true_value=0.9,
+        fork_effect_stddev=0.4,
+        noise_fraction=0.5,
+        repeat_count=2,
+    )
+    scores = np.array([list(record["scores"].values()) for record in records])
+    assert (scores.shape, set(scores.flat)) == ((2000, 20, 2), {0, 1})
+    assert abs(scores.mean() - 0.9) < 4 * math.sqrt(0.9 * 0.1 / 2000)
+
+
+@pytest.mark.parametrize("noise_fraction", [0.0, 0.3])
+def test_only_noise_makes_workers_disagree_on_a_test(noise_fraction):
+    first, second = generate_records(
+        worker_count=2,
+        ids_per_record=4000,
+        overlap=1.0,
+        score_type="graded",
+        noise_fraction=noise_fraction,
+    )
+    scores = [[record["scores"][name] for name in first["scores"]] for record in (first, second)]
+    assert np.corrcoef(scores)[0, 1] == pytest.approx(1 - noise_fraction, abs=0.04)
+
+
+def test_every_test_has_one_of_the_tags():
+    [fields] = generate_records(worker_count=1, score_type="pass-fail", tag_count=3)
+    record = forkline.Record.from_dict(fields)
+    assert record.tags.keys() == record.scores.keys()
+    assert {tags["repo"] for tags in record.tags.values()} == {"repo-0", "repo-1", "repo-2"}

@@ -30,6 +30,12 @@ class Pattern(StrEnum):
     DISTINCT = "distinct"
 
 
+class ScoreOption(StrEnum):
+    NONE = "none"
+    PASS_FAIL = "pass-fail"
+    GRADED = "graded"
+
+
 @dataclasses.dataclass(frozen=True)
 class WorkloadOptions:
     """The fields of `Workload`, as options."""
@@ -45,6 +51,15 @@ class WorkloadOptions:
     true_value: Annotated[float, typer.Option(help="The value that workers estimate.")] = 0.7
     score_stddev: Annotated[float, typer.Option(help="Noise of one evidence ID.")] = 0.4
     fork_effect_stddev: Annotated[float, typer.Option(help="Unreported noise of a branch.")] = 0.0
+    score_type: Annotated[
+        ScoreOption | None,
+        typer.Option("--scores", help="Per-test scores. Default: none; graded in the demo."),
+    ] = None
+    noise_fraction: Annotated[
+        float, typer.Option("--noise", help="Fraction of a score's variance that a retry redraws.")
+    ] = 0.0
+    repeat_count: Annotated[int, typer.Option("--repeats", help="Attempts of each test.")] = 1
+    tag_count: Annotated[int, typer.Option("--tags", help="Values of the tag repo.")] = 0
     reexecution_fraction: Annotated[
         float, typer.Option("--reexecution", help="Fraction of workers that run twice.")
     ] = 0.05
@@ -56,11 +71,12 @@ class WorkloadOptions:
     ] = 20
     seed: Annotated[int, typer.Option(help="The records depend on no other randomness.")] = 0
 
-    def build_workload(self) -> "Workload":
+    def build_workload(self, default_score_type: ScoreOption) -> "Workload":
         """Return the validated workload."""
         from forkline.simulation.workload import Workload
 
-        return Workload(**msgspec.to_builtins(self))
+        options = dataclasses.replace(self, score_type=self.score_type or default_score_type)
+        return Workload(**msgspec.to_builtins(options))
 
 
 Processes = Annotated[
@@ -99,7 +115,7 @@ def simulate_run(
         ca_file=connection.ca_file,
         timeout_seconds=connection.timeout,
         run_id=run_id or f"simulation-{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(3).hex()}",
-        workload=workload_options.build_workload(),
+        workload=workload_options.build_workload(ScoreOption.NONE),
         traffic=Traffic(
             process_count=_get_process_count(processes),
             concurrency=concurrency,
@@ -141,7 +157,7 @@ def run_demo(
     # The settings of another cluster must not reach the temporary one.
     for name in [name for name in os.environ if name.startswith("FORKLINE_")]:
         del os.environ[name]
-    workload = workload_options.build_workload()
+    workload = workload_options.build_workload(ScoreOption.GRADED)
     traffic = Traffic(process_count=_get_process_count(processes), batch_size=batch_size)
     print_notice(f"starting {DEMO_NODE_COUNT} nodes (the first start compiles kernels)", "demo")
     with (
@@ -151,7 +167,7 @@ def run_demo(
         job = SandboxJob(urls=cluster.urls, run_id="demo", workload=workload, traffic=traffic)
         print_notice(
             f"{format_count(workload.worker_count, 'sandbox worker')} are reporting "
-            f"{format_count(workload.ids_per_record, 'evidence ID')} each; "
+            f"{format_count(workload.ids_per_record, 'test')} each; "
             f"{cluster.nodes[demo.KILLED_NODE_INDEX].name} gets SIGKILL halfway",
             "demo",
         )
@@ -163,6 +179,7 @@ def run_demo(
         print_notice("sealed; restarting that node and pooling the same records offline", "demo")
         cluster.restart_node(demo.KILLED_NODE_INDEX, wait=False)
         scenario.compare_offline(sealed)
+        scenario.pool_means(DEFAULT_CONFIDENCE)
         demo.check_all_nodes(scenario, cluster, sealed)
         print_report(scenario.build_report(sealed), as_json)
 
@@ -178,6 +195,17 @@ def _interrupt_on_termination() -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, lambda *_: signal.raise_signal(signal.SIGINT))
+
+
+def _describe_gain(report: "SimulationReport") -> list[str]:
+    scores, means = report.result.interval, report.means_result and report.means_result.interval
+    if not (scores and means):
+        return []
+    ratio = (means.upper - means.lower) / (scores.upper - scores.lower)
+    return [
+        f"Had these workers reported only their means, the interval would be "
+        f"[{means.lower:.4g}, {means.upper:.4g}], {ratio:.3g} times as wide."
+    ]
 
 
 def print_report(report: "SimulationReport", as_json: bool) -> None:
@@ -200,6 +228,7 @@ def print_report(report: "SimulationReport", as_json: bool) -> None:
         print_sections(
             timing,
             *render_result(report.result, report.workload.true_value),
+            *_describe_gain(report),
             build_table(["", ""], checks),
         )
     if not all(check.is_passed for check in report.checks):

@@ -3,8 +3,10 @@
 import binascii
 import math
 from collections.abc import Iterator
-from typing import TypeAlias
+from statistics import NormalDist
+from typing import Any, TypeAlias
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -12,14 +14,13 @@ from forkline.simulation.workload import Workload
 
 Hashes: TypeAlias = NDArray[np.uint64]
 Indexes: TypeAlias = NDArray[np.int64]
+Scores: TypeAlias = NDArray[Any]
 
 ZIPF_CATALOG_SIZE = 1_000_000
 IDS_PER_CHUNK = 2**14  # keeps the temporary arrays in the CPU cache
 _GOLDEN_GAMMA = np.uint64(0x9E3779B97F4A7C15)
-_RECORD_TEMPLATE = (
-    b'{"worker_id":"worker-%d","estimate":%r,"precision":%r,"sample_count":%d,'
-    b'"lineage":[%b],"evidence":{"test_case":[%b%b]}}'
-)
+_RECORD_TEMPLATE = b'{"worker_id":"worker-%d","lineage":[%b],%b}'
+_MEAN_TEMPLATE = b'"estimate":%r,"precision":%r,"sample_count":%d,"evidence":{"test_case":[%b%b]}'
 
 
 def _hash(keys: Hashes, counters: Indexes | int) -> Hashes:
@@ -52,19 +53,24 @@ def _compute_zipf_cdf(size: int, exponent: float) -> NDArray[np.float64]:
 
 
 class RecordGenerator:
-    """Generates the records of a workload as JSON. An execution is a row (worker, attempt)."""
+    """Generates the records of a workload as JSON. An execution is a row (worker, attempt).
 
-    def __init__(self, workload: Workload) -> None:
+    With `reports_means`, the workers of a scored workload report only the means of their scores.
+    """
+
+    def __init__(self, workload: Workload, *, reports_means: bool = False) -> None:
         self._workload = workload
-        keys = np.random.SeedSequence(workload.seed).generate_state(5, np.uint64).reshape(5, 1)
+        self._reports_means = reports_means or workload.score_type == "none"
+        keys = np.random.SeedSequence(workload.seed).generate_state(6, np.uint64).reshape(6, 1)
         self._catalog_key, self._draw_key, self._private_key, self._fork_key = keys[:4]
-        self._effect_key = keys[4]
+        self._effect_key, self._noise_key = keys[4:]
         drawn_fraction = 0.0 if workload.pattern == "distinct" else workload.overlap
         self._drawn_count = round(drawn_fraction * workload.ids_per_record)
         # IDs that every worker holds are scored and formatted once.
         common_count = self._drawn_count if workload.pattern == "shared" else 0
         common_evidence = _hash(self._catalog_key, np.arange(common_count))[None]
-        self._common_score = _to_gaussian(common_evidence).sum()
+        self._common_gaussians = _to_gaussian(common_evidence)
+        self._common_names = self._name_tests(common_evidence[0])
         self._common_ids = _format_ids(common_evidence).tobytes()
         self._common_ids += b"," if 0 < common_count < workload.ids_per_record else b""
         catalog_size = ZIPF_CATALOG_SIZE if workload.pattern == "zipf" else 1
@@ -101,20 +107,55 @@ class RecordGenerator:
         forks = self._compute_forks(workers)
         evidence = self._draw_evidence(workers, attempts, forks)
         branches = forks[:, 1] if workload.depth > 1 else workers
-        id_count = workload.ids_per_record
-        score_sums = self._common_score + _to_gaussian(evidence).sum(axis=1)
-        estimates = (
-            workload.true_value
-            + workload.score_stddev * score_sums / id_count
-            + workload.fork_effect_stddev * _to_gaussian(_hash(self._effect_key, branches))
-        )
-        precision = id_count / workload.score_stddev**2
+        execution_keys = _hash(_hash(self._noise_key, workers), attempts)
+        scores = self._draw_scores(evidence, branches, execution_keys)
         lineage_template = b",".join([b'"snapshot-%d"'] + [b'"fork-%d"'] * (workload.depth - 1))
-        for worker, estimate, path, ids in zip(
-            workers.tolist(), estimates.tolist(), forks.tolist(), _format_ids(evidence), strict=True
+        format_fields = self._format_means if self._reports_means else self._format_scores
+        for worker, path, fields in zip(
+            workers.tolist(), forks.tolist(), format_fields(evidence, scores), strict=True
         ):
-            fields = (worker, estimate, precision, id_count, lineage_template % tuple(path))
-            yield _RECORD_TEMPLATE % (*fields, self._common_ids, ids.data)
+            yield _RECORD_TEMPLATE % (worker, lineage_template % tuple(path), fields)
+
+    def _draw_scores(self, evidence: Hashes, branches: Indexes, execution_keys: Hashes) -> Scores:
+        """Return the scores by execution, test (the common ones first) and repeat."""
+        workload = self._workload
+        common = np.broadcast_to(self._common_gaussians, (len(evidence), len(self._common_names)))
+        gaussians = np.hstack([common, _to_gaussian(evidence)])[:, :, None]
+        shape = (*gaussians.shape[:2], workload.repeat_count)
+        if workload.noise_fraction:
+            counters = np.arange(shape[1] * shape[2]).reshape(shape[1:])
+            noise = _to_gaussian(_hash(execution_keys[:, None, None], counters))
+            fraction = workload.noise_fraction
+            gaussians = math.sqrt(1 - fraction) * gaussians + math.sqrt(fraction) * noise
+        effects = workload.fork_effect_stddev * _to_gaussian(_hash(self._effect_key, branches))
+        errors = np.broadcast_to(workload.score_stddev * gaussians + effects[:, None, None], shape)
+        if workload.score_type != "pass-fail":
+            return workload.true_value + errors
+        stddev = math.hypot(workload.score_stddev, workload.fork_effect_stddev)
+        return (errors > -stddev * NormalDist().inv_cdf(workload.true_value)).astype(np.int64)
+
+    def _format_means(self, evidence: Hashes, scores: Scores) -> Iterator[bytes]:
+        workload = self._workload
+        variance = workload.score_stddev**2
+        if workload.score_type == "pass-fail":
+            variance = workload.true_value * (1 - workload.true_value)
+        id_count, estimates = workload.ids_per_record, scores.mean(axis=(1, 2)).tolist()
+        for estimate, ids in zip(estimates, _format_ids(evidence), strict=True):
+            fields = (estimate, id_count / variance, id_count, self._common_ids, ids.data)
+            yield _MEAN_TEMPLATE % fields
+
+    def _format_scores(self, evidence: Hashes, scores: Scores) -> Iterator[bytes]:
+        rows = (scores if self._workload.repeat_count > 1 else scores[:, :, 0]).tolist()
+        for keys, row in zip(evidence, rows, strict=True):
+            names = self._common_names + self._name_tests(keys)
+            fields: dict[str, object] = {"scores": dict(zip(names, row, strict=True))}
+            if self._workload.tag_count:
+                fields["tags"] = {name: {"repo": name.partition("__")[0]} for name in names}
+            yield msgspec.json.encode(fields)[1:-1]
+
+    def _name_tests(self, keys: Hashes) -> list[str]:
+        repo_count = self._workload.tag_count or 1
+        return [f"repo-{key % repo_count}__task-{key:016x}" for key in keys.tolist()]
 
     def _compute_forks(self, workers: Indexes) -> Indexes:
         """Return each worker's ancestors from the root down, as indexes among their siblings."""

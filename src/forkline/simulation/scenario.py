@@ -33,6 +33,7 @@ class SimulationReport(msgspec.Struct, frozen=True, kw_only=True):
 
     workload: Workload
     result: Result
+    means_result: Result | None  # had the workers of a scored workload reported only means
     acknowledged_count: int
     submission_seconds: float
     latency_p50_seconds: float
@@ -53,6 +54,7 @@ class Scenario:
         self.checks: list[Check] = []
         self._on_progress = on_progress
         self._seal_seconds = 0.0
+        self._means_result: Result | None = None
 
     async def run(
         self, confidence: float, on_start: Callable[[], Coroutine[Any, Any, None]] | None = None
@@ -131,6 +133,11 @@ class Scenario:
         )
         self.add_check("the sealed result equals offline pooling, bit for bit", sealed == expected)
 
+    def pool_means(self, confidence: float) -> None:
+        """Add to the report what the same workers would get without their per-test scores."""
+        if self.job.workload.score_type != "none":
+            self._means_result = pool_workload(self.job.workload, confidence, reports_means=True)
+
     def add_check(self, description: str, is_passed: bool) -> None:
         """Add a check to the report."""
         self.checks.append(Check(description, is_passed))
@@ -142,6 +149,7 @@ class Scenario:
         return SimulationReport(
             workload=self.job.workload,
             result=sealed,
+            means_result=self._means_result,
             acknowledged_count=acknowledgements.count,
             submission_seconds=acknowledgements.last_received_at - acknowledgements.first_sent_at,
             latency_p50_seconds=p50,
@@ -151,13 +159,15 @@ class Scenario:
         )
 
 
-def pool_workload(workload: Workload, confidence: float = DEFAULT_CONFIDENCE) -> Result:
+def pool_workload(
+    workload: Workload, confidence: float = DEFAULT_CONFIDENCE, *, reports_means: bool = False
+) -> Result:
     """Pool the records of `workload` that are on time, without a cluster."""
     # Imported here so that a simulation without the offline check never loads Numba.
     from forkline.pooling.pool import pool_stored
     from forkline.records.ingest import parse_body
 
-    generator = RecordGenerator(workload)
+    generator = RecordGenerator(workload, reports_means=reports_means)
     batches = join_lines(generator.generate_lines(generator.plan_executions()))
     return pool_stored((b"".join(parse_body(batch.body)) for batch in batches), confidence)
 

@@ -8,6 +8,7 @@ from forkline.errors import InvalidRequestError
 from forkline.records.limits import MAX_IDS_PER_RECORD
 
 EvidencePattern = Literal["shared", "inherited", "zipf", "distinct"]
+ScoreType = Literal["none", "pass-fail", "graded"]
 MAX_DEPTH = 6
 
 
@@ -22,6 +23,9 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     - inherited: an equal number from each ancestor, the root included.
     - zipf: from a catalog in which popularity falls as rank ** -`zipf_exponent`.
     - distinct: none, whatever `overlap` is.
+
+    With a `score_type`, a worker reports each test's scores instead of their mean. A test passes
+    if its Gaussian score is above the threshold that makes the pass rate `true_value`.
     """
 
     worker_count: int = 40_000
@@ -35,6 +39,10 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     true_value: float = 0.7
     score_stddev: float = 0.4
     fork_effect_stddev: float = 0.0  # a shift of each branch that its precision does not report
+    score_type: ScoreType = "none"
+    noise_fraction: float = 0.0  # of a score's variance, drawn again at each attempt of a test
+    repeat_count: int = 1  # attempts of each test by one worker
+    tag_count: int = 0  # values of the tag `repo`; 0 sends no tags
     reexecution_fraction: float = 0.05
     divergence_fraction: float = 0.2  # of re-executions: fresh private IDs instead of a copy
     late_worker_count: int = 20  # in addition to `worker_count`; they report after the seal
@@ -53,11 +61,23 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
             true_value=(-1e12, 1e12),
             score_stddev=(1e-12, 1e12),
             fork_effect_stddev=(0, 1e12),
+            noise_fraction=(0, 1),
+            repeat_count=(1, 100),
+            tag_count=(0, 10**4),
             reexecution_fraction=(0, 1),
             divergence_fraction=(0, 1),
             late_worker_count=(0, 10**6),
             seed=(0, 2**63 - 1),
         )
+        if self.score_type == "pass-fail" and not 0 < self.true_value < 1:
+            raise InvalidRequestError(
+                f"true_value must be between 0 and 1 for pass-fail scores, got {self.true_value!r}"
+            )
+        for name, default in ("noise_fraction", 0), ("repeat_count", 1), ("tag_count", 0):
+            if self.score_type == "none" and getattr(self, name) != default:
+                raise InvalidRequestError(
+                    f"{name} is {getattr(self, name)!r}, which needs pass-fail or graded scores"
+                )
 
     @property
     def reexecution_count(self) -> int:
