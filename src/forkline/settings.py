@@ -14,6 +14,13 @@ class TlsSettings(msgspec.Struct, frozen=True, kw_only=True):
     ca_file: str | None = None
 
 
+class MetadataLogin(msgspec.Struct, frozen=True):
+    """A user of an etcd that has authentication enabled."""
+
+    user: str
+    password: str
+
+
 class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     name: str
     data_directory: str
@@ -28,6 +35,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     secret: str | None = None  # signs tokens and authenticates peers
     tls: TlsSettings | None = None  # for clients and peers
     metadata_tls: TlsSettings | None = None
+    metadata_login: MetadataLogin | None = None
     ingress_count: int = 1
     reducer_count: int = 1
     reduce_fan_in: int = 4  # children of each reducer in the reduce tree

@@ -140,14 +140,14 @@ def test_cluster_recovers_from_a_full_etcd(start_cluster: StartCluster) -> None:
     records = generate_records(20)
     with forkline.Client(cluster.urls) as client:
         client.create_run("run")
-        asyncio.run(exceed_quota(cluster.metadata.urls))
+        asyncio.run(exceed_quota(cluster.metadata.urls, cluster.metadata.login))
         client.submit_many("run", records)
         assert_pools(client.get_result("run"), records)
         assert_pools(client.seal("run"), records)
 
         for index in range(3):
             cluster.kill_node(index)
-        asyncio.run(exceed_quota(cluster.metadata.urls))
+        asyncio.run(exceed_quota(cluster.metadata.urls, cluster.metadata.login))
         for index in range(3):
             cluster.restart_node(index, wait=False)
         wait_until_ready(cluster.nodes)

@@ -4,13 +4,14 @@ import pytest
 
 from forkline.metadata import messages
 from forkline.metadata.endpoints import Endpoints, MetadataQuotaError
+from forkline.settings import MetadataLogin
 
 SMALL_QUOTA_ARGUMENTS = ["--quota-backend-bytes=4000000"]
 
 
-async def exceed_quota(urls: list[str]) -> None:
+async def exceed_quota(urls: list[str], login: MetadataLogin | None = None) -> None:
     """Overwrite one key until etcd raises its alarm. Unlike the store, never compact."""
-    endpoints = Endpoints(urls, None, None, timeout_seconds=30)
+    endpoints = Endpoints(urls, None, None, timeout_seconds=30, login=login)
     put = messages.Operation(request_put=messages.KeyValue(b"filler", bytes(200_000)))
 
     async def overwrite_repeatedly() -> None:

@@ -8,7 +8,7 @@ from typing import Annotated, Any
 import typer
 
 from forkline.errors import ConfigurationError
-from forkline.settings import GIB, NodeSettings, TlsSettings
+from forkline.settings import GIB, MetadataLogin, NodeSettings, TlsSettings
 
 DEFAULTS = NodeSettings(name="", data_directory="", metadata_urls=())
 MIN_DURATION_SECONDS = 0.001
@@ -105,6 +105,12 @@ def run_node_command(
     metadata_tls_ca_file: Annotated[
         Path | None, declare_file_option("metadata-tls-ca-file", "CA of etcd's certificates.")
     ] = None,
+    metadata_user: Annotated[
+        str | None, declare_option("metadata-user", "User of an etcd with authentication enabled.")
+    ] = None,
+    metadata_password_file: Annotated[
+        Path | None, declare_file_option("metadata-password-file", "That user's password.")
+    ] = None,
     processes: Annotated[
         int | None,
         declare_limit_option("processes", "Cores to size for. Default: those available, up to 8."),
@@ -181,6 +187,7 @@ def run_node_command(
         metadata_tls=build_tls_settings(
             metadata_tls_certificate_file, metadata_tls_key_file, metadata_tls_ca_file
         ),
+        metadata_login=build_metadata_login(metadata_user, metadata_password_file),
         ingress_count=ingress_count or default_ingress_count,
         reducer_count=reducer_count or default_reducer_count,
         reduce_fan_in=reduce_fan_in,
@@ -220,6 +227,18 @@ def read_secret(secret_file: Path | None) -> str | None:
     if not secret:
         raise ConfigurationError(f"secret file {str(secret_file)!r} is empty")
     return secret
+
+
+def build_metadata_login(user: str | None, password_file: Path | None) -> MetadataLogin | None:
+    """Return None if neither is given."""
+    password = read_secret(password_file)
+    if user and password:
+        return MetadataLogin(user, password)
+    if user or password:
+        raise ConfigurationError(
+            "set both --metadata-user and --metadata-password-file, or neither"
+        )
+    return None
 
 
 def build_tls_settings(

@@ -8,10 +8,11 @@ from collections.abc import Sequence
 import aiohttp
 import msgspec
 
+from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata import messages
+from forkline.metadata import authentication, messages
 from forkline.metadata.messages import Response
-from forkline.settings import TlsSettings
+from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
 
 HEDGE_DELAY_SECONDS = 0.25  # doubles after each round over the endpoints
@@ -36,6 +37,10 @@ class EndpointDownError(EndpointError):
     """No connection could be established, so the request was not delivered."""
 
 
+class MetadataAccessError(EndpointError):
+    """A member refuses this node's configuration, so a retry fails until an operator acts."""
+
+
 class Endpoints:
     """The member URLs of one store. The member that answered last is tried first."""
 
@@ -45,11 +50,15 @@ class Endpoints:
         tls: TlsSettings | None,
         secret: str | None,
         timeout_seconds: float,
+        login: MetadataLogin | None = None,
     ) -> None:
         self.urls = [url.rstrip("/") for url in urls]
         self.preferred_url = self.urls[0]
         self._ssl_context = create_client_context(tls)
         self._secret = secret
+        self._login = login
+        # By URL, so that a paused member delays no other. A member forgets tokens on a restart.
+        self._token_requests: dict[str, asyncio.Task[str]] = {}
         self._timeout_seconds = timeout_seconds
         self._highest_revision = 0
         self._cluster_id = ""
@@ -86,7 +95,7 @@ class Endpoints:
                 response = await self._wait_for_response(attempts, errors, next_time)
                 if response is not None:
                     return response
-                if self._are_all_down(errors):
+                if self._have_all_failed(errors, (EndpointDownError, MetadataAccessError)):
                     break
                 if offset == len(self.urls) - 1:
                     await asyncio.sleep(min(HEDGE_DELAY_SECONDS / 2, next_time - loop.time()))
@@ -97,10 +106,14 @@ class Endpoints:
                 attempt.cancel()
             await asyncio.gather(*attempts, return_exceptions=True)
         causes = "; ".join(str(errors.get(url, f"{url}: no reply")) for url in self.urls)
+        if self._have_all_failed(errors, (MetadataAccessError,)):
+            raise MetadataAccessError(f"the metadata store refuses this node ({causes})")
         raise UnavailableError(f"the metadata store is unavailable ({causes})")
 
-    def _are_all_down(self, errors: dict[str, EndpointError]) -> bool:
-        return all(isinstance(errors.get(url), EndpointDownError) for url in self.urls)
+    def _have_all_failed(
+        self, errors: dict[str, EndpointError], error_classes: tuple[type[EndpointError], ...]
+    ) -> bool:
+        return all(isinstance(errors.get(url), error_classes) for url in self.urls)
 
     async def _wait_for_response(
         self,
@@ -131,20 +144,54 @@ class Endpoints:
     ) -> Response:
         """Send `request` to the member at `url`, without a retry."""
         minimum_revision = self._highest_revision
+        post = functools.partial(self._post, url, path, request, timeout_seconds)
+        token = await self._get_token(url)
+        status, body = await post(token)
+        if self._login and status != 200 and _is_token_rejection(body):
+            # etcd checks the token before it applies a request, so any request may be repeated.
+            status, body = await post(await self._get_token(url, rejected_token=token))
+        response = _decode_response(url, status, body)
+        if path in (messages.RANGE_PATH, messages.TXN_PATH):
+            self._check_header(url, response.header, minimum_revision)
+        return response
+
+    async def _post(
+        self,
+        url: str,
+        path: str,
+        request: msgspec.Struct,
+        timeout_seconds: float | None = None,
+        token: str = "",
+    ) -> tuple[int, bytes]:
+        body, headers = msgspec.json.encode(request), {"Authorization": token} if token else None
         try:
             async with (
                 asyncio.timeout(timeout_seconds or self._timeout_seconds),
-                self._session.post(url + path, data=msgspec.json.encode(request)) as reply,
+                self._session.post(url + path, data=body, headers=headers) as reply,
             ):
-                body = await reply.read()
+                return reply.status, await reply.read()
         except aiohttp.ClientConnectorError as error:
             raise EndpointDownError(f"{url}: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise EndpointError(f"{url}: {error!r}") from error
-        response = _decode_response(url, reply.status, body)
-        if path in (messages.RANGE_PATH, messages.TXN_PATH):
-            self._check_header(url, response.header, minimum_revision)
-        return response
+
+    async def _get_token(self, url: str, rejected_token: str | None = None) -> str:
+        """Return a token from the member at `url`. Concurrent callers share one password check."""
+        if self._login is None:
+            return ""
+        task = self._token_requests.get(url)
+        if task is None or (task.done() and (task.exception() or task.result() == rejected_token)):
+            task = asyncio.create_task(self._authenticate(url, self._login))
+            task.add_done_callback(discard_outcome)
+            self._token_requests[url] = task
+        return await asyncio.shield(task)
+
+    async def _authenticate(self, url: str, login: MetadataLogin) -> str:
+        request = authentication.AuthenticateRequest(login.user, login.password)
+        status, body = await self._post(url, authentication.AUTHENTICATE_PATH, request)
+        if authentication.AUTHENTICATION_DISABLED_TEXT.encode() in body:
+            return ""  # The nodes can receive their login before authentication is enabled.
+        return _decode_response(url, status, body).token
 
     def _check_header(self, url: str, header: messages.Header, minimum_revision: int) -> None:
         """Reject a reply from another cluster, or one older than a reply before its request."""
@@ -161,7 +208,13 @@ class Endpoints:
 
     async def close(self) -> None:
         """Close the connections."""
+        for token_request in self._token_requests.values():
+            token_request.cancel()
         await self._session.close()
+
+
+def _is_token_rejection(body: bytes) -> bool:
+    return any(text.encode() in body for text in authentication.TOKEN_REJECTION_TEXTS)
 
 
 def _decode_response(url: str, status: int, body: bytes) -> Response:
@@ -176,5 +229,7 @@ def _decode_response(url: str, status: int, body: bytes) -> Response:
             f"{url}: etcd {QUOTA_ERROR_TEXT}, so the outcome of the write is unknown; "
             "raise --quota-backend-bytes if compaction does not free enough space"
         )
+    if advice := authentication.explain_refusal(status, text):
+        raise MetadataAccessError(f"{url}: {advice} (HTTP {status})")
     error_class = MetadataRequestError if status == 400 else EndpointError
     raise error_class(f"{url}: HTTP {status}: {text}")

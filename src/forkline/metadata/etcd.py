@@ -23,13 +23,15 @@ from forkline.metadata.messages import (
     TxnRequest,
 )
 from forkline.metadata.store import Entry, KeyValueStore, Snapshot
-from forkline.settings import TlsSettings
+from forkline.settings import MetadataLogin, TlsSettings
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused writes trigger
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
 PREFIX_END = b"\xff"
+# Never written, and within the prefix to which an etcd role may confine the nodes.
+REVISION_PROBE_KEY = b"forkline/"
 
 logger = logging.getLogger(__name__)
 
@@ -39,10 +41,11 @@ def open_store(
     tls: TlsSettings | None = None,
     secret: str | None = None,
     *,
+    login: MetadataLogin | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
 ) -> KeyValueStore:
     """Return a client of the store at `urls`. It connects on first use."""
-    return EtcdStore(Endpoints(urls, tls, secret, timeout_seconds))
+    return EtcdStore(Endpoints(urls, tls, secret, timeout_seconds, login))
 
 
 class EtcdStore:
@@ -125,7 +128,7 @@ class EtcdStore:
         await self._endpoints.send_once(url, path, request, MAINTENANCE_TIMEOUT_SECONDS)
 
     async def _read_revision(self) -> int:
-        return (await self._read_range(RangeRequest(PREFIX_END))).revision
+        return (await self._read_range(RangeRequest(REVISION_PROBE_KEY))).revision
 
     async def _read_range(self, request: RangeRequest) -> Snapshot:
         response = await self._endpoints.send_hedged(messages.RANGE_PATH, request)

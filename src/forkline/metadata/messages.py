@@ -14,7 +14,7 @@ TXN_PATH = "/v3/kv/txn"
 COMPACTION_PATH = "/v3/kv/compaction"
 ALARM_PATH = "/v3/maintenance/alarm"
 DEFRAGMENT_PATH = "/v3/maintenance/defragment"
-# The SQLite server checks this header. etcd ignores it, and authenticates by client certificate.
+# The SQLite server checks this header. etcd ignores it.
 CREDENTIAL_HEADER = "Forkline-Metadata-Credential"
 
 MessageT = TypeVar("MessageT")
@@ -72,6 +72,7 @@ class Response(msgspec.Struct):
     kvs: list[KeyValue] = []
     succeeded: bool = False
     alarms: list[Alarm] = []
+    token: str = ""
 
 
 def decode_message(body: bytes, message_type: type[MessageT]) -> MessageT:

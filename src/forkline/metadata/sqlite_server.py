@@ -13,6 +13,8 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
+from forkline.browser_guard import refuse_foreign_page
+from forkline.errors import ForbiddenError
 from forkline.metadata import messages
 from forkline.metadata.sqlite import SqliteDatabase
 
@@ -68,8 +70,15 @@ class SqliteServer:
         ):
             return web.Response(status=401, text="the secret differs from the cluster's")
         try:
+            refuse_foreign_page(
+                request.headers.get("Host", ""),
+                request.headers.get("Origin", ""),
+                request.headers.get("Sec-Fetch-Site", ""),
+            )
             body = await request.clone(client_max_size=MAX_REQUEST_BYTES).read()
             response = self._execute(request.path, body)
+        except ForbiddenError as error:
+            return web.Response(status=403, text=str(error))
         except (ValueError, web.HTTPRequestEntityTooLarge) as error:
             return web.Response(status=400, text=str(error))
         except sqlite3.Error as error:

@@ -163,6 +163,8 @@ class LocalCluster:
             "data-dir": self.data_directory / name,
             "port": port,
             "metadata-urls": ",".join(self.metadata.urls),
+            "metadata-user": self.metadata.login and self.metadata.login.user,
+            "metadata-password-file": self.metadata.password_file,
             "processes": self._core_count,
             "cpus": self._select_cpus(index),
             "replication-factor": self._node_count if is_small else None,

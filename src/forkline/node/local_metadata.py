@@ -11,10 +11,11 @@ import msgspec
 
 from forkline.errors import ConfigurationError
 from forkline.metadata.sqlite_server import SqliteServer
+from forkline.node.etcd_login import enable_authentication, load_or_create_login
 from forkline.node.files import write_file_atomically
 from forkline.node.listeners import reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
-from forkline.settings import TlsSettings
+from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
 
 MetadataKind = Literal["sqlite", "etcd"]
@@ -30,11 +31,16 @@ class MetadataLayout(msgspec.Struct, frozen=True):
     kind: MetadataKind
     member_count: int
     ports: list[int]  # each member's client port, then (etcd) each member's peer port
+    # A browser refuses etcd's self-signed certificate. Members store each other's URLs, so the
+    # scheme of a directory cannot change.
+    peer_scheme: Literal["http", "https"] = "http"
 
 
 class LocalMetadata(NamedTuple):
     urls: list[str]
     etcd_members: list[LocalProcess]
+    login: MetadataLogin | None = None
+    password_file: Path | None = None
 
 
 @contextmanager
@@ -46,10 +52,12 @@ def run_metadata(
     secret: str | None = None,
     tls: TlsSettings | None = None,
     etcd_arguments: Sequence[str] = (),
+    requires_login: bool = False,
 ) -> Iterator[LocalMetadata]:
     """Run the store whose files are in `cluster_directory`/metadata.
 
-    SQLite authenticates clients by `secret`; etcd by certificates from the CA in `tls`.
+    SQLite authenticates clients by `secret`; etcd by certificates from the CA in `tls`. An etcd
+    without a CA would execute a request from any web page, which `requires_login` prevents.
     """
     if member_count not in ((1, 3) if kind == "etcd" else (1,)):
         raise ConfigurationError(
@@ -59,21 +67,31 @@ def run_metadata(
     directory = cluster_directory / "metadata"
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with ExitStack() as stack:
-        reservations = _reserve_ports(stack, directory / "layout.json", kind, member_count)
+        reservations, peer_scheme = _reserve_ports(
+            stack, directory / "layout.json", kind, member_count
+        )
         scheme = "https" if executable and tls else "http"
         urls = [f"{scheme}://{LOOPBACK_HOST}:{port.getsockname()[1]}" for port in reservations]
-        members = []
+        members, login, password_file = [], None, None
         if executable is None:
             server = SqliteServer(directory / "metadata.sqlite3", reservations[0], secret)
             stack.enter_context(closing(server))
         else:
+            if peer_scheme == "https":
+                urls[member_count:] = [
+                    url.replace("http:", "https:") for url in urls[member_count:]
+                ]
             members = _create_etcd_members([executable, *etcd_arguments], directory, urls, tls)
             for member in members:
                 # Every commit is already fsynced, and a clean stop waits on leader transfers.
                 stack.callback(member.kill)
                 member.start()
             wait_until_ready(members)
-        yield LocalMetadata(urls[:member_count], members)
+            password_path = directory / "etcd-password"
+            if password_path.exists() or (requires_login and not (tls and tls.ca_file)):
+                login, password_file = load_or_create_login(password_path), password_path
+                enable_authentication(urls[:member_count], tls, login)
+        yield LocalMetadata(urls[:member_count], members, login, password_file)
 
 
 def _find_etcd() -> str:
@@ -88,8 +106,12 @@ def _find_etcd() -> str:
 
 def _reserve_ports(
     stack: ExitStack, layout_path: Path, kind: MetadataKind, member_count: int
-) -> list[socket.socket]:
-    """Reserve the ports of the previous start, or free ones in place of those now in use."""
+) -> tuple[list[socket.socket], str]:
+    """Reserve the ports of the previous start, or free ones in place of those now in use.
+
+    Returns the reservations and the scheme of the peer URLs.
+    """
+    peer_scheme: Literal["http", "https"] = "https"
     ports = [0] * (2 * member_count if kind == "etcd" else 1)
     if layout_path.exists():
         layout = _read_layout(layout_path)
@@ -98,7 +120,7 @@ def _reserve_ports(
                 f"{layout_path.parent} was created with metadata {layout.kind} and "
                 f"{layout.member_count} member(s), got {kind} and {member_count}"
             )
-        ports = layout.ports
+        ports, peer_scheme = layout.ports, layout.peer_scheme
     reservations = []
     for index, port in enumerate(ports):
         try:
@@ -109,9 +131,9 @@ def _reserve_ports(
             reservation = reserve_port(LOOPBACK_HOST, 0)
         reservations.append(stack.enter_context(reservation))
     ports = [reservation.getsockname()[1] for reservation in reservations]
-    layout = MetadataLayout(1, kind, member_count, ports)
+    layout = MetadataLayout(1, kind, member_count, ports, peer_scheme)
     write_file_atomically(layout_path, msgspec.json.encode(layout))
-    return reservations
+    return reservations, peer_scheme
 
 
 def _read_layout(path: Path) -> MetadataLayout:
@@ -146,6 +168,8 @@ def _create_etcd_members(
                 *base_command,
                 *ETCD_TIMING_ARGUMENTS,
                 *(_list_tls_arguments(tls) if tls else []),
+                *(["--peer-auto-tls"] if not tls and urls[-1].startswith("https:") else []),
+                "--bcrypt-cost=4",  # the minimum, because the password is 256 random bits
                 "--logger=zap",
                 f"--name={name}",
                 f"--data-dir={directory / name}",

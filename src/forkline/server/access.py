@@ -1,10 +1,10 @@
 """Access control: tokens if the node has a secret, and a browser check if it has none."""
 
-import ipaddress
 import time
 from functools import lru_cache, partial
 
-from forkline.errors import ForbiddenError, UnauthenticatedError
+from forkline.browser_guard import refuse_foreign_page
+from forkline.errors import UnauthenticatedError
 from forkline.server.parsing import RequestHead
 from forkline.settings import NodeSettings
 from forkline.tokens import Claims, Permission, verify_token
@@ -16,7 +16,7 @@ class AccessPolicy:
     """Decides from a head alone, so a refusal cannot reveal whether a run exists."""
 
     def __init__(self, settings: NodeSettings) -> None:
-        self._advertised_host = settings.advertised_host.lower()
+        self._advertised_host = settings.advertised_host
         # Only valid tokens are cached: lru_cache stores no exception.
         self._verify_token = (
             lru_cache(_TOKEN_CACHE_SIZE)(partial(verify_token, settings.secret))
@@ -34,7 +34,12 @@ class AccessPolicy:
             ForbiddenError: The token lacks `permission`, or a foreign page sent the request.
         """
         if self._verify_token is None:
-            self._check_browser_origin(head)
+            refuse_foreign_page(
+                head.get_header(b"host"),
+                head.get_header(b"origin"),
+                head.get_header(b"sec-fetch-site"),
+                self._advertised_host,
+            )
             return None
         scheme, _, token = head.get_header(b"authorization").partition(" ")
         if scheme.lower() != "bearer":
@@ -43,27 +48,3 @@ class AccessPolicy:
         claims.check_expiry(time.time())
         claims.check_permission(permission, run_id)
         return claims
-
-    def _check_browser_origin(self, head: RequestHead) -> None:
-        """Refuse cross-site requests and DNS rebinding, through which any page reaches loopback."""
-        host = head.get_header(b"host").lower()
-        if not self._is_local_host(host):
-            raise ForbiddenError(
-                f"a node without a secret accepts only an IP address or a local name as Host, "
-                f"got {host!r}"
-            )
-        origin = head.get_header(b"origin").lower()
-        is_foreign_origin = origin not in ("", f"http://{host}", f"https://{host}")
-        if is_foreign_origin or head.get_header(b"sec-fetch-site") in ("cross-site", "same-site"):
-            raise ForbiddenError("a node without a secret refuses requests from other web pages")
-
-    def _is_local_host(self, host: str) -> bool:
-        # Rebinding needs a name in public DNS, which has a dot.
-        name = host.partition(":")[0]
-        if "." not in name or name.endswith(".localhost") or name == self._advertised_host:
-            return True
-        try:
-            ipaddress.IPv4Address(name)
-        except ValueError:
-            return False
-        return True
