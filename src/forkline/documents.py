@@ -75,7 +75,9 @@ def build_pooling_options(**fields: object) -> PoolingOptions:
 
 def _convert_value(value: object, depth: int = 0) -> object:
     """Return containers as built-in types, a NumPy scalar as a number, and 200.0 as 200."""
-    if isinstance(value, int | str | bytes) or depth > _MAX_FIELD_DEPTH:
+    if isinstance(value, str):
+        return str.__str__(value)  # msgspec encodes no subclass, such as NumPy's
+    if isinstance(value, int | bytes) or depth > _MAX_FIELD_DEPTH:
         return value
     if isinstance(value, numbers.Real):
         number = float(value)

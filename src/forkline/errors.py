@@ -92,7 +92,7 @@ class RunExistsError(ConflictError):
 
 
 class RunIncompleteError(ConflictError):
-    """The run is empty or has fewer than `expected_workers` workers. It stays open."""
+    """The run is empty, or some of its expected workers have no record. It stays open."""
 
     code = "run_incomplete"
 

@@ -57,7 +57,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     worker_count: int
     reexecuted_worker_count: int  # workers with more than one distinct record
     expected_workers: int | None
-    is_incomplete: bool  # worker_count < expected_workers
+    is_incomplete: bool  # some expected workers have no record
     record_set_digest: str
     estimate: float | None
     interval: Interval | None
@@ -67,6 +67,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     distinct_evidence: DistinctEvidence | None
     effective_workers: float | None
     limiting_factor: LimitingFactor | None
+    missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
     record_ids: list[str] | None = None  # sorted; omitted from JSON unless requested
 
 

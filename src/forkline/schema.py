@@ -11,13 +11,14 @@ RunState = Literal["open", "sealing", "sealed", "deleted"]
 
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
+MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
 NDJSON_TYPE = "application/x-ndjson"
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 _ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
-# The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union that has
-# a fixed-length tuple, so the length is a constraint.
+# The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union of a
+# fixed-length tuple and a constrained dict, so the length is a constraint.
 ScoreRange = Annotated[tuple[_ScoreBound, ...], Meta(min_length=2, max_length=2)]
 
 
@@ -65,8 +66,8 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
     where: Annotated[dict[_Name, str], Meta(max_length=64)] = {}
 
 
-class RunConfig(MethodOptions, frozen=True, kw_only=True):
-    """The body of `PUT /v1/runs/{run_id}`."""
+class RunOptions(MethodOptions, frozen=True, kw_only=True):
+    """The fields of a request to create a run that are stored as they are given."""
 
     require_scores: bool = False  # refuse a record without `scores`
     expected_workers: Annotated[int, Meta(ge=1, le=10**9)] | None = None
@@ -78,10 +79,25 @@ class RunConfig(MethodOptions, frozen=True, kw_only=True):
     # Evidence partitions of the reduce; None chooses by run size. It cannot change the result.
     partition_count: Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)] | None = None
 
+
+class RunRequest(RunOptions, frozen=True, kw_only=True):
+    """The body of `PUT /v1/runs/{run_id}`."""
+
+    # The IDs of the expected workers. It implies `expected_workers`.
+    roster: Annotated[list[str], Meta(min_length=1, max_length=MAX_ROSTER_LENGTH)] | None = None
+
     def __post_init__(self) -> None:
         super().__post_init__()
-        if self.auto_seal and self.expected_workers is None:
-            raise ValueError("auto_seal is true, so expected_workers is required, got null")
+        if self.auto_seal and self.expected_workers is None and self.roster is None:
+            raise ValueError(
+                "auto_seal is true, so a roster or expected_workers is required, got neither"
+            )
+
+
+class RunConfig(RunOptions, frozen=True, kw_only=True):
+    """A run's configuration in the metadata store. It never changes."""
+
+    roster_digest: str | None = None  # the roster itself is a stream of the run
 
     def get_pooling_options(self) -> PoolingOptions:
         """Return the options of the run's own result."""
@@ -104,10 +120,11 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at: float | None
     nodes: list[str]
     urls: list[str]  # of `nodes`; clients prefer them
-    # Open run: records stored, copies included (None if no replica answers).
-    # Sealed run: distinct records in the result.
-    received_count: int | None
+    received_count: int | None  # distinct records; this and the next two are None if unknown
+    worker_count: int | None = None  # distinct workers
+    missing_worker_count: int | None = None  # of `expected_workers`, by ID if there is a roster
     has_late_records: bool
+    roster_digest: str | None = None  # None without a roster
     score_range: ScoreRange | dict[str, ScoreRange] | None = None
     cluster_by: str | None = None
     branch_depth: int | None = None
@@ -120,6 +137,23 @@ class RunPage(msgspec.Struct, frozen=True, kw_only=True):
 
     runs: list[RunInfo]
     next_cursor: str | None
+
+
+class Roster(msgspec.Struct, frozen=True):
+    """The sorted IDs of the workers that a run expects."""
+
+    worker_ids: list[str]
+
+
+class MissingWorkers(msgspec.Struct, frozen=True, kw_only=True):
+    """A run's workers compared with its roster. The lists are sorted, and cut off at `limit`."""
+
+    run_id: str
+    expected_workers: int
+    missing_worker_count: int
+    missing_worker_ids: list[str]  # on the roster, without a record
+    unexpected_worker_count: int
+    unexpected_worker_ids: list[str]  # with a record, but not on the roster
 
 
 class Acknowledgement(msgspec.Struct, gc=False):

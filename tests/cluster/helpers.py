@@ -19,7 +19,14 @@ from forkline.results import Result
 T = TypeVar("T")
 
 TIMEOUT_SECONDS = 120.0
-RUN_FIELDS = ("run_id", "state", "expected_workers", "is_incomplete", "record_ids")
+RUN_FIELDS = (
+    "run_id",
+    "state",
+    "expected_workers",
+    "is_incomplete",
+    "missing_worker_count",
+    "record_ids",
+)
 
 
 def generate_records(count: int, seed: int = 0, id_count: int = 20) -> list[dict[str, Any]]:

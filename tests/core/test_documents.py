@@ -8,7 +8,7 @@ import pytest
 
 from forkline.documents import build_pooling_options, convert_document, decode_document
 from forkline.errors import InvalidRequestError
-from forkline.schema import PoolingOptions, RunConfig
+from forkline.schema import PoolingOptions, RunRequest
 
 
 @pytest.mark.parametrize(
@@ -21,12 +21,12 @@ from forkline.schema import PoolingOptions, RunConfig
     ],
 )
 def test_spellings_give_one_configuration(body):
-    assert decode_document(body, RunConfig) == RunConfig(expected_workers=200)
+    assert decode_document(body, RunRequest) == RunRequest(expected_workers=200)
 
 
 def test_numpy_scalars_are_numbers():
     fields = {"confidence": np.float64(0.9), "expected_workers": np.int64(3)}
-    assert convert_document(fields, RunConfig) == RunConfig(confidence=0.9, expected_workers=3)
+    assert convert_document(fields, RunRequest) == RunRequest(confidence=0.9, expected_workers=3)
 
 
 @pytest.mark.parametrize(
@@ -60,7 +60,7 @@ def test_numpy_scalars_are_numbers():
 )
 def test_error_names_the_field_and_value(body, message):
     with pytest.raises(InvalidRequestError, match=re.escape(message)):
-        decode_document(body, RunConfig)
+        decode_document(body, RunRequest)
 
 
 def test_pooling_options_accept_python_spellings():
@@ -83,4 +83,4 @@ def test_pooling_options_accept_python_spellings():
 
 def test_unused_options_are_not_encoded():
     """A node of release 0.1.0 refuses a configuration with a field that it does not know."""
-    assert msgspec.json.encode(RunConfig(expected_workers=3)) == b'{"expected_workers":3}'
+    assert msgspec.json.encode(RunRequest(expected_workers=3)) == b'{"expected_workers":3}'

@@ -12,6 +12,7 @@ import uvloop
 
 from forkline.errors import RunNotFoundError
 from forkline.records.encoding import encode_record
+from forkline.records.score_policy import ScorePolicy
 from forkline.schema import ClusterStatus
 from forkline.server.application import Application
 from forkline.server.http_server import HttpServer
@@ -69,6 +70,7 @@ class ScriptedServices:
         self.accepted_count = 0  # submissions that succeed before `submit_error` applies
         self.result = b"{}"
         self.export_chunks = []  # an exception among them is raised
+        self.earlier_exports = []  # lists of chunks, each used once before `export_chunks`
         self.exported_count = 0
         self.open_export_count = 0
 
@@ -91,10 +93,16 @@ class ScriptedServices:
     async def get_result(self, run_id, include_record_ids):
         return self.result
 
-    async def export_records(self, run_id, late):
+    async def get_score_policy(self, run_id):
+        return ScorePolicy()
+
+    async def select_export(self, run_id, late):
+        return []
+
+    async def export_records(self, selections):
         self.open_export_count += 1
         try:
-            for chunk in self.export_chunks:
+            for chunk in self.earlier_exports.pop() if self.earlier_exports else self.export_chunks:
                 if isinstance(chunk, Exception):
                     raise chunk
                 self.exported_count += 1

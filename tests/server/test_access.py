@@ -11,7 +11,15 @@ from tests.server.harness import encode_get, encode_submission, make_record, run
 
 SECRET = "0123456789abcdef0123456789abcdef"
 PUBLIC = {"check_health", "check_readiness", "get_page", "get_asset"}
-READ_RUN = {"get_run", "get_result", "get_explanation", "export_records", "export_late_records"}
+READ_RUN = {
+    "get_run",
+    "get_roster",
+    "get_missing_workers",
+    "get_result",
+    "get_explanation",
+    "export_records",
+    "export_late_records",
+}
 READ = READ_RUN | {"list_runs", "get_cluster", "get_metrics", "get_openapi"}
 OPERATE_RUN = READ_RUN | {"create_run", "submit_records", "seal_run"}
 

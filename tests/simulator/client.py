@@ -77,7 +77,8 @@ class RunClient:
 
     def export_records(self, machine: Machine, late: bool = False) -> asyncio.Future[str]:
         async def export_records(runs: RunService, before: Knowledge) -> None:
-            pages = [page async for page in runs.export_records(self.run_id, late)]
+            selections = await runs.select_export(self.run_id, late)
+            pages = [page async for page in runs.export_records(selections)]
             check = self.checker.check_late_export if late else self.checker.check_records
             check(before, split_records(b"".join(pages)))
 

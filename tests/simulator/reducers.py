@@ -15,7 +15,7 @@ from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.reduce import messages
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
-from forkline.replication.reducers import RecordCounts, Selection
+from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
 from forkline.storage.extents import EXTENT
@@ -83,6 +83,7 @@ class SimulatedReducer:
         return {
             messages.Ping: self._storage.answer_ping,
             messages.CountSelection: self.count_selection,
+            messages.CountProgress: self.count_progress,
             messages.ComputeDocument: self.compute_document,
             messages.ListRecordIds: self.list_record_ids,
             messages.FindMissing: self.find_missing,
@@ -94,6 +95,10 @@ class SimulatedReducer:
 
     async def count_selection(self, request: messages.CountSelection) -> RecordCounts:
         return count_records(await self._read_records(request.selection))
+
+    async def count_progress(self, request: messages.CountProgress) -> list[Progress]:
+        counts = [count_records(await self._read_records(item)) for item in request.selections]
+        return [Progress(item.record_count, item.worker_count) for item in counts]
 
     async def compute_document(self, request: messages.ComputeDocument) -> bytes:
         records = await self._read_records(request.selection)

@@ -21,20 +21,40 @@ from forkline.errors import (
 )
 from forkline.records import Record
 from forkline.results import Explanation, Result
-from forkline.schema import Acknowledgement, ClusterStatus, RunConfig, RunInfo, RunPage, RunState
+from forkline.schema import (
+    Acknowledgement,
+    ClusterStatus,
+    MissingWorkers,
+    Roster,
+    RunInfo,
+    RunPage,
+    RunRequest,
+    RunState,
+)
 
 T = TypeVar("T")
 
 RUNS_PER_PAGE = 500
 
 
-class RunArguments(TypedDict, total=False):
-    """The keyword arguments of `create_run`. `forkline.schema.RunConfig` has the defaults."""
+class MethodArguments(TypedDict, total=False):
+    """The options of the method. None selects the default, or in a read the run's own value."""
 
-    confidence: float
+    confidence: float | None
+    fixed_kinds: Sequence[str] | None
+    score_range: Sequence[float] | Mapping[str, Sequence[float]] | None
+    cluster_by: str | None
+    branch_depth: int | None
+    metric: str | None
+
+
+class RunArguments(MethodArguments, total=False):
+    """The keyword arguments of `create_run`. `forkline.schema.RunRequest` has the defaults."""
+
+    require_scores: bool
     expected_workers: int | None
+    roster: Iterable[str] | None
     auto_seal: bool
-    fixed_kinds: Sequence[str]
     labels: Mapping[str, str]
     partition_count: int | None
 
@@ -72,12 +92,28 @@ class AsyncClient:
 
     async def create_run(self, run_id: str, **config: Unpack[RunArguments]) -> RunInfo:
         """Create a run. Raises `RunExistsError` if it exists with a different configuration."""
-        body = msgspec.json.encode(convert_document(config, RunConfig))
-        return await self._fetch_run(Request("PUT", build_run_path(run_id), body, run_id=run_id))
+        body = msgspec.json.encode(convert_document(config, RunRequest))
+        is_long = config.get("roster") is not None
+        request = Request("PUT", build_run_path(run_id), body, run_id=run_id, is_long=is_long)
+        return await self._fetch_run(request)
 
     async def get_run(self, run_id: str) -> RunInfo:
         """Return a run's configuration and progress. This is cheap enough to poll."""
         return await self._fetch_run(Request("GET", build_run_path(run_id), run_id=run_id))
+
+    async def get_roster(self, run_id: str) -> list[str]:
+        """Return a run's sorted roster. Raises `ConflictError` if it has none."""
+        request = Request("GET", build_run_path(run_id, "/roster"), run_id=run_id, is_long=True)
+        return (await self._fetch(request, Roster)).worker_ids
+
+    async def get_missing_workers(self, run_id: str, *, limit: int | None = None) -> MissingWorkers:
+        """Return who on a run's roster has no record, and who has one without being on it.
+
+        Raises:
+            ConflictError: The run has no roster.
+        """
+        path = build_run_path(run_id, "/missing_workers") + build_query(limit=limit)
+        return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), MissingWorkers)
 
     async def list_runs(self, state: RunState | None = None) -> AsyncGenerator[RunInfo, None]:
         """Yield the runs in run ID order, fetching pages as needed."""
@@ -177,7 +213,7 @@ class AsyncClient:
         """Seal a run and return its result, which never changes.
 
         Raises:
-            RunIncompleteError: The run is empty or short of `expected_workers`. It stays open.
+            RunIncompleteError: The run is empty or lacks expected workers. It stays open.
         """
         body = msgspec.json.encode({"allow_incomplete": allow_incomplete})
         request = Request(

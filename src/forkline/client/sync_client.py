@@ -72,6 +72,8 @@ class Client:
 
     create_run = _wrap_method(AsyncClient.create_run)
     get_run = _wrap_method(AsyncClient.get_run)
+    get_roster = _wrap_method(AsyncClient.get_roster)
+    get_missing_workers = _wrap_method(AsyncClient.get_missing_workers)
     list_runs = _wrap_generator(AsyncClient.list_runs)
     delete_run = _wrap_method(AsyncClient.delete_run)
     submit = _wrap_method(AsyncClient.submit)

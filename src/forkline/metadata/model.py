@@ -62,7 +62,10 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Run(msgspec.Struct, frozen=True, kw_only=True):
-    """`streams[0]` holds the run's records. Later streams hold disjoint sets of late records."""
+    """`streams[0]` holds the run's records, and `streams[1]` its roster if it has one.
+
+    Later streams hold disjoint sets of late records.
+    """
 
     run_id: str
     config: RunConfig
@@ -85,6 +88,19 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     def is_active(self) -> bool:
         """Whether any stream still lives in the replicas' logs."""
         return not self.is_deleted and any(stream.state != "archived" for stream in self.streams)
+
+    @property
+    def roster_stream(self) -> Stream | None:
+        return self.streams[1] if self.config.roster_digest else None
+
+    @property
+    def awaits_roster(self) -> bool:
+        """Whether the run's creation is unfinished. It then accepts no record."""
+        return self.roster_stream is not None and not self.roster_stream.is_final
+
+    @property
+    def late_streams(self) -> tuple[Stream, ...]:
+        return self.streams[2 if self.config.roster_digest else 1 :]
 
     def get_stream(self, stream_id: str) -> Stream:
         return next(stream for stream in self.streams if stream.stream_id == stream_id)

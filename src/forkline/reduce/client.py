@@ -1,29 +1,36 @@
 """How ingress and replica processes use the reducers and the archiver. Loads no NumPy."""
 
+import asyncio
+import contextlib
 import itertools
 from collections.abc import AsyncIterator
 from typing import Any, Literal
 
+from forkline.concurrency import limit_duration
 from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.messages import (
     BuildArchive,
     ComputeDocument,
+    CountProgress,
     CountSelection,
     ExportPage,
     FindMissing,
+    FindMissingWorkers,
     ListRecordIds,
     OpenExport,
     ReadExport,
+    ReadRoster,
     VerifyArchive,
 )
-from forkline.replication.reducers import RecordCounts, Selection
+from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, R, Request
 
 ARCHIVE_TIMEOUT_SECONDS = 3600
 # An archiver has the lowest priority, so it may miss pings on a busy node.
 MAX_EXPORT_SILENCE_SECONDS = 2
+PROGRESS_TIMEOUT_SECONDS = 6
 _OPTIONAL_PAGE: Any = ExportPage | None
 
 
@@ -36,6 +43,30 @@ class ReducerClient:
 
     async def count_records(self, selection: Selection) -> RecordCounts:
         return await self._call_root(selection, CountSelection(selection), RecordCounts)
+
+    async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
+        """Send one request to each reducer that is the root of some of `selections`."""
+        groups: dict[tuple[Endpoint, ...], list[Selection]] = {}
+        for selection in selections:
+            endpoints = await self._dispatcher.list_reducers(selection.stream, 0)
+            groups.setdefault(tuple(endpoints), []).append(selection)
+        progress_by_id: dict[str, Progress | None] = {}
+
+        async def count_group(group: list[Selection]) -> None:
+            with contextlib.suppress(ForklineError):
+                async with limit_duration(PROGRESS_TIMEOUT_SECONDS, "counting the records"):
+                    request = CountProgress(group)
+                    reply = await self._call_root(group[0], request, list[Progress | None])
+                progress_by_id.update(zip((item.run_id for item in group), reply, strict=True))
+
+        await asyncio.gather(*map(count_group, groups.values()))
+        return [progress_by_id.get(selection.run_id) for selection in selections]
+
+    async def read_roster(self, selection: Selection) -> bytes:
+        return await self._call_root(selection, ReadRoster(selection), bytes)
+
+    async def find_missing_workers(self, selection: Selection, limit: int | None) -> bytes:
+        return await self._call_root(selection, FindMissingWorkers(selection, limit), bytes)
 
     async def compute_result(
         self, selection: Selection, state: Literal["provisional", "sealed"]

@@ -6,8 +6,8 @@ from collections.abc import Callable
 from typing import NamedTuple, TypeVar
 
 from forkline.pooling.run_index import RecordOrder, RunIndex
-from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.stream_index import StreamIndex
+from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 
 T = TypeVar("T")
@@ -29,11 +29,11 @@ class IndexKey(NamedTuple):
 
 
 class IndexCache:
-    def __init__(self, storage: LocalStorage, budget_bytes: int) -> None:
+    def __init__(self, reader: StreamReader, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[str, float] = {}  # by stream ID, for lack of memory
-        self._storage = storage
+        self._reader = reader
 
     @property
     def size_bytes(self) -> int:
@@ -45,7 +45,7 @@ class IndexCache:
         """Bring the index up to `selection`, and run `read` in a thread under its lock."""
         entry = self._get_entry(key, selection)
         async with entry.lock:
-            await entry.add_missing_batches(self._storage, selection)
+            await entry.add_missing_batches(self._reader, selection)
             return await asyncio.to_thread(lambda: read(entry.index, entry.sort_records(selection)))
 
     async def extend_index(self, key: IndexKey, selection: Selection) -> None:
@@ -57,7 +57,7 @@ class IndexCache:
             return
         entry = self._get_entry(key, selection)
         async with entry.lock:
-            await entry.add_missing_batches(self._storage, selection)
+            await entry.add_missing_batches(self._reader, selection)
 
     def set_open_streams(self, stream_ids: set[str]) -> None:
         """Let the indexes of all other streams expire soon."""

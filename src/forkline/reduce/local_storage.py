@@ -48,12 +48,12 @@ class StreamFiles:
             extents.append(extent)
             size, record_count = size + extent[2], record_count + extent[3]
             if size >= READ_BYTES or record_count >= READ_RECORD_COUNT:
-                yield unpack_batches(self._read_extents(extents, size))
+                yield unpack_batches(self.read_extents(extents, size))
                 extents, size, record_count = [], 0, 0
         if extents:
-            yield unpack_batches(self._read_extents(extents, size))
+            yield unpack_batches(self.read_extents(extents, size))
 
-    def _read_extents(self, extents: list[tuple[int, ...]], total_size: int) -> memoryview:
+    def read_extents(self, extents: list[tuple[int, ...]], total_size: int) -> memoryview:
         buffer = remainder = memoryview(bytearray(total_size))
         descriptors: dict[int, int] = {}
         with ExitStack() as stack:
@@ -114,7 +114,7 @@ class LocalStorage:
         tables: list[bytes] = []
         segment_paths: dict[int, str] = {}
         sources = selection.holders or selection.stream.replicas
-        for part in _split_batches(batches, MAX_LOCATED_BATCHES):
+        for part in split_batches(batches, MAX_LOCATED_BATCHES):
             location = await self.call_replica(Locate(selection.stream, part, sources), Location)
             if location.extents is None:
                 return StreamFiles(location.archive_path, b"", {})
@@ -129,7 +129,7 @@ class LocalStorage:
         return UnavailableError(f"node {node!r} cannot read {stream.stream_id!r}: {error}")
 
 
-def _split_batches(batches: BatchSet, max_batch_count: int) -> Iterator[BatchSet]:
+def split_batches(batches: BatchSet, max_batch_count: int) -> Iterator[BatchSet]:
     """Yield consecutive subsets of `batches`; at least one."""
     part: BatchSet = {}
     capacity = max_batch_count

@@ -43,6 +43,46 @@ class FindMissing(Request, frozen=True):
     record_ids: list[bytes]
 
 
+class CountProgress(Request, frozen=True):
+    """Reply: a `Progress`, or None, for each of `selections`."""
+
+    selections: list[Selection]
+
+
+class ReadRoster(Request, frozen=True):
+    """Reply: `Roster` as JSON."""
+
+    selection: Selection
+
+
+class FindMissingWorkers(Request, frozen=True):
+    """Reply: `MissingWorkers` as JSON."""
+
+    selection: Selection
+    limit: int | None
+
+
+# Requests from a reducer that needs a stream of another replica group.
+
+
+class CountStored(Request, frozen=True):
+    """Reply: about how many records the stream has."""
+
+    selection: Selection
+
+
+class ReadStreamPart(Request, frozen=True):
+    """Reply: `StreamPart`, with the first of the selection's batches or a part of its archive."""
+
+    selection: Selection
+    archive_offset: int
+
+
+class StreamPart(msgspec.Struct, frozen=True):
+    data: bytes
+    extent_table: bytes | None  # of the consecutive batches in `data`; None for an archive
+
+
 # Requests down the tree. Each names its whole input, so any replica's reducer can answer it.
 
 

@@ -13,7 +13,9 @@ from forkline.reduce.archiver import Archiver
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
+from forkline.reduce.progress_counter import ProgressCounter
 from forkline.reduce.root import Root
+from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tailer import POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.tree import TreeNode
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
@@ -33,16 +35,23 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     _configure_threads(REDUCER_THREAD_COUNT)
     storage = LocalStorage(context)
     budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
-    cache = IndexCache(storage, int(budget_bytes))
     dispatcher = Dispatcher(context)
+    reader = StreamReader(context, storage, dispatcher)
+    cache = IndexCache(reader, int(budget_bytes))
+    progress = ProgressCounter(reader, settings.max_open_runs)
     tree = TreeNode(context.transport, cache, dispatcher)
-    root = Root(storage, cache, tree, settings.reduce_fan_in)
+    root = Root(reader, cache, tree, settings.reduce_fan_in)
     handlers: Handlers = {
         messages.Ping: storage.answer_ping,
         messages.CountSelection: root.count_selection,
         messages.ComputeDocument: root.compute_document,
         messages.ListRecordIds: root.list_record_ids,
         messages.FindMissing: root.find_missing,
+        messages.CountProgress: progress.count_progress,
+        messages.ReadRoster: root.read_roster,
+        messages.FindMissingWorkers: root.find_missing_workers,
+        messages.CountStored: reader.count_stored,
+        messages.ReadStreamPart: reader.read_part,
         messages.AnswerRound: tree.answer_round,
         messages.ReleaseSnapshot: tree.release_snapshot,
     }

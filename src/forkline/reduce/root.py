@@ -17,21 +17,25 @@ from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.archive import read_record_ids
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.roster import iterate_paths
 from forkline.reduce.index_cache import IndexCache, IndexKey
-from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import (
     AnswerRound,
     ComputeDocument,
     CountSelection,
     FindMissing,
+    FindMissingWorkers,
     ListRecordIds,
     PartitionSums,
+    ReadRoster,
 )
 from forkline.reduce.placement import choose_partition_count
+from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, add_sums, encode_query
-from forkline.replication.reducers import RecordCounts, Selection
+from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.results import Explanation, Result
+from forkline.schema import MissingWorkers, Roster
 
 T = TypeVar("T")
 
@@ -49,9 +53,9 @@ class Root:
     """Answers the requests of `ReducerClient`. Equal selections share one computation."""
 
     def __init__(
-        self, storage: LocalStorage, cache: IndexCache, tree: TreeNode, fan_in: int
+        self, reader: StreamReader, cache: IndexCache, tree: TreeNode, fan_in: int
     ) -> None:
-        self._storage = storage
+        self._reader = reader
         self._cache = cache
         self._tree = tree
         self._fan_in = fan_in
@@ -59,6 +63,7 @@ class Root:
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
+        self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._queues = {kind: asyncio.Semaphore(limit) for kind, limit in MAX_CONCURRENCY.items()}
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
@@ -70,10 +75,10 @@ class Root:
         selection, key = request.selection, request.selection.compute_key()
         if request.document == "result":
             result = await self._results.get(key, functools.partial(self._compute_result, request))
-            return msgspec.json.encode(_set_run_fields(result, request))
+            return msgspec.json.encode(await self._set_run_fields(result, request))
         explain = functools.partial(self._compute_explanation, selection)
         explanation = await self._explanations.get(key, explain)
-        result = _set_run_fields(explanation.result, request)
+        result = await self._set_run_fields(explanation.result, request)
         return msgspec.json.encode(msgspec.structs.replace(explanation, result=result))
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
@@ -87,9 +92,54 @@ class Root:
         is_missing = present.searchsorted(queried, "left") == present.searchsorted(queried, "right")
         return list(itertools.compress(request.record_ids, is_missing))
 
+    async def read_roster(self, request: ReadRoster) -> bytes:
+        return msgspec.json.encode(Roster(await self._reader.read_roster(request.selection) or []))
+
+    async def find_missing_workers(self, request: FindMissingWorkers) -> bytes:
+        return msgspec.json.encode(
+            await self._compare_with_roster(request.selection, request.limit)
+        )
+
+    async def _compare_with_roster(self, selection: Selection, limit: int | None) -> MissingWorkers:
+        roster, worker_ids = await asyncio.gather(
+            self._reader.read_roster(selection), self._read_worker_ids(selection)
+        )
+        assert roster is not None
+        return await asyncio.to_thread(
+            _compare_workers, selection.run_id, roster, worker_ids, limit
+        )
+
+    async def _read_worker_ids(self, selection: Selection) -> set[str]:
+        if selection.stream.state == "archived":
+            return await self._reader.read_stream(
+                selection,
+                {},
+                lambda files: {path[-1] for _, path in iterate_paths(files.iterate_buffers())},
+            )
+        return await self._read_index(selection, _get_worker_ids)
+
+    async def _set_run_fields(self, result: Result, request: ComputeDocument) -> Result:
+        selection, missing_count = request.selection, None
+
+        async def count_missing_workers() -> int:
+            return (await self._compare_with_roster(selection, 0)).missing_worker_count
+
+        if selection.roster is not None:
+            key = selection.compute_key()
+            missing_count = await self._missing_counts.get(key, count_missing_workers)
+        progress = Progress(result.record_count, result.worker_count, missing_count)
+        return msgspec.structs.replace(
+            result,
+            run_id=selection.run_id,
+            state=request.state,
+            expected_workers=selection.config.expected_workers,
+            is_incomplete=bool(progress.count_missing_workers(selection.config)),
+            missing_worker_count=missing_count,
+        )
+
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if selection.stream.state == "archived":
-            return await self._storage.read_stream(
+            return await self._reader.read_stream(
                 selection, {}, lambda files: read_record_ids(str(files.archive_path))
             )
         return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
@@ -104,7 +154,7 @@ class Root:
             explanation = await self._run_method(key, selection, compute_explanation)
             sums = await self._run_round(key, selection, -1, [], lists_shared_evidence=True)
             candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
-            most_shared = await self._storage.read_stream(
+            most_shared = await self._reader.read_stream(
                 selection,
                 selection.batches,
                 lambda files: merge_shared_evidence(candidates, files.iterate_buffers()),
@@ -117,7 +167,7 @@ class Root:
     ) -> AsyncIterator[IndexKey]:
         """Choose the partition count, and wait in the operation's queue."""
         stream = selection.stream
-        record_count = await self._storage.count_records(selection)
+        record_count = await self._reader.count_records(selection)
         partition_count = choose_partition_count(selection.config, stream, record_count)
         async with self._queues[is_poll, partition_count > 1]:
             yield IndexKey(stream.stream_id, 0, partition_count)
@@ -196,12 +246,22 @@ def _count_records(index: RunIndex, order: RecordOrder) -> RecordCounts:
     return RecordCounts(len(order.rows), index.count_workers(order), order.digest)
 
 
-def _set_run_fields(result: Result, request: ComputeDocument) -> Result:
-    expected_workers = request.selection.config.expected_workers
-    return msgspec.structs.replace(
-        result,
-        run_id=request.selection.run_id,
-        state=request.state,
-        expected_workers=expected_workers,
-        is_incomplete=result.worker_count < (expected_workers or 0),
+def _get_worker_ids(index: RunIndex, order: RecordOrder) -> set[str]:
+    columns = index.build_columns(order)
+    return set(columns.node_names[columns.node_indexes].tolist())
+
+
+def _compare_workers(
+    run_id: str, roster: list[str], worker_ids: set[str], limit: int | None
+) -> MissingWorkers:
+    missing = [name for name in roster if name not in worker_ids]
+    unexpected_count = len(worker_ids) - (len(roster) - len(missing))
+    is_listed = unexpected_count and limit != 0
+    return MissingWorkers(
+        run_id=run_id,
+        expected_workers=len(roster),
+        missing_worker_count=len(missing),
+        missing_worker_ids=missing[:limit],
+        unexpected_worker_count=unexpected_count,
+        unexpected_worker_ids=sorted(worker_ids.difference(roster))[:limit] if is_listed else [],
     )

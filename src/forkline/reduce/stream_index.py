@@ -11,7 +11,8 @@ from forkline.errors import CorruptDataError
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.run_index import RecordOrder, RunIndex
-from forkline.reduce.local_storage import LocalStorage, StreamFiles
+from forkline.reduce.local_storage import StreamFiles
+from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.schema import RunConfig
 from forkline.storage.extents import EXTENT
@@ -36,14 +37,14 @@ class StreamIndex:
         self._copy_batch_numbers = GrowingArray(np.int64)
         self._copy_rows = GrowingArray(np.uint32)
 
-    async def add_missing_batches(self, storage: LocalStorage, selection: Selection) -> None:
+    async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
         """Index those batches of `selection` that the index lacks."""
         stream = selection.stream
         if stream.is_final and self._archive_rows is not None:
             return
         missing = subtract_batches(selection.batches, self._batches)
         if missing or stream.state == "archived":
-            await storage.read_stream(selection, missing, functools.partial(self._add, missing))
+            await reader.read_stream(selection, missing, functools.partial(self._add, missing))
 
     def sort_records(self, selection: Selection) -> RecordOrder:
         """Return exactly the records of `selection`. Blocks."""

@@ -5,7 +5,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.messages import ListBatches, Listing, StoreBatches
 from forkline.replication.quorum import Quorums
-from forkline.replication.reducers import Selection
+from forkline.replication.reducers import Selection, get_roster
 
 
 class StaleStreamError(UnavailableError):
@@ -14,7 +14,7 @@ class StaleStreamError(UnavailableError):
 
 def select_final(run: Run, stream: Stream) -> Selection:
     """Return the content of a closed or archived stream."""
-    return Selection(run.run_id, run.config, stream, stream.manifest or {}, holders=())
+    return Selection(run.run_id, run.config, stream, stream.manifest or {}, (), get_roster(run))
 
 
 async def select_by_quorum(
@@ -40,7 +40,8 @@ async def select_by_quorum(
     }
     request = StoreBatches(stream, union, sources=(*holders, *listings))
     holders = await quorums.gather(stream, request, Listing, timeout_seconds, known_replies=holders)
-    return Selection(run.run_id, run.config, stream, union, tuple(_get_batch_sets(stream, holders)))
+    holder_names = tuple(_get_batch_sets(stream, holders))
+    return Selection(run.run_id, run.config, stream, union, holder_names, get_roster(run))
 
 
 def _get_batch_sets(stream: Stream, listings: dict[str, Listing]) -> dict[str, BatchSet]:

@@ -7,7 +7,7 @@ from typing import Literal, Protocol
 import msgspec
 
 from forkline.batch_sets import BatchSet
-from forkline.metadata.model import Stream
+from forkline.metadata.model import Run, Stream
 from forkline.schema import RunConfig
 
 
@@ -23,6 +23,7 @@ class Selection(msgspec.Struct, frozen=True):
     stream: Stream
     batches: BatchSet  # the manifest of a closed stream; empty for an archived one
     holders: tuple[str, ...]  # replicas that just confirmed `batches`; the others may pull them
+    roster: Stream | None = None  # the run's roster, once it is stored
 
     def compute_key(self) -> tuple[str, bytes | None]:
         """Return a cache key. Selections with equal keys have the same records."""
@@ -30,6 +31,25 @@ class Selection(msgspec.Struct, frozen=True):
             return self.stream.stream_id, None
         encoded_batches = msgspec.msgpack.encode(sorted(self.batches.items()))
         return self.stream.stream_id, hashlib.sha256(encoded_batches).digest()
+
+
+def get_roster(run: Run) -> Stream | None:
+    """Return the value of `Selection.roster` for `run`."""
+    return None if run.awaits_roster else run.roster_stream
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The same fields as in a result."""
+
+    record_count: int
+    worker_count: int
+    missing_worker_count: int | None = None  # None if no roster was consulted
+
+    def count_missing_workers(self, config: RunConfig) -> int | None:
+        """Return how many of `config.expected_workers` have no record, if it is set."""
+        if self.missing_worker_count is not None or config.expected_workers is None:
+            return self.missing_worker_count
+        return max(0, config.expected_workers - self.worker_count)
 
 
 class RecordCounts(msgspec.Struct, frozen=True):
@@ -44,6 +64,15 @@ class Reducers(Protocol):
     """Each method tries the stream's replicas in turn, and then raises `UnavailableError`."""
 
     async def count_records(self, selection: Selection) -> RecordCounts: ...
+
+    async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
+        """Count at least the records of each open selection. None: no answer; this never raises."""
+
+    async def read_roster(self, selection: Selection) -> bytes:
+        """Return the run's `Roster` as JSON."""
+
+    async def find_missing_workers(self, selection: Selection, limit: int | None) -> bytes:
+        """Return `MissingWorkers` as JSON, with at most `limit` IDs in each list."""
 
     async def compute_result(
         self, selection: Selection, state: Literal["provisional", "sealed"]

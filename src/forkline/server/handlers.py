@@ -1,8 +1,9 @@
 """Request handlers. Each docstring is its operation's description in the OpenAPI document."""
 
+import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
 import msgspec
@@ -10,9 +11,11 @@ from msgspec import Meta
 
 from forkline.concurrency import limit_duration
 from forkline.documents import decode_document
-from forkline.errors import ForklineError, OverloadedError
-from forkline.schema import NDJSON_TYPE, RunConfig, RunState
-from forkline.server.limits import MAX_CONCURRENT_EXPORTS
+from forkline.errors import ForklineError, InvalidRequestError, OverloadedError, UnavailableError
+from forkline.records.roster import encode_roster
+from forkline.replication.reducers import Selection
+from forkline.schema import NDJSON_TYPE, RunConfig, RunRequest, RunState
+from forkline.server.limits import MAX_CONCURRENT_EXPORTS, SMALL_BODY_BYTES
 from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.responses import (
     NO_CONTENT,
@@ -27,6 +30,7 @@ from forkline.service.runs import RunService
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
 _SCRAPE_STATUS_TIMEOUT_SECONDS = 5.0
+_RECORD_END = b"}\n"
 
 
 @dataclass(kw_only=True)
@@ -40,6 +44,7 @@ class Backend:
     submitter: Submitter
     openapi_document: bytes
     export_count: int = 0
+    roster_lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # one is decoded at a time
 
 
 class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,6 +55,10 @@ class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ResultQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     include: Literal["record_ids"] | None = None
+
+
+class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
 
 
 class SealOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -67,14 +76,29 @@ _OK = build_json_response(Status("ok"))
 
 async def create_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Create a run (201), or confirm that it exists with this configuration (200)."""
-    config = decode_document(body, RunConfig)
-    run, is_created = await backend.runs.create_run(request.resource_id, config)
+    if len(body) <= SMALL_BODY_BYTES:
+        config, roster_records = _decode_run_request(body)
+    else:
+        async with backend.roster_lock:
+            config, roster_records = await asyncio.to_thread(_decode_run_request, body)
+    run, is_created = await backend.runs.create_run(request.resource_id, config, roster_records)
     return build_json_response(run, 201 if is_created else 200)
 
 
 async def get_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Get a run's configuration and progress, without a reduce."""
     return build_json_response(await backend.runs.get_run(request.resource_id))
+
+
+async def get_roster(backend: Backend, request: Request, body: bytes) -> Response:
+    """Get the IDs of the workers that a run expects."""
+    return Response(await backend.runs.get_roster(request.resource_id))
+
+
+async def get_missing_workers(backend: Backend, request: Request, body: bytes) -> Response:
+    """Get the workers of a run's roster that have no record, and those that are not on it."""
+    limit = request.query.limit
+    return Response(await backend.runs.get_missing_workers(request.resource_id, limit))
 
 
 async def list_runs(backend: Backend, request: Request, body: bytes) -> Response:
@@ -113,12 +137,12 @@ async def get_explanation(backend: Backend, request: Request, body: bytes) -> Re
 
 async def export_records(backend: Backend, request: Request, body: bytes) -> Response:
     """Export a run's records as NDJSON that can be submitted again."""
-    return await _start_export(backend, request.resource_id, is_late=False)
+    return await _start_export(backend, request, is_late=False)
 
 
 async def export_late_records(backend: Backend, request: Request, body: bytes) -> Response:
     """Export the records that arrived after the seal, as NDJSON."""
-    return await _start_export(backend, request.resource_id, is_late=True)
+    return await _start_export(backend, request, is_late=True)
 
 
 async def get_cluster(backend: Backend, request: Request, body: bytes) -> Response:
@@ -177,22 +201,56 @@ async def get_openapi(backend: Backend, request: Request, body: bytes) -> Respon
     return Response(backend.openapi_document)
 
 
-async def _start_export(backend: Backend, run_id: str, is_late: bool) -> Response:
-    stream = _iterate_export(backend, run_id, is_late)
+def _decode_run_request(body: bytes) -> tuple[RunConfig, list[bytes]]:
+    """Return the configuration to store, and the records of the roster."""
+    fields = msgspec.structs.asdict(decode_document(body, RunRequest))
+    if (worker_ids := fields.pop("roster")) is None:
+        return RunConfig(**fields), []
+    roster = encode_roster(worker_ids)
+    if fields["expected_workers"] not in (None, roster.worker_count):
+        raise InvalidRequestError(
+            f"invalid expected_workers={fields['expected_workers']}: the roster has "
+            f"{roster.worker_count} distinct worker IDs",
+            field="expected_workers",
+        )
+    fields |= {"expected_workers": roster.worker_count, "roster_digest": roster.digest}
+    return RunConfig(**fields), roster.records
+
+
+async def _start_export(backend: Backend, request: Request, is_late: bool) -> Response:
+    selections = await backend.runs.select_export(request.resource_id, is_late)
+    size = None
+    if request.head.is_http_10:
+        # Without chunks, only its declared size tells a whole body from a broken one.
+        size = sum([len(chunk) async for chunk in _iterate_export(backend, selections, None)])
+    stream = _iterate_export(backend, selections, size)
     # Reading the first chunk now lets an early failure have its own status.
-    first_chunk = await anext(stream, b"")
-    return Response(first_chunk, headers=format_content_headers(NDJSON_TYPE), stream=stream)
+    first_chunk = await anext(stream)
+    return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE), stream, size)
 
 
 async def _iterate_export(
-    backend: Backend, run_id: str, is_late: bool
+    backend: Backend, selections: list[Selection], expected_size: int | None
 ) -> AsyncGenerator[bytes, None]:
+    """Yield chunks of which only the last ends a record.
+
+    An export that stops between two chunks is therefore invalid JSON, even if a proxy or a script
+    discards the transfer's error.
+    """
     if backend.export_count >= MAX_CONCURRENT_EXPORTS:
         raise OverloadedError(f"the process serves its limit of {MAX_CONCURRENT_EXPORTS} exports")
     backend.export_count += 1
+    size, withheld = 0, b""
     try:
-        async with aclosing(backend.runs.export_records(run_id, is_late)) as chunks:
-            async for chunk in chunks:
-                yield chunk
+        async with aclosing(backend.runs.export_records(selections)) as pages:
+            async for page in pages:
+                size += len(page)
+                if expected_size is not None and size > expected_size:
+                    break
+                yield b"".join((withheld, memoryview(page)[: -len(_RECORD_END)]))
+                withheld = page[-len(_RECORD_END) :]
     finally:
         backend.export_count -= 1
+    if expected_size not in (None, size):
+        raise UnavailableError(f"the export differs from its declared size of {expected_size}")
+    yield withheld

@@ -3,7 +3,16 @@
 from forkline import errors
 from forkline.records.limits import MAX_BODY_SIZE
 from forkline.results import Explanation, Result
-from forkline.schema import NDJSON_TYPE, Acknowledgement, ClusterStatus, RunConfig, RunInfo, RunPage
+from forkline.schema import (
+    NDJSON_TYPE,
+    Acknowledgement,
+    ClusterStatus,
+    MissingWorkers,
+    Roster,
+    RunInfo,
+    RunPage,
+    RunRequest,
+)
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
@@ -26,9 +35,14 @@ SUBMIT_ROUTE: Route[handlers.Backend] = Route(
 ROUTES: tuple[Route[handlers.Backend], ...] = (
     SUBMIT_ROUTE,
     Route("PUT", _RUN, handlers.create_run, "operate",
-          body_type=RunConfig, statuses=(201, 200), response_type=RunInfo,
-          errors=(errors.RunExistsError, errors.RunDeletedError)),
+          body_type=RunRequest, max_body_size=MAX_BODY_SIZE, statuses=(201, 200),
+          response_type=RunInfo, errors=(errors.RunExistsError, errors.RunDeletedError)),
     Route("GET", _RUN, handlers.get_run, "read", response_type=RunInfo, errors=_MISSING_RUN),
+    Route("GET", f"{_RUN}/roster", handlers.get_roster, "read",
+          response_type=Roster, errors=(*_MISSING_RUN, errors.ConflictError)),
+    Route("GET", f"{_RUN}/missing_workers", handlers.get_missing_workers, "read",
+          query_type=handlers.MissingWorkersQuery, response_type=MissingWorkers,
+          errors=(*_MISSING_RUN, errors.ConflictError)),
     Route("DELETE", _RUN, handlers.delete_run, "admin", statuses=(204,), errors=_MISSING_RUN),
     Route("GET", "/v1/runs", handlers.list_runs, "read",
           query_type=handlers.RunListQuery, response_type=RunPage),

@@ -46,6 +46,8 @@ class Submitter:
         """Validate all of `body`, then store it, in steps between which other requests run."""
         self._metrics.count_submission(len(body))
         parts, record_ids = await self._parse_in_slices(body)
+        if len(parts) > 1:
+            await self._check_parts(request.resource_id, parts)
         late_ids: dict[str, None] = {}
         for index, records in enumerate(parts):
             try:
@@ -75,6 +77,14 @@ class Submitter:
                 record_ids += _get_record_ids(records)
                 await asyncio.sleep(0)
         return parts, record_ids
+
+    async def _check_parts(self, run_id: str, parts: list[list[bytes]]) -> None:
+        """Refuse the whole request before its first part is stored, if the run refuses any part."""
+        policy, first_index = await self._runs.get_score_policy(run_id), 0
+        for records in parts:
+            policy.check_records(records, first_index)
+            first_index += len(records)
+            await asyncio.sleep(0)
 
     def _respond(
         self,

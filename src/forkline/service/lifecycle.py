@@ -24,11 +24,12 @@ from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_by_quorum, select_final
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.rpc.transport import Endpoint
-from forkline.schema import ReplicaStatus, RunConfig
+from forkline.schema import MissingWorkers, ReplicaStatus, RunConfig
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS, broadcast
 from forkline.service.placement import choose_replicas, get_replication_factor
 
 HEALTH_CACHE_SECONDS = 2.0
+MAX_NAMED_WORKER_COUNT = 5
 PLACEMENT_TIMEOUT_SECONDS = 1.0
 PLACEMENT_BACKOFF_SECONDS = 0.05
 
@@ -58,7 +59,6 @@ class Lifecycle:
 
     async def create_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
         """Return the run, whose `created_at` tells whether this call created it."""
-        config = replace(config, fixed_kinds=tuple(sorted(set(config.fixed_kinds))))
         run = await self._registry.find_run(run_id)
         if run is None:
             run = await self._place_run(run_id, config, created_at)
@@ -127,7 +127,9 @@ class Lifecycle:
     async def _require_complete(self, run: Run) -> None:
         """The sealed set contains every earlier selection, so this check stays true."""
         selection = await self._require_records(run)
-        if (expected_workers := run.config.expected_workers) is not None:
+        if run.roster_stream is not None:
+            await self._require_roster_reported(selection)
+        elif (expected_workers := run.config.expected_workers) is not None:
             worker_count = (await self.reducers.count_records(selection)).worker_count
             if worker_count < expected_workers:
                 raise RunIncompleteError(
@@ -136,6 +138,22 @@ class Lifecycle:
                     worker_count=worker_count,
                     expected_workers=expected_workers,
                 )
+
+    async def _require_roster_reported(self, selection: Selection) -> None:
+        document = await self.reducers.find_missing_workers(selection, MAX_NAMED_WORKER_COUNT)
+        workers = msgspec.json.decode(document, type=MissingWorkers)
+        if missing_count := workers.missing_worker_count:
+            raise RunIncompleteError(
+                f"run {selection.run_id!r} has no record of {missing_count} of the "
+                f"{workers.expected_workers} workers on its roster, such as "
+                f"{', '.join(map(repr, workers.missing_worker_ids))}; wait, or seal with "
+                "allow_incomplete",
+                worker_count=workers.expected_workers
+                - missing_count
+                + workers.unexpected_worker_count,
+                expected_workers=workers.expected_workers,
+                missing_worker_count=missing_count,
+            )
 
     async def _close_stream(self, key: tuple[str, str]) -> Run:
         run_id, stream_id = key
@@ -195,7 +213,9 @@ class Lifecycle:
             has_choice = len(self.context.directory.nodes) > len(stream.replicas)
             if not has_choice or loop.time() > deadline:
                 revision = None
-            planned = Run(run_id=run_id, config=config, created_at=created_at, streams=(stream,))
+            roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))
+            streams = (stream, roster_stream) if config.roster_digest else (stream,)
+            planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
             if run := await self._registry.create_run(planned, revision):
                 return run
             await asyncio.sleep(self.context.rng.uniform(0, PLACEMENT_BACKOFF_SECONDS))

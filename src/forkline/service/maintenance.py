@@ -47,7 +47,7 @@ class Maintenance:
         now = asyncio.get_running_loop().time()
         due_since = {}
         for run in self._reconciler.active_runs:
-            stream = run.streams[-1]
+            stream = next((s for s in reversed(run.streams) if not s.is_final), run.streams[0])
             if self._replica.name not in stream.replicas or not self._is_due(run, stream):
                 continue
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
@@ -63,7 +63,7 @@ class Maintenance:
         if stream.state != "open":
             return stream.state == "fenced"
         if run.state == "sealed":
-            lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.streams) - 2, 32)
+            lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
             age_seconds = self._context.get_unix_time() - stream.opened_at
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
         # Repair brings every acknowledged record to this replica, so its count is a safe trigger.

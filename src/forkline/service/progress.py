@@ -1,57 +1,93 @@
-"""Run descriptions. Their progress counts come from the replicas' logs, without a reduce."""
+"""Run descriptions. Their progress counts distinct records and workers, without a reduce."""
 
 import asyncio
 
 import msgspec
 
+from forkline.batch_sets import unite_batches
 from forkline.context import NodeContext
 from forkline.metadata.model import Run
-from forkline.replication.messages import CountRecords
+from forkline.replication.messages import Survey, SurveyItem
+from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.rpc.transport import Endpoint
-from forkline.schema import RunInfo
+from forkline.schema import RunConfig, RunInfo
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS
 
 
-async def describe_runs(context: NodeContext, runs: list[Run]) -> list[RunInfo]:
-    groups: dict[tuple[str, ...], list[str]] = {}
+async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run]) -> list[RunInfo]:
+    groups: dict[tuple[str, ...], list[Run]] = {}
     for run in runs:
         if run.state in ("open", "sealing"):
-            groups.setdefault(run.streams[0].replicas, []).append(run.streams[0].stream_id)
-    counts: dict[str, int] = {}
-    for group_counts in await asyncio.gather(
-        *(_count_stored_records(context, *g) for g in groups.items())
+            groups.setdefault(run.streams[0].replicas, []).append(run)
+    progress_by_id = {
+        run.run_id: msgspec.json.decode(run.result, type=Progress) for run in runs if run.result
+    }
+    for group_progress in await asyncio.gather(
+        *(_count_progress(context, reducers, group) for group in groups.values())
     ):
-        counts |= group_counts
+        progress_by_id |= group_progress
     names = sorted({name for run in runs for name in run.streams[0].replicas})
     nodes = await asyncio.gather(*map(context.directory.get_node, names))
     urls = {node.name: node.url for node in nodes}
-    return [
-        RunInfo(
-            run_id=run.run_id,
-            state=run.state,
-            **msgspec.structs.asdict(run.config),
-            created_at=run.created_at,
-            sealed_at=run.sealed_at,
-            nodes=list(run.streams[0].replicas),
-            urls=[urls[name] for name in run.streams[0].replicas],
-            received_count=counts.get(run.streams[0].stream_id, run.record_count),
-            has_late_records=len(run.streams) > 1,
-        )
-        for run in runs
-    ]
+    return [_describe_run(run, urls, progress_by_id.get(run.run_id)) for run in runs]
 
 
-async def _count_stored_records(
-    context: NodeContext, replicas: tuple[str, ...], stream_ids: list[str]
-) -> dict[str, int]:
-    """Return the largest count of each stream among the first majority that answers."""
-    request = CountRecords(stream_ids)
-    pending = {
-        context.transport.call(Endpoint(name), request, list[int], STATUS_TIMEOUT_SECONDS)
-        for name in replicas
+def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> RunInfo:
+    return RunInfo(
+        run_id=run.run_id,
+        state=run.state,
+        **msgspec.structs.asdict(run.config),
+        created_at=run.created_at,
+        sealed_at=run.sealed_at,
+        nodes=list(run.streams[0].replicas),
+        urls=[urls[name] for name in run.streams[0].replicas],
+        received_count=progress.record_count if progress else run.record_count,
+        worker_count=progress.worker_count if progress else None,
+        missing_worker_count=progress.count_missing_workers(run.config) if progress else None,
+        has_late_records=bool(run.late_streams),
+    )
+
+
+async def _count_progress(
+    context: NodeContext, reducers: Reducers, runs: list[Run]
+) -> dict[str, Progress]:
+    """Return the progress of `runs`, which have the same replicas, as far as nodes answer."""
+    surveys = await _survey_majority(context, runs)
+    progress_by_id, selections = {}, []
+    for run in runs:
+        stream = run.streams[0]
+        items = {
+            node: survey[stream.stream_id]
+            for node, survey in surveys.items()
+            if stream.stream_id in survey
+        }
+        if batches := unite_batches(item.batches for item in items.values()):
+            # The configuration is left out, because the labels of 1,000 runs can be large.
+            selections.append(
+                Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
+            )
+        elif items:
+            progress_by_id[run.run_id] = Progress(0, 0)
+    counts = zip(selections, await reducers.count_progress(selections), strict=True)
+    return progress_by_id | {item.run_id: progress for item, progress in counts if progress}
+
+
+async def _survey_majority(
+    context: NodeContext, runs: list[Run]
+) -> dict[str, dict[str, SurveyItem]]:
+    """List the batches of the first majority that answers, which has all acknowledged ones."""
+    streams = [run.streams[0] for run in runs]
+    request = Survey(context.settings.name, 0, streams)  # epoch 0 supersedes no process
+    calls = {
+        context.transport.call(
+            Endpoint(name), request, dict[str, SurveyItem], STATUS_TIMEOUT_SECONDS
+        ): name
+        for name in streams[0].replicas
     }
-    replies: list[list[int]] = []
-    while pending and len(replies) <= len(replicas) // 2:
+    pending, surveys = set(calls), dict[str, dict[str, SurveyItem]]()
+    while pending and len(surveys) < streams[0].majority:
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        replies += [call.result() for call in done if not call.exception()]
-    return dict(zip(stream_ids, map(max, zip(*replies, strict=True)), strict=False))
+        surveys |= {
+            calls[call]: call.result() for call in calls if call in done and not call.exception()
+        }
+    return surveys

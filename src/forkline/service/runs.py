@@ -1,23 +1,25 @@
 """The run operations of the HTTP API, each with a deadline."""
 
-from collections.abc import AsyncGenerator, Awaitable, Callable
-from contextlib import aclosing
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, asynccontextmanager
 from typing import Literal, TypeVar
 
 import msgspec
 
 from forkline.concurrency import Coalescer, retry_while_unavailable
 from forkline.context import NodeContext
-from forkline.errors import UnavailableError
+from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Run
 from forkline.records.batch import pack_batch
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.replication.reader import StaleStreamError
+from forkline.records.score_policy import ScorePolicy
+from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Reducers, Selection
 from forkline.schema import RunConfig, RunInfo, RunPage, RunState
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.progress import describe_runs
-from forkline.service.submissions import Submissions
+from forkline.service.roster import RosterWriter, require_stored_roster
+from forkline.service.submissions import Submissions, build_score_policy
 
 T = TypeVar("T")
 
@@ -28,30 +30,59 @@ class RunService:
         self._reducers = reducers
         self._lifecycle = Lifecycle(context, reducers)
         self._submissions = Submissions(self._lifecycle, pack_batch)
+        self._roster_writer = RosterWriter(self._lifecycle)
         self._result_reads = Coalescer(self._read_result)
         self.submit = self._submissions.submit
 
-    async def create_run(self, run_id: str, config: RunConfig) -> tuple[RunInfo, bool]:
+    async def create_run(
+        self, run_id: str, config: RunConfig, roster_records: Sequence[bytes] = ()
+    ) -> tuple[RunInfo, bool]:
         """Return the run, and whether this call created it."""
         now = self._context.get_unix_time()
-        run = await self._retry(lambda: self._lifecycle.create_run(run_id, config, now))
+
+        async def create_run() -> Run:
+            run = await self._lifecycle.create_run(run_id, config, now)
+            return await self._roster_writer.store_roster(run, roster_records)
+
+        run = await self._retry(create_run)
         self._submissions.remember_run(run)
-        [info] = await describe_runs(self._context, [run])
+        [info] = await describe_runs(self._context, self._reducers, [run])
         return info, run.created_at == now
 
     async def get_run(self, run_id: str) -> RunInfo:
         run = await self._retry(lambda: self._lifecycle.read_run(run_id))
         self._submissions.remember_run(run)
-        [info] = await describe_runs(self._context, [run])
+        [info] = await describe_runs(self._context, self._reducers, [run])
         return info
 
     async def list_runs(self, state: RunState | None, limit: int, cursor: str | None) -> RunPage:
         """List runs in `state`, or all that are not deleted."""
         runs = await self._retry(lambda: self._find_runs(state, limit + 1, cursor or ""))
         return RunPage(
-            runs=await describe_runs(self._context, runs[:limit]),
+            runs=await describe_runs(self._context, self._reducers, runs[:limit]),
             next_cursor=runs[limit - 1].run_id if len(runs) > limit else None,
         )
+
+    async def get_score_policy(self, run_id: str) -> ScorePolicy:
+        run = self._submissions.open_runs.get(run_id)
+        return build_score_policy(
+            run or await self._retry(lambda: self._lifecycle.read_run(run_id))
+        )
+
+    async def get_roster(self, run_id: str) -> bytes:
+        async def read_roster() -> bytes:
+            run = _require_roster(await self._lifecycle.read_run(run_id))
+            return await self._reducers.read_roster(select_final(run, run.streams[1]))
+
+        return await self._retry(read_roster)
+
+    async def get_missing_workers(self, run_id: str, limit: int | None) -> bytes:
+        async def find_missing_workers() -> bytes:
+            async with self._select_records(run_id) as (run, selection):
+                _require_roster(run)
+                return await self._reducers.find_missing_workers(selection, limit)
+
+        return await self._retry(find_missing_workers)
 
     async def get_result(self, run_id: str, include_record_ids: bool) -> bytes:
         return await self._retry(lambda: self._result_reads.get((run_id, include_record_ids)))
@@ -64,15 +95,17 @@ class RunService:
 
     async def get_explanation(self, run_id: str) -> bytes:
         async def explain_run() -> bytes:
-            run, selection = await self._select_records(run_id)
-            state: Literal["provisional", "sealed"] = "sealed" if run.result else "provisional"
-            return await self._reducers.compute_explanation(selection, state)
+            async with self._select_records(run_id) as (run, selection):
+                return await self._reducers.compute_explanation(selection, _get_state(run))
 
         return await self._retry(explain_run)
 
-    async def export_records(self, run_id: str, late: bool) -> AsyncGenerator[bytes, None]:
-        """Yield the run's records, or its late records, as NDJSON."""
-        selections = await self._retry(lambda: self._select_export(run_id, late))
+    async def select_export(self, run_id: str, late: bool) -> list[Selection]:
+        """Fix the content of an export of the run's records, or of its late records."""
+        return await self._retry(lambda: self._select_export(run_id, late))
+
+    async def export_records(self, selections: list[Selection]) -> AsyncGenerator[bytes, None]:
+        """Yield the records of `selections` as NDJSON: the same lines in every call."""
         for selection in selections:
             async for page in self._reducers.export_records(selection):
                 yield page
@@ -103,7 +136,18 @@ class RunService:
                     break
         return runs
 
-    async def _select_records(self, run_id: str) -> tuple[Run, Selection]:
+    @asynccontextmanager
+    async def _select_records(self, run_id: str) -> AsyncIterator[tuple[Run, Selection]]:
+        """Enclose a reduce of the run's current records."""
+        run, selection = await self._read_selection(run_id)
+        try:
+            yield run, selection
+        except UnavailableError:
+            if selection.roster:  # its archive may have moved since the run was cached
+                self._submissions.forget_run(run_id)
+            raise
+
+    async def _read_selection(self, run_id: str) -> tuple[Run, Selection]:
         """Return the run and its records. A read that meets a fence waits for the seal."""
         if run := self._submissions.open_runs.get(run_id):
             try:
@@ -122,16 +166,26 @@ class RunService:
 
     async def _select_export(self, run_id: str, late: bool) -> list[Selection]:
         if not late:
-            return [(await self._select_records(run_id))[1]]
+            return [(await self._read_selection(run_id))[1]]
         run = await self._lifecycle.read_run(run_id)
-        return [await self._lifecycle.select_stream(run, stream) for stream in run.streams[1:]]
+        return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
 
     async def _read_result(self, key: tuple[str, bool]) -> bytes:
         run_id, include_record_ids = key
-        run, selection = await self._select_records(run_id)
-        result = run.result or await self._reducers.compute_result(selection, "provisional")
+        async with self._select_records(run_id) as (run, selection):
+            result = run.result or await self._reducers.compute_result(selection, "provisional")
         if not include_record_ids:
             return result
         raw_ids = await self._reducers.list_record_ids(selection)
         record_ids = msgspec.json.encode(raw_ids.hex(" ", RECORD_ID_SIZE).split())
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
+
+
+def _get_state(run: Run) -> Literal["provisional", "sealed"]:
+    return "sealed" if run.result else "provisional"
+
+
+def _require_roster(run: Run) -> Run:
+    if run.roster_stream is None:
+        raise ConflictError(f"run {run.run_id!r} was created without a roster of worker IDs")
+    return require_stored_roster(run)

@@ -6,12 +6,14 @@ from collections.abc import Callable
 from itertools import takewhile
 
 from forkline.concurrency import Coalescer, retry_while_unavailable
-from forkline.errors import OverloadedError, RunSealedError, UnavailableError
+from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
 from forkline.replication.reader import select_final
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.roster import require_stored_roster
 
 # Of the node's memory budget, for all ingress processes together.
 PENDING_BUDGET_FRACTION = 1 / 16
@@ -51,6 +53,7 @@ class Submissions:
             on_fenced=self._reroute,
         )
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
+        self._policies: dict[str, ScorePolicy] = {}  # likewise
         self._late_writers: dict[str, StreamWriter] = {}  # by stream ID
         self._unrouted: dict[str, list[Submission]] = {}
         self._routers: dict[str, asyncio.Task[None]] = {}
@@ -73,25 +76,36 @@ class Submissions:
         if not self._is_expiry_scheduled:
             self._expire_submissions()
         writer = self._writers.get(run_id)
-        if writer is not None and records:
-            self._appender.append(writer, submission)
-        else:
+        if writer is None or not records:
             self._route_later(run_id, [submission])
+        elif self._admit_submission(self._policies[run_id], submission):
+            self._appender.append(writer, submission)
         return future
 
     def remember_run(self, run: Run) -> None:
         """Update the cache of open runs with `run`."""
-        if run.state != "open":
+        if run.state != "open" or run.awaits_roster:
             self.forget_run(run.run_id)
         elif run.run_id not in self.open_runs:
             if len(self.open_runs) >= self._max_cached_runs:
                 self.forget_run(next(iter(self.open_runs)))
             self.open_runs[run.run_id] = run
             self._writers[run.run_id] = self._appender.create_writer(run.streams[0])
+            self._policies[run.run_id] = build_score_policy(run)
 
     def forget_run(self, run_id: str) -> None:
         self.open_runs.pop(run_id, None)
         self._writers.pop(run_id, None)
+        self._policies.pop(run_id, None)
+
+    def _admit_submission(self, policy: ScorePolicy, submission: Submission) -> bool:
+        """Return whether `submission` satisfies `policy`, and otherwise fail it."""
+        try:
+            policy.check_records(submission.records)
+        except InvalidRecordError as error:
+            self._finish([submission], error)
+            return False
+        return True
 
     def _finish(self, submissions: list[Submission], error: BaseException | None) -> None:
         for submission in submissions:
@@ -144,13 +158,15 @@ class Submissions:
         del self._routers[run_id]
 
     async def _route(self, run_id: str, submissions: list[Submission]) -> None:
-        """Pass all of `submissions` on, or raise and pass none."""
+        """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
         if len(self._routers) > MAX_SEPARATE_READS and run_id not in self.open_runs:
             await self._open_run_loads.get(None)
         # An empty submission reaches no replica, so no fence would reveal a stale cache entry.
         run = self.open_runs.get(run_id) if all(s.records for s in submissions) else None
         run = run or await self._lifecycle.read_run(run_id)
-        self.remember_run(run)
+        self.remember_run(require_stored_roster(run))
+        policy = build_score_policy(run)
+        submissions[:] = [item for item in submissions if self._admit_submission(policy, item)]
         if run.state != "open":
             await self._route_late(run, submissions)
             return
@@ -180,7 +196,7 @@ class Submissions:
             missing_ids = await self._lifecycle.reducers.find_missing(selection, missing_ids)
             if index == 0:
                 late_ids = set(missing_ids)
-            index += 1
+            index += 2 if index == 0 and run.roster_stream else 1
         unstored_ids = set(missing_ids)
         for submission in submissions:
             _report_late_records(run, submission, late_ids)
@@ -196,6 +212,11 @@ class Submissions:
                 del self._late_writers[next(iter(self._late_writers))]
             self._late_writers[stream.stream_id] = self._appender.create_writer(stream)
         return self._late_writers[stream.stream_id]
+
+
+def build_score_policy(run: Run) -> ScorePolicy:
+    """Return what `run` demands of each record, late ones included."""
+    return ScorePolicy(run.config.score_range, run.config.require_scores, run.config.metric)
 
 
 def _get_id(record: bytes) -> bytes:

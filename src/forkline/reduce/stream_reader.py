@@ -1,0 +1,163 @@
+"""Reads any stream: from this node's disk if it is a replica, and otherwise from one that is."""
+
+import asyncio
+import functools
+import os
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import IO, TypeVar
+
+from msgspec.structs import replace
+
+from forkline.batch_sets import BatchSet, subtract_batches
+from forkline.context import NodeContext
+from forkline.errors import CorruptDataError, UnavailableError
+from forkline.records.roster import decode_roster
+from forkline.reduce.dispatch import Dispatcher
+from forkline.reduce.local_storage import (
+    MAX_LOCATED_BATCHES,
+    REPLICA_TIMEOUT_SECONDS,
+    LocalStorage,
+    StreamFiles,
+    split_batches,
+)
+from forkline.reduce.messages import CountStored, ReadStreamPart, StreamPart
+from forkline.replication.messages import ReportCorruption
+from forkline.replication.reducers import Selection
+from forkline.rpc.transport import Endpoint
+from forkline.storage.extents import EXTENT
+
+T = TypeVar("T")
+
+PART_BYTES = 4 * 2**20
+MAX_FILE_BYTES = 2**31  # an extent's offset has 32 bits
+MAX_SOURCE_SILENCE_SECONDS = 2
+
+
+class StreamReader:
+    """Has the interface of `LocalStorage`, for the streams of every replica group.
+
+    Another group's stream is copied as it is stored, dictionary-coded or compressed, into unnamed
+    temporary files. Its checksums are verified here, like those of this node's own files.
+    """
+
+    def __init__(self, context: NodeContext, storage: LocalStorage, dispatcher: Dispatcher) -> None:
+        self._context = context
+        self._storage = storage
+        self._dispatcher = dispatcher
+
+    async def count_records(self, selection: Selection) -> int:
+        """Return about how many records the selected stream has."""
+        if self._context.settings.name in selection.stream.replicas:
+            return await self._storage.count_records(selection)
+        return await self._dispatcher.call_reducer(selection.stream, 0, CountStored(selection), int)
+
+    async def read_stream(
+        self, selection: Selection, batches: BatchSet, consume: Callable[[StreamFiles], T]
+    ) -> T:
+        """Run `consume` in a thread on `batches` of the selected stream, or on its archive.
+
+        `consume` runs again on another copy if it meets a checksum failure.
+        """
+        stream = selection.stream
+        if self._context.settings.name in stream.replicas:
+            return await self._storage.read_stream(selection, batches, consume)
+        request = ReadStreamPart(replace(selection, batches=batches), 0)
+        sources = await self._dispatcher.list_reducers(stream, 0)
+        while True:
+            source, part = await self._dispatcher.call_any(stream, sources, request, StreamPart)
+            sources.remove(source)
+            try:
+                with ExitStack() as stack:
+                    files = await self._copy_stream(source, request, part, stack)
+                    return await asyncio.to_thread(consume, files)
+            except (CorruptDataError, UnavailableError, OSError) as error:
+                if isinstance(error, CorruptDataError):
+                    report = ReportCorruption(stream.stream_id)
+                    call = self._context.transport.call
+                    call(Endpoint(source.node), report, object, REPLICA_TIMEOUT_SECONDS)
+                if not sources:
+                    raise UnavailableError(f"cannot copy {stream.stream_id!r}: {error}") from None
+
+    async def read_roster(self, selection: Selection) -> list[str] | None:
+        """Return the sorted worker IDs that the selection's run expects, if it has a roster."""
+        if (stream := selection.roster) is None:
+            return None
+        roster = Selection(selection.run_id, selection.config, stream, stream.manifest or {}, ())
+        return await self.read_stream(
+            roster, roster.batches, lambda files: decode_roster(files.iterate_buffers())
+        )
+
+    async def count_stored(self, request: CountStored) -> int:
+        return await self._storage.count_records(request.selection)
+
+    async def read_part(self, request: ReadStreamPart) -> StreamPart:
+        selection = request.selection
+        batches = next(split_batches(selection.batches, MAX_LOCATED_BATCHES))
+        read = functools.partial(_read_part, request.archive_offset)
+        return await self._storage.read_stream(selection, batches, read)
+
+    async def _copy_stream(
+        self, source: Endpoint, request: ReadStreamPart, part: StreamPart, stack: ExitStack
+    ) -> StreamFiles:
+        """Store `part`, the reply to `request`, and the later parts in files of `stack`."""
+        files: list[IO[bytes]] = []
+        extent_table = bytearray()
+        while True:
+            is_archive = part.extent_table is None
+            # The source may install its archive between two parts.
+            is_new_file = request.archive_offset == 0 if is_archive else _is_full(files)
+            if is_new_file:
+                files.append(stack.enter_context(self._create_file()))
+            offset = files[-1].tell()
+            await asyncio.to_thread(_append_data, files[-1], part.data)
+            if part.extent_table is None:
+                if len(part.data) < PART_BYTES:
+                    return StreamFiles(_get_path(files[-1]), b"", {})
+                request = replace(request, archive_offset=offset + len(part.data))
+            else:
+                for _, _, size, record_count, checksum in EXTENT.iter_unpack(part.extent_table):
+                    extent_table += EXTENT.pack(
+                        len(files) - 1, offset, size, record_count, checksum
+                    )
+                    offset += size
+                batches = request.selection.batches
+                copied = next(split_batches(batches, len(part.extent_table) // EXTENT.size))
+                if not (remaining := subtract_batches(batches, copied)):
+                    paths = dict(enumerate(map(_get_path, files)))
+                    return StreamFiles(None, bytes(extent_table), paths)
+                request = ReadStreamPart(replace(request.selection, batches=remaining), 0)
+            part = await self._dispatcher.call_while_responsive(
+                source, request, StreamPart, MAX_SOURCE_SILENCE_SECONDS
+            )
+
+    def _create_file(self) -> IO[bytes]:
+        return tempfile.TemporaryFile(dir=self._context.settings.data_directory or None)
+
+
+def _read_part(archive_offset: int, files: StreamFiles) -> StreamPart:
+    if files.archive_path is not None:
+        with open(files.archive_path, "rb") as file:
+            return StreamPart(os.pread(file.fileno(), PART_BYTES, archive_offset), None)
+    extents, size = [], 0
+    for extent in EXTENT.iter_unpack(files.extent_table):
+        extents.append(extent)
+        size += extent[2]
+        if size >= PART_BYTES:
+            break
+    data = bytes(files.read_extents(extents, size))
+    return StreamPart(data, files.extent_table[: len(extents) * EXTENT.size])
+
+
+def _is_full(files: list[IO[bytes]]) -> bool:
+    return not files or files[-1].tell() >= MAX_FILE_BYTES
+
+
+def _append_data(file: IO[bytes], data: bytes) -> None:
+    file.write(data)
+    file.flush()
+
+
+def _get_path(file: IO[bytes]) -> str:
+    return f"/dev/fd/{file.fileno()}"
