@@ -5,7 +5,16 @@ from typing import Literal
 import msgspec
 
 METHOD_VERSION = "forkline/1"
+SCORE_METHOD_VERSION = "forkline-scores/1"  # the method for runs whose records all have scores
 
+ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
+ResultWarning = Literal[
+    "unknown_spread",  # unbounded scores are all equal, so the width is not measured
+    "shared_private_difference",  # tests that several workers hold score differently from the rest
+    "missing_cluster_tag",  # some tests lack the `cluster_by` tag and count as independent
+    "missing_metric",  # no record has `metric`, so the result has no statistics
+]
+Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[
     "sample_size",
     "shared_evidence",
@@ -47,6 +56,28 @@ class DistinctEvidence(msgspec.Struct, frozen=True, kw_only=True):
     standard_error: float
 
 
+class ScoreSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The mean over `test_count` distinct tests."""
+
+    estimate: float
+    interval: Interval
+    test_count: int
+
+
+class MetricSummary(ScoreSummary, frozen=True, kw_only=True):
+    """The mean of one metric, over the tests that have it."""
+
+    score_model: ScoreModel
+
+
+class RepeatedPassRate(msgspec.Struct, frozen=True, kw_only=True):
+    """The outcome of `k` attempts at a test, over the tests that have at least `k` scores."""
+
+    k: int
+    pass_at_k: ScoreSummary  # the probability that any attempt passes
+    pass_hat_k: ScoreSummary  # pass^k: the probability that every attempt passes
+
+
 class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The pooled estimate of a record set. The statistics are None if `record_count` is 0."""
 
@@ -69,6 +100,19 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     limiting_factor: LimitingFactor | None
     missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
     record_ids: list[str] | None = None  # sorted; omitted from JSON unless requested
+    # JSON omits each later field that has its default. Results of release 0.1.0 have none.
+    score_model: ScoreModel | None = None
+    score_range: tuple[float, ...] | None = None  # lowest and highest; None if unbounded
+    unscored_record_count: int = 0  # if positive, every record is pooled as a mean
+    warnings: tuple[ResultWarning, ...] = ()
+    # Only SCORE_METHOD_VERSION sets the rest.
+    metric: str | None = None  # of `estimate` and `interval`
+    where: dict[str, str] = {}  # the slice that every statistic describes
+    metrics: dict[str, MetricSummary] = {}  # at most 64, by name
+    repeated_pass_rates: tuple[RepeatedPassRate, ...] = ()  # of a pass/fail `metric`, by k
+    floor_interval: Interval | None = None  # the distinct tests as independent observations
+    cluster_count: int | None = None  # with `cluster_by`
+    tag_conflict_count: int = 0  # (test, tag name) pairs on whose value the records disagree
 
 
 class VarianceShares(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,6 +160,13 @@ class Recommendation(msgspec.Struct, frozen=True, kw_only=True):
     message: str
 
 
+class Slice(ScoreSummary, frozen=True, kw_only=True):
+    """The mean over the tests whose `tag` has `value`."""
+
+    tag: str
+    value: str
+
+
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     """Why `result` has its width. Every list is ordered from most to least important."""
 
@@ -126,6 +177,44 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     branches: list[Branch]  # at most 100, by weight
     influential_records: list[InfluentialRecord]  # at most 10
     recommendations: list[Recommendation]
+    deviating_branches: list[Branch] = []  # at most 10, by distance in standard errors
+    # Only SCORE_METHOD_VERSION sets the rest.
+    shared_tests: ScoreSummary | None = None  # the tests that several workers hold
+    private_tests: ScoreSummary | None = None  # the tests that one worker holds
+    slice_count: int = 0
+    slices: list[Slice] = []  # the 32 with the most tests, by tag and value
+
+
+class ScoreDifference(msgspec.Struct, frozen=True, kw_only=True):
+    """The mean of run `a` minus that of run `b`, over `test_count` distinct tests."""
+
+    difference: float
+    interval: Interval
+    verdict: Verdict
+    test_count: int
+
+
+class SliceDifference(ScoreDifference, frozen=True, kw_only=True):
+    """The difference on one slice. The intervals of a comparison's slices hold simultaneously."""
+
+    tag: str
+    value: str
+
+
+class ChangedTest(msgspec.Struct, frozen=True, kw_only=True):
+    """A test and its mean score in each run."""
+
+    id: str
+    a: float
+    b: float
+
+
+class ComparedTestCounts(msgspec.Struct, frozen=True, kw_only=True):
+    """The distinct tests of two runs that have the compared metric and are in the slice."""
+
+    common: int
+    only_a: int
+    only_b: int
 
 
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):
@@ -135,6 +224,17 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     b: Result
     difference: float
     interval: Interval
-    verdict: Literal["a_higher", "b_higher", "inconclusive"]  # whether `interval` excludes 0
+    verdict: Verdict  # whether `interval` excludes 0
     shared_evidence_count: int  # IDs that both runs hold
     correlation: float  # between the two estimates, as used for `interval`
+    # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
+    # tests, or over all tests if they have none in common.
+    test_counts: ComparedTestCounts | None = None
+    all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
+    metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
+    slice_count: int = 0
+    slices: list[SliceDifference] = []  # the 32 with the most common tests, by tag and value
+    a_higher_count: int = 0  # common tests that score higher in `a`
+    b_higher_count: int = 0
+    a_higher_tests: list[ChangedTest] = []  # at most 20, the largest difference first
+    b_higher_tests: list[ChangedTest] = []
