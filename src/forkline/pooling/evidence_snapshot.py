@@ -10,7 +10,7 @@ import numpy as np
 from forkline.pooling import replay
 from forkline.pooling.arrays import Array
 from forkline.pooling.evidence_index import ID_COUNT, KINDS, RECORD_KINDS, ROW, SIZE, EvidenceIndex
-from forkline.pooling.queries import DistinctQuery, Integers, Query
+from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, Query
 from forkline.records.layout import ALL_KINDS_MASK
 
 # Each thread replays every split but only its share of the held classes.
@@ -41,6 +41,7 @@ class EvidenceSnapshot:
             maxima = self._scatter_maxima(self._positions, self._check_column(query.values))
             sizes = self._class_sizes * (maxima >= 0)
             return np.array([sizes.sum(), (sizes * maxima).sum()], np.int64)
+        assert isinstance(query, OverlapQuery)
         positions = self._get_view_positions(query.view)
         answer = np.zeros((len(query.weights), self._record_count), np.int64)
         for weights, sums in zip(map(self._check_column, query.weights), answer, strict=True):

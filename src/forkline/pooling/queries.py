@@ -1,17 +1,19 @@
 """The boundary between the statistical method and the evidence partitions.
 
 The method sees per-record columns and asks for sums over evidence. It never sees evidence IDs.
-Every answer is an int64 array that adds across partitions, so neither the partition count nor the
-merge order can change a result. Row i of every array is the record with the i-th smallest ID.
+Sums are integers that add across partitions, so neither the partition count nor the merge order
+can change a result. Row i of every array is the record with the i-th smallest ID.
 
 IDs whose kinds are all in `fixed_kinds` are dropped first, except from a record that has no other
 ID. A view is a kind mask: in it, a record holds its IDs whose mask intersects the view, or all of
 its IDs if none does.
 """
 
-from collections.abc import Generator
+import abc
+import functools
+from collections.abc import Generator, Iterable, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -61,8 +63,78 @@ class DistinctQuery:
     values: Integers  # (record_count,), non-negative
 
 
-Query: TypeAlias = OverlapQuery | DistinctQuery
-
 T = TypeVar("T")
+
+# The dataclasses that a `MergedQuery` or its answer may contain, by name.
+MERGED_QUERY_TYPES: dict[str, type] = {}
+
+
+def register_query_type(cls: type[T]) -> type[T]:
+    """Add `cls` to MERGED_QUERY_TYPES, so that reducers can exchange it."""
+    assert MERGED_QUERY_TYPES.setdefault(cls.__name__, cls) is cls
+    return cls
+
+
+class MergedQuery(abc.ABC):
+    """A query whose answer is not one array. It names its whole input, so it needs no session.
+
+    Subclasses are registered frozen dataclasses. Queries and answers consist of None, numbers,
+    strings, bytes, lists, dicts with string keys, numeric arrays and registered dataclasses.
+    """
+
+    @abc.abstractmethod
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        """Combine one answer from each partition. No bit depends on how the IDs were split."""
+
+
+Query: TypeAlias = OverlapQuery | DistinctQuery | MergedQuery
 # Each yield is one round of the reduce: queries go down the tree and their answers come back.
-Rounds: TypeAlias = Generator[list[Query], list[Integers], T]
+Rounds: TypeAlias = Generator[list[Query], list[Any], T]
+
+
+@register_query_type
+@dataclass(frozen=True)
+class SideQuery(MergedQuery):
+    """`query` about one record set of a comparison: 0 is run A, 1 is run B, 2 is their union."""
+
+    side: int
+    query: Query
+
+    def merge_answers(self, answers: Sequence[Any]) -> Any:
+        return merge_answers(self.query, answers)
+
+
+def merge_answers(query: Query, answers: Sequence[Any]) -> Any:
+    """Return the answer to `query`, given that of each partition."""
+    if isinstance(query, MergedQuery):
+        return query.merge_answers(answers)
+    return functools.reduce(np.add, answers)
+
+
+def route_queries(side: int, rounds: Rounds[T]) -> Rounds[T]:
+    """Run `rounds` on one `side` of a comparison."""
+    try:
+        queries = next(rounds)
+        while True:
+            queries = rounds.send((yield [SideQuery(side, query) for query in queries]))
+    except StopIteration as stop:
+        value: T = stop.value
+        return value
+
+
+def gather_rounds(tasks: Iterable[Rounds[T]]) -> Rounds[list[T]]:
+    """Run `tasks` in the same rounds, and return their values in order."""
+    running = dict(enumerate(tasks))
+    values: dict[int, T] = {}
+    answers: dict[int, Any] = dict.fromkeys(running)
+    while True:
+        queries = {}
+        for index, task_answers in answers.items():
+            try:
+                queries[index] = running[index].send(task_answers)
+            except StopIteration as stop:
+                values[index] = stop.value
+        if not queries:
+            return [values[index] for index in running]
+        remaining = iter((yield [query for batch in queries.values() for query in batch]))
+        answers = {index: [next(remaining) for _ in batch] for index, batch in queries.items()}

@@ -113,6 +113,7 @@ def add_sums(queries: Iterable[Query], message: PartitionSums) -> list[Integers]
 def encode_query(query: Query) -> EncodedQuery:
     if isinstance(query, DistinctQuery):
         return EncodedQuery(None, query.values.shape, _encode_array(query.values), None)
+    assert isinstance(query, OverlapQuery)
     groups = None if query.groups is None else _encode_array(query.groups)
     return EncodedQuery(query.view, query.weights.shape, _encode_array(query.weights), groups)
 
