@@ -1,31 +1,46 @@
-"""Step 5: split the fork tree into the branches that are treated as independent draws."""
+"""Splits the fork tree into branches, the subtrees that are treated as independent draws."""
 
 import numpy as np
 
 from forkline.pooling.queries import Integers
 
-_MIN_TRUNK_SIZE = 10
-_MAX_STRAY_FRACTION = 0.01
+# A named fork of several workers is a stray only beside a subtree this many times as large.
+_MIN_TRUNK_TO_FORK_RATIO = 30
 
 
-def find_branch_nodes(nodes: Integers, parents: Integers) -> Integers:
-    """Return the tree node that roots the branch of each of `nodes`.
+def find_branch_nodes(
+    nodes: Integers, parents: Integers, branch_depth: int | None = None
+) -> Integers:
+    """Return the tree node that roots the branch of each of `nodes`, one for each worker.
 
-    The trunk runs from the root to the first real fork. A branch is a subtree that leaves the
-    trunk, or a worker on the trunk itself.
+    With `branch_depth`, workers are in one branch if their paths agree up to that index, and at
+    depth 0 the workers without a lineage are one branch, node 0. Otherwise the trunk runs from the
+    root to the first fork, and a branch is a subtree that leaves it or a worker on it.
     """
     is_trunk = np.zeros(len(parents), dtype=np.bool_)
     is_trunk[0] = True
-    trunk_end = 0
-    subtree_sizes = _count_subtree_sizes(nodes, parents)
-    while (child := _find_trunk_child(trunk_end, parents, subtree_sizes)) is not None:
-        is_trunk[child] = True
-        trunk_end = child
+    if branch_depth is None:
+        trunk_end, subtree_sizes = 0, _count_subtree_sizes(nodes, parents)
+        while (child := _find_trunk_child(trunk_end, parents, subtree_sizes)) is not None:
+            is_trunk[child] = True
+            trunk_end = child
+    for _ in range(branch_depth or 0):
+        is_trunk[1:] = is_trunk[parents[1:]]
     # Pointer jumping: every node ends at its highest ancestor outside the trunk.
     roots = np.where(is_trunk | is_trunk[parents], np.arange(len(parents)), parents)
     while not np.array_equal(next_roots := roots[roots], roots):
         roots = next_roots
+    if branch_depth == 0:
+        roots[np.bincount(parents[1:], minlength=len(parents))[roots] == 0] = 0
     return roots[nodes]
+
+
+def is_stray_count(count: float, other_count: float) -> bool:
+    """Return whether `count` workers are too few to be a second draw beside `other_count`.
+
+    The limit is 1 beside 8 workers, 2 beside 18, 6 beside 100 and 140 beside 40,000.
+    """
+    return 2 * (count + 1) * (count + 1) <= other_count
 
 
 def _count_subtree_sizes(nodes: Integers, parents: Integers) -> Integers:
@@ -42,17 +57,18 @@ def _count_subtree_sizes(nodes: Integers, parents: Integers) -> Integers:
 
 
 def _find_trunk_child(node: int, parents: Integers, subtree_sizes: Integers) -> int | None:
-    """Return the child of `node` beside which there are at most a few stray workers."""
+    """Return the child of `node` beside which there are only strays."""
     children = np.flatnonzero(parents == node)
     children = children[subtree_sizes[children] > 0]
     if len(children) < 2:
         return int(children[0]) if len(children) else None
-    sizes = subtree_sizes[children]
-    second_size, trunk_size = np.partition(sizes, -2)[-2:]
-    max_stray_count = _MAX_STRAY_FRACTION * sizes.sum()
+    largest = int(np.argmax(subtree_sizes[children]))
+    trunk_size = int(subtree_sizes[children[largest]])
+    side_sizes = np.delete(subtree_sizes[children], largest)
+    # A missing lineage or another root is more likely a mistake than a fork is.
+    fork_size = int(side_sizes[side_sizes > 1].sum()) if node else 0
     has_only_strays = (
-        trunk_size >= _MIN_TRUNK_SIZE
-        and sizes.sum() - trunk_size <= max(1, max_stray_count)
-        and second_size <= max(1, max_stray_count / 2)
+        is_stray_count(int(side_sizes.sum()), trunk_size)
+        and fork_size * _MIN_TRUNK_TO_FORK_RATIO <= trunk_size
     )
-    return int(children[np.argmax(sizes)]) if has_only_strays else None
+    return int(children[largest]) if has_only_strays else None
