@@ -16,7 +16,6 @@ import forkline
 from forkline.cli.app import app
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.simulate import WorkloadOptions
-from forkline.importers import read_records
 from forkline.simulation.workload import Workload
 from forkline.tokens import verify_token
 from tests.client.scripted_node import ScriptedNode, reply_with_problem
@@ -81,27 +80,6 @@ def test_invalid_record_names_the_file_line_and_field(run_command, write_records
     outcome = run_command("pool", path, exit_code=2)
     assert re.search(r"records\.jsonl.*line 3.*precision", outcome.stderr)
     assert outcome.stdout == ""
-
-
-def test_lm_eval_samples_reach_a_decision(run_command, write_records):
-    def write_samples(name, passing_count):
-        samples = [
-            {
-                "doc_id": index,
-                "doc": {"question": index},
-                "doc_hash": f"{index:064x}",
-                "target": "a",
-            }
-            | {"filter": "none", "metrics": ["acc"], "acc": float(index < passing_count)}
-            for index in range(200)
-        ]
-        return write_records(samples, name)
-
-    new, old = write_samples("samples_new.jsonl", 180), write_samples("samples_old.jsonl", 168)
-    assert run_command("pool", new, "--json").parse_json()["estimate"] == 0.9
-    # Twelve gains and no loss are significant only if the samples are paired.
-    assert run_command("compare", new, old, "--at-least", 0).stdout.endswith("is at least 0.0\n")
-    assert forkline.compare(read_records(new), read_records(old)).verdict == "inconclusive"
 
 
 def test_check_gates_on_the_whole_interval(run_command, write_records):

@@ -1,40 +1,40 @@
-"""The Inspect AI importer, on logs that Inspect AI writes with its mock model."""
+"""The Inspect AI importer gives the log's own number, or refuses."""
 
+import gzip
 import json
 import math
+import statistics
 import sys
 from pathlib import Path
 
-import inspect_ai
 import pytest
+from inspect_ai import Epochs
 from inspect_ai.dataset import Sample
-from inspect_ai.model import ChatMessageUser
-from inspect_ai.scorer import Score, accuracy, scorer, stderr
-from inspect_ai.solver import solver
+from inspect_ai.log import HeadlineMetric, ProvenanceData, invalidate_samples, write_eval_log
+from inspect_ai.model import ChatMessageUser, ContentImage
+from inspect_ai.scorer import (
+    SampleScore,
+    Score,
+    accuracy,
+    aggregate,
+    at_least,
+    ci,
+    grouped,
+    mean,
+    mean_score,
+    metric,
+    score_reducer,
+    scorer,
+    stderr,
+    value_to_float,
+)
 
-import forkline
-from forkline.errors import InvalidRecordError
-from forkline.importers import ImportOptions, read_records
+from forkline.errors import ConflictError, InvalidRecordError, RunIncompleteError
+from forkline.importers import FileSet, ImportOptions, read_records
 from forkline.records import Record
+from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, scripted
 
-
-@solver
-def fail_on_request():
-    async def solve(state, generate):
-        if state.metadata.get("fails"):
-            raise RuntimeError("the sandbox failed")
-        return state
-
-    return solve
-
-
-async def read_score(state, target):
-    return Score(value=state.metadata["values"][state.epoch - 1])
-
-
-@scorer(metrics=[accuracy(), stderr()])
-def scripted():
-    return read_score
+EPOCH_VALUES = (["C", "I", "C"], ["I", "I", "P"], ["C", "C", "C"], ["I", "C", "I"], ["N", "I", "I"])
 
 
 @scorer(metrics=[accuracy()])
@@ -45,33 +45,30 @@ def always_correct():
     return score
 
 
-def make_samples(*epoch_values):
-    return [
-        Sample(input=f"question {index}", target="answer", metadata={"values": values})
-        for index, values in enumerate(epoch_values)
-    ]
+@scorer(metrics={"*": [mean(), stderr()]})
+def scripted_keys():
+    return read_score
 
 
-@pytest.fixture
-def write_log(tmp_path, monkeypatch):
-    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+@metric
+def median_value():
+    def compute(scores: list[SampleScore]) -> float:
+        return statistics.median(item.score.as_float() for item in scores)
 
-    def write(samples, log_format="eval", scorers=None, **task_options):
-        task = inspect_ai.Task(
-            samples, solver=fail_on_request(), scorer=scorers or scripted(), **task_options
-        )
-        (log,) = inspect_ai.eval(
-            task,
-            model="mockllm/model",
-            log_dir=str(tmp_path / "logs"),
-            log_format=log_format,
-            log_realtime=False,
-            display="none",
-        )
-        return log
+    return compute
 
-    return write
+
+@metric
+def pass_rate():
+    def compute(scores: list[SampleScore]) -> float:
+        return statistics.mean(item.score.as_float() for item in scores)
+
+    return compute
+
+
+@score_reducer(name="last_epoch")
+def last_epoch():
+    return lambda scores: scores[-1]
 
 
 def import_log(log, **options):
@@ -80,15 +77,34 @@ def import_log(log, **options):
     return Record.from_stored(stored), notices
 
 
+def open_logs(*logs, **options):
+    return FileSet([log.location for log in logs], ImportOptions(**options), lambda _: None)
+
+
+def list_test_ids(*logs, **options):
+    records = map(Record.from_stored, open_logs(*logs, **options).iterate_records())
+    return {test_id for record in records for test_id in record.scores}
+
+
+def get_accuracy(log, index=0):
+    return log.results.scores[index].metrics["accuracy"].value
+
+
+def edit_log(log, edit):
+    path = Path(log.location)
+    document = json.loads(path.read_bytes())
+    edit(document)
+    path.write_text(json.dumps(document))
+
+
 @pytest.mark.parametrize("log_format", ["eval", "json"])
-def test_epochs_are_averaged_as_in_the_log(write_log, log_format):
+def test_epochs_are_repeats_with_the_mean_of_the_log(write_log, log_format):
     samples = make_samples(["C", "I"], ["C", "C"], ["N", "P"], [True, "0.25"])
     log = write_log(samples, log_format, epochs=2)
     record, notices = import_log(log)
-    metrics = log.results.scores[0].metrics
-    assert record.sample_count == 4
-    assert record.estimate == pytest.approx(metrics["accuracy"].value)
-    assert record.precision**-0.5 == pytest.approx(metrics["stderr"].value)
+    assert record.estimate == pytest.approx(get_accuracy(log))
+    repeats = sorted(item["scripted"] for item in record.scores.values())
+    assert repeats == [[0, 0.5], [1, 0], [1, 0.25], [1, 1]]
     assert notices == []
 
 
@@ -98,11 +114,157 @@ def test_resaved_json_log_gives_the_same_record(write_log):
     path = Path(log.location)
     path.write_text(json.dumps(dict(reversed(json.loads(path.read_bytes()).items()))), "utf-16")
     assert import_log(log) == expected
+    path.write_bytes(gzip.compress(path.read_bytes()))
+    assert import_log(log) == expected
 
 
-def test_epoch_reducer_of_the_log_is_applied(write_log):
-    log = write_log(make_samples(["C", "I"], ["I", "I"]), epochs=inspect_ai.Epochs(2, "max"))
-    assert import_log(log)[0].estimate == log.results.scores[0].metrics["accuracy"].value == 0.5
+def test_each_reducer_gives_the_score_of_the_log(write_log):
+    names = ["mean", "median", "mode", "majority", "max", "min", "at_least_2", "pass_at_2"]
+    names.append("pass_k_2")
+    log = write_log(make_samples(*EPOCH_VALUES), "json", epochs=Epochs(3, names))
+    with pytest.raises(InvalidRecordError, match=r"--reducer.*'at_least_2', 'majority'"):
+        import_log(log)
+    expected = pytest.approx([get_accuracy(log, index) for index in range(len(names))])
+    assert [import_log(log, reducer=name)[0].estimate for name in names] == expected
+    # Old and failed logs store no reductions.
+    edit_log(log, lambda document: document.pop("reductions"))
+    assert [import_log(log, reducer=name)[0].estimate for name in names] == expected
+
+
+@pytest.mark.parametrize(
+    ("reducer", "expected"),
+    [
+        (last_epoch(), 0.5),
+        (at_least(1, value=0.5), 0.8),
+        (mean_score(value_to_float(partial="N", noanswer="P")), 6.5 / 15),
+    ],
+    ids=["custom", "parameter", "conversion"],
+)
+def test_reducer_that_the_log_does_not_describe_is_applied(write_log, reducer, expected):
+    log = write_log(make_samples(*EPOCH_VALUES), epochs=Epochs(3, reducer))
+    assert import_log(log)[0].estimate == pytest.approx(get_accuracy(log))
+    assert get_accuracy(log) == pytest.approx(expected)
+
+
+def test_sample_that_the_reducer_leaves_unscored_is_left_out(write_log):
+    samples = make_samples(["C", "C"], ["C", ERROR], ["C", "I"])
+    log = write_log(samples, epochs=Epochs(2, "pass_k_2"), fail_on_error=False)
+    record, _ = import_log(log)
+    assert (record.estimate, record.sample_count) == (get_accuracy(log), 2) == (0.5, 2)
+
+
+def test_labels_with_another_meaning_are_refused_until_they_are_declared(write_log):
+    metrics = [accuracy(value_to_float(correct="P", incorrect="F", partial="H"))]
+    log = write_log(
+        make_samples(["P"], ["P"], ["P"], ["F"]), epochs=Epochs(1, "mode"), metrics=metrics
+    )
+    with pytest.raises(InvalidRecordError, match=r"is 0\.375, .* is 0\.75; .*--score-value"):
+        import_log(log)
+    assert import_log(log, score_values={"P": 1, "F": 0})[0].estimate == 0.75
+
+
+def test_labels_that_the_log_counts_as_zero_are_not_a_score(write_log):
+    log = write_log(make_samples(["good"], ["bad"]))
+    with pytest.raises(InvalidRecordError, match=r"bad, good; .*--score-value"):
+        import_log(log)
+    values = {"good": 1, "bad": 0}
+    assert import_log(log, score_values=values, ignore_reported_score=True)[0].estimate == 0.5
+
+
+def test_headline_metric_that_is_not_a_mean_is_refused(write_log):
+    log = write_log(make_samples([1], [1], [0], [1]), metrics=[ci(), median_value(), accuracy()])
+    with pytest.raises(
+        InvalidRecordError, match=r"0\.75, .*median_value is 1; .*--ignore-reported"
+    ):
+        import_log(log)
+    assert import_log(log, ignore_reported_score=True)[0].estimate == 0.75
+    assert import_log(log, metric="accuracy")[0].estimate == 0.75
+
+
+def test_custom_metric_that_is_a_mean_is_accepted(write_log):
+    log = write_log(make_samples([1], [0.5], [0]), metrics=[stderr(), pass_rate()])
+    assert import_log(log)[0].estimate == 0.5
+
+
+@pytest.mark.parametrize(
+    ("grouped_metric", "message"),
+    [
+        (grouped(accuracy(), "topic"), None),
+        (grouped(accuracy(), "topic", all=False, name_template="{group_name}_accuracy"), None),
+        (grouped(accuracy(), "topic", all="groups"), r"is 0\.5, .*groups is 0\.3333333"),
+        (grouped(median_value(), "topic", all=False), r"is 0\.6666667, .*group 'a' is 1"),
+    ],
+    ids=["samples", "no-total", "mean-of-groups", "medians"],
+)
+def test_grouped_metric_is_checked(write_log, grouped_metric, message):
+    pairs = enumerate([(1, "a"), (1, "a"), (0, "a"), (0, "b")])
+    samples = [make_sample([value], str(index), topic=topic) for index, (value, topic) in pairs]
+    log = write_log(samples, metrics=[grouped(stderr(), "topic"), grouped_metric])
+    if message:
+        with pytest.raises(InvalidRecordError, match=message):
+            import_log(log)
+    else:
+        assert import_log(log)[0].estimate == 0.5
+
+
+def test_every_metric_is_imported_and_one_must_be_chosen(write_log):
+    samples = make_samples([{"safe": 1, "helpful": 0}], [{"safe": 0, "helpful": math.nan}])
+    log = write_log(samples, scorer=[scripted_keys(), always_correct()])
+    with pytest.raises(InvalidRecordError, match=r"--scorer.*'always_correct', 'scripted_keys'"):
+        import_log(log)
+    with pytest.raises(InvalidRecordError, match=r"--score-key.*'helpful', 'safe'"):
+        import_log(log, scorer="scripted_keys")
+    assert import_log(log, scorer="always_correct")[0].estimate == 1
+    assert import_log(log, scorer="scripted_keys", score_key="safe")[0].estimate == 0.5
+    files = open_logs(log, metric="helpful")
+    (record,) = map(Record.from_stored, files.iterate_records())
+    assert record.metrics == ["always_correct", "helpful", "safe"]
+    assert (files.get_pooling_arguments(), files.gaps) == ({"metric": "helpful"}, [])
+
+
+def test_declared_headline_selects_the_scorer_and_reducer(write_log):
+    log = write_log(
+        make_samples(["C", "I"], ["I", "I"]),
+        scorer=[always_correct(), scripted()],
+        epochs=Epochs(2, ["mean", "max"]),
+        headline_metric=HeadlineMetric(scorer="scripted", reducer="max"),
+    )
+    assert import_log(log)[0].estimate == 0.5
+
+
+def test_aggregate_of_a_key_is_checked(write_log):
+    samples = make_samples([{"a": 1, "b": 1}], [{"a": 0, "b": 1}], [{"a": 0, "b": 0}])
+    log = write_log(samples, metrics=[aggregate("a", mean()), aggregate("b", median_value())])
+    assert import_log(log, metric="a")[0].estimate == pytest.approx(1 / 3)
+    with pytest.raises(InvalidRecordError, match="is 1; "):
+        import_log(log, metric="b")
+
+
+def test_clusters_range_and_metadata_are_declared(write_log):
+    samples = [
+        make_sample([value], str(index), passage=index // 2, note="n" * 65)
+        for index, value in enumerate("CPII")
+    ]
+    log = write_log(
+        samples, "json", name="reading", metrics=[accuracy(), stderr(cluster="passage")]
+    )
+    expected = {"metric": "scripted", "cluster_by": "passage", "score_range": {"scripted": (0, 1)}}
+    assert open_logs(log).get_pooling_arguments() == expected
+    record, (notice,) = import_log(log)
+    assert "cluster_by='passage'" in notice
+    assert sorted(record.tags.values(), key=str)[::2] == [
+        {"passage": "0", "task": "reading"},
+        {"passage": "1", "task": "reading"},
+    ]
+    edit_log(log, lambda document: document.update(results=None, reductions=None, status="error"))
+    assert open_logs(log).get_pooling_arguments() == expected
+
+
+def test_numbers_between_zero_and_one_get_no_range(write_log):
+    assert (
+        "score_range"
+        not in open_logs(write_log(make_samples([0.03], [0.5]))).get_pooling_arguments()
+    )
 
 
 def test_logs_over_the_same_samples_overlap(write_log):
@@ -117,53 +279,82 @@ def test_logs_over_the_same_samples_overlap(write_log):
         Sample(input="choose", choices=["y", "x"], target="B", metadata=metadata),
         Sample(input=[ChatMessageUser(content=long_text)], metadata={"values": ["I"]}),
     ]
-    records = [import_log(write_log(first))[0], import_log(write_log(second, "json"))[0]]
-    result = forkline.pool(records)
-    assert (result.worker_count, result.distinct_evidence.count) == (2, 3)
+    assert len(list_test_ids(write_log(first), write_log(second, "json"))) == 3
 
 
-def test_same_instruction_in_different_environments_is_different_evidence(write_log):
-    samples = [
-        Sample(input=text, metadata={"values": ["C"], "repository": repository})
-        for text, repository in [("fix it", "a"), ("fix it", "b"), ("copy", "a"), ("copy", "a")]
-    ]
-    record, (notice,) = import_log(write_log(samples))
-    assert record.sample_count == 3
-    assert "1 samples repeat" in notice
+def test_samples_with_equal_content_are_distinct_tests(write_log):
+    image = ContentImage(image="data:image/png;base64,AAAA")
+    samples = [make_sample([index > 0], [ChatMessageUser(content=[image])]) for index in range(4)]
+    log = write_log(samples, eval_options={"log_images": False})
+    record, _ = import_log(log)
+    assert (record.estimate, record.sample_count) == (0.75, 4)
+    # One sandbox for each sample of an agent task.
+    logs = [write_log([make_sample([1], "Fix the bug", name)]) for name in ("a", "b", "a")]
+    assert len(list_test_ids(*logs)) == 2
 
 
-def test_errored_and_unscored_samples_are_reported_and_not_scored_zero(write_log):
-    samples = make_samples(["C"], ["C"], ["ungraded"], [math.nan])
-    samples.append(Sample(input="crash", metadata={"fails": True}))
+@pytest.mark.parametrize("sample_id", ["q1", None])
+def test_sample_whose_text_is_randomized_needs_a_choice(write_log, sample_id):
+    variants = [("Which? A) x B) y", "A"), ("Which? A) y B) x", "B")]
+    logs = [write_log([make_sample([1], text, sample_id, target)]) for text, target in variants]
+    with pytest.raises(ConflictError, match="--test-id name"):
+        open_logs(*logs)
+    assert len(list_test_ids(*logs, test_id="name")) == 1
+    assert len(list_test_ids(*logs, test_id="content")) == 2
+
+
+def test_errored_and_unscored_samples_count_as_in_the_log_and_are_gaps(write_log):
+    samples = make_samples(["C"], ["C"], ["ungraded"], [math.nan], [ERROR])
     log = write_log(samples, fail_on_error=False)
     record, notices = import_log(log)
-    assert (record.estimate, record.sample_count, record.metadata["left_out_count"]) == (1, 2, 3)
-    assert notices == [
-        f"{log.location}: 2 of 5 samples have no numeric score and are left out: "
-        "3 (epoch 1), 4 (epoch 1)",
-        f"{log.location}: 1 of 5 samples errored and are left out: 5 (epoch 1)",
+    assert record.estimate == pytest.approx(get_accuracy(log)) == 2 / 3
+    assert record.metadata["left_out_count"] == 2
+    assert [notice.removeprefix(f"{log.location}: 1 of 5 samples ") for notice in notices] == [
+        "have a label with no numeric meaning, and count as they do in the log: 3 (epoch 1)",
+        "have no score and are left out: 4 (epoch 1)",
+        "errored and are left out: 5 (epoch 1)",
     ]
-    with pytest.warns(UserWarning, match="left out"):
+    assert len(open_logs(log).gaps) == 2
+    with pytest.warns(UserWarning, match="1 of 5 samples"):
         list(read_records(log.location))
 
 
-def test_failed_log_without_scores_is_refused(write_log):
-    log = write_log([Sample(input="crash", metadata={"fails": True})])
-    notices = []
-    with pytest.raises(InvalidRecordError, match="no sample has a score"):
-        list(read_records(log.location, on_notice=notices.append))
-    assert "status 'error'" in notices[0]
-
-
-def test_scorer_and_score_key_must_be_chosen(write_log):
-    samples = make_samples([{"safe": 1, "helpful": 0}], [{"safe": 0, "helpful": 0}])
-    log = write_log(samples, scorers=[scripted(), always_correct()])
-    with pytest.raises(InvalidRecordError, match=r"--scorer.*'always_correct', 'scripted'"):
+def test_invalidated_sample_makes_the_reported_score_unusable(write_log):
+    log = write_log(make_samples(["C"], ["I"]))
+    provenance = ProvenanceData(author="test")
+    write_eval_log(invalidate_samples(log, [log.samples[1].uuid], provenance), log.location)
+    with pytest.raises(RunIncompleteError, match=r"is 1, .* is 0\.5, .*--allow-incomplete"):
         import_log(log)
-    with pytest.raises(InvalidRecordError, match=r"--score-key.*'helpful', 'safe'"):
-        import_log(log, scorer="scripted")
-    assert import_log(log, scorer="always_correct")[0].estimate == 1
-    assert import_log(log, scorer="scripted", score_key="safe")[0].estimate == 0.5
+    assert import_log(log, allow_incomplete=True)[0].estimate == 1
+
+
+def test_retry_supersedes_failed_logs(write_log):
+    failed_logs = [
+        write_log(make_samples(*values), "json", eval_options={"max_samples": 1})
+        for values in ([[ERROR], ["I"], ["I"]], [["C"], [ERROR], ["I"]])
+    ]
+    retry = write_log(make_samples(["C"], ["I"], ["I"]), "json")
+    with pytest.raises(ConflictError, match=r"status 'error'.*no sample has a score"):
+        open_logs(failed_logs[0], retry)
+    assert "status 'error'" in open_logs(failed_logs[1], retry).gaps[0]
+    for log in failed_logs:
+        edit_log(log, lambda document: document["eval"].update(task_id=retry.eval.task_id))
+    files = open_logs(retry, *failed_logs, retry)
+    assert (set(files.iterate_records()), files.gaps) == ({import_log(retry)[0].to_stored()}, [])
+
+
+def test_logs_of_different_models_or_reducers_are_not_pooled(write_log):
+    samples = make_samples(["C", "I"])
+    log = write_log(samples, epochs=2)
+    other_model = write_log(samples, model="mockllm/other", epochs=2)
+    with pytest.raises(ConflictError, match=r"'mockllm/model'.*'mockllm/other'.*--allow-mixed"):
+        open_logs(log, other_model)
+    assert len(open_logs(log, other_model, allow_mixed_models=True).logs) == 2
+    other_reducer = write_log(samples, epochs=Epochs(2, "max"))
+    with pytest.raises(ConflictError, match=r"'mean'.*'max'.*--reducer"):
+        open_logs(log, other_reducer)
+    records = open_logs(log, other_reducer, reducer="max").iterate_records()
+    assert [Record.from_stored(stored).estimate for stored in records] == [1, 1]
 
 
 def test_damaged_log_is_refused(tmp_path):

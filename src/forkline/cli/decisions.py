@@ -8,11 +8,11 @@ import typer
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.options import (
     AllowIncompleteFlag,
-    Confidence,
     Connection,
-    FixedKinds,
     ImportSelection,
     JsonFlag,
+    MethodSelection,
+    Where,
     check_finite,
 )
 from forkline.cli.output import print_outcome
@@ -29,7 +29,7 @@ EXIT_CODES: dict[Decision, ExitCode] = {
     "fail": ExitCode.CHECK_FAILED,
     "inconclusive": ExitCode.INCONCLUSIVE,
 }
-SOURCE_HELP = "A sealed run, or a record file or eval log."
+SOURCE_HELP = "A sealed run, a file, or a directory of logs."
 
 AtLeast = Annotated[
     float | None, typer.Option(callback=check_finite, help="Required minimum of the lower bound.")
@@ -73,63 +73,69 @@ class Gate:
 
 
 def check_run(
-    source: Annotated[str, typer.Argument(metavar="RUN", help=SOURCE_HELP)],
+    names: Annotated[
+        list[str], typer.Argument(metavar="RUN", help="A sealed run, or files as for `pool`.")
+    ],
     connection: Connection,
+    method: MethodSelection,
     selection: ImportSelection,
     at_least: AtLeast = None,
     at_most: AtMost = None,
+    where: Where = None,
     allow_incomplete: AllowIncompleteFlag = False,
-    confidence: Confidence = None,
-    fixed_kinds: FixedKinds = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Gate on the interval of a sealed, complete run.
+    """Gate on the interval of a sealed, complete run, or of files.
 
     Exits with 0 if the whole interval meets the bounds, 1 if none of it does, and otherwise 3.
     """
-    from forkline.cli.decision_sources import open_sources
     from forkline.cli.result_views import summarize_result
+    from forkline.cli.sources import open_sources, resolve_arguments
 
-    gate = Gate(at_least, at_most)
+    gate, given = Gate(at_least, at_most), method.build_arguments(where)
     if not gate.is_set:
         raise InvalidRequestError("pass --at-least, --at-most or both")
-    with open_sources(connection, selection, allow_incomplete, [source]) as sources:
-        result = sources.compute_result(source, confidence, fixed_kinds)
+    with open_sources([names], connection, selection, given, allow_incomplete) as (source,):
+        source.check_complete(allow_incomplete)
+        result = source.compute_result(resolve_arguments(given, [source]))
     assert result.interval is not None
     decision = gate.decide(result.interval)
-    message = f"{gate.describe(source, decision)}: {summarize_result(result)}"
+    message = f"{gate.describe(source.name, decision)}: {summarize_result(result)}"
     print_outcome(message, gate.build_document(decision) | {"result": result}, as_json)
     raise typer.Exit(EXIT_CODES[decision])
 
 
 def compare_runs(
-    source_a: Annotated[str, typer.Argument(metavar="A", help=SOURCE_HELP)],
-    source_b: Annotated[str, typer.Argument(metavar="B", help="The same, for the baseline.")],
+    name_a: Annotated[str, typer.Argument(metavar="A", help=SOURCE_HELP)],
+    name_b: Annotated[str, typer.Argument(metavar="B", help="The same, for the baseline.")],
     connection: Connection,
+    method: MethodSelection,
     selection: ImportSelection,
     at_least: AtLeast = None,
     at_most: AtMost = None,
+    where: Where = None,
     allow_incomplete: AllowIncompleteFlag = False,
-    confidence: Confidence = None,
-    fixed_kinds: FixedKinds = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """Estimate A minus B, allowing for the evidence that they share.
+    """Estimate A minus B, paired by test.
 
     With --at-least or --at-most, gate on the difference as `check` does.
     """
-    from forkline.cli.decision_sources import open_sources
     from forkline.cli.result_views import render_comparison
+    from forkline.cli.sources import compare_sources, open_sources, resolve_arguments
     from forkline.cli.terminal import print_sections
 
-    gate = Gate(at_least, at_most)
-    with open_sources(connection, selection, allow_incomplete, [source_a, source_b]) as sources:
-        comparison = sources.compute_comparison(source_a, source_b, confidence, fixed_kinds)
+    gate, given = Gate(at_least, at_most), method.build_arguments(where)
+    sides = [[name_a], [name_b]]
+    with open_sources(sides, connection, selection, given, allow_incomplete) as sources:
+        for source in sources:
+            source.check_complete(allow_incomplete)
+        comparison = compare_sources(sources[0], sources[1], resolve_arguments(given, sources))
     decision = gate.decide(comparison.interval)
     if as_json:
         gate_fields = gate.build_document(decision) if gate.is_set else {}
         print_json(msgspec.structs.asdict(comparison) | gate_fields)
     else:
         gate_lines = [gate.describe("A - B", decision)] if gate.is_set else []
-        print_sections(render_comparison(comparison, source_a, source_b), *gate_lines)
+        print_sections(render_comparison(comparison, name_a, name_b), *gate_lines)
     raise typer.Exit(EXIT_CODES[decision])

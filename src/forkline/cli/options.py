@@ -7,6 +7,8 @@ import dataclasses
 import functools
 import inspect
 import math
+import re
+import shlex
 import sys
 from collections.abc import Callable
 from enum import StrEnum
@@ -20,8 +22,10 @@ from forkline.errors import InvalidRequestError
 if TYPE_CHECKING:
     from forkline.client import Client
     from forkline.client.options import ClientArguments
+    from forkline.importers import ImportOptions
 
 CONNECT_TIMEOUT_SECONDS = 2.0
+_NUMBER_PAIR = re.compile(r"(.+=)?[-+]?[\d.]+(e[-+]?\d+)?,[-+]?[\d.]+(e[-+]?\d+)?")
 
 
 class EvidenceKind(StrEnum):
@@ -53,18 +57,23 @@ RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run ID.")]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON instead of tables.")]
 YesFlag = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask for confirmation.")]
 AllowIncompleteFlag = Annotated[
-    bool, typer.Option("--allow-incomplete", help="Accept fewer workers than the run expects.")
+    bool,
+    typer.Option("--allow-incomplete", help="Accept missing workers, or a failed or partial log."),
 ]
 Files = Annotated[
     list[Path],
     typer.Argument(
         metavar="FILE",
-        help="Record files, Inspect logs or lm-eval samples; - for standard input.",
+        help="Record files, eval logs, score tables or directories of logs; - for stdin.",
     ),
 ]
 Confidence = Annotated[
     float | None,
     typer.Option(callback=_check_confidence, help="Coverage of the interval. Default: 0.95."),
+]
+Where = Annotated[
+    list[str] | None,
+    typer.Option(metavar="TAG=VALUE", help="Use only the tests with this tag. Repeatable."),
 ]
 FixedKinds = Annotated[
     list[EvidenceKind] | None,
@@ -113,16 +122,178 @@ class Connection:
         }
 
 
+def parse_assignments(option: str, texts: list[str] | None) -> dict[str, str]:
+    """Return the values of a repeatable `option` of the form NAME=VALUE."""
+    values: dict[str, str] = {}
+    for text in texts or ():
+        name, separator, value = text.partition("=")
+        if not (name and separator):
+            raise InvalidRequestError(f"{option} must have the form NAME=VALUE, got {text!r}")
+        if values.setdefault(name, value) != value:
+            raise InvalidRequestError(f"{option} {name!r} is both {values[name]!r} and {value!r}")
+    return values
+
+
+def _parse_bounds(text: str) -> tuple[float, float]:
+    try:
+        lowest, highest = map(float, re.split(r"\s*[,:]\s*|\s+", text.strip(" []")))
+    except ValueError:
+        raise InvalidRequestError(
+            f"--score-range must be LOWEST,HIGHEST or METRIC=LOWEST,HIGHEST, got {text!r}"
+        ) from None
+    return lowest, highest
+
+
+def join_range_arguments(arguments: list[str]) -> list[str]:
+    """Return `arguments` with `--score-range 0 1` as `--score-range 0,1`."""
+    joined: list[str] = []
+    for argument in arguments:
+        if joined[-2:-1] == ["--score-range"] and _NUMBER_PAIR.fullmatch(
+            pair := f"{joined[-1]},{argument}"
+        ):
+            joined[-1] = pair
+        else:
+            joined.append(argument)
+    return joined
+
+
+@dataclasses.dataclass(frozen=True)
+class MethodSelection:
+    """The options of the statistical method. They override what a run or a log declares."""
+
+    confidence: Confidence = None
+    fixed_kinds: FixedKinds = None
+    metric: Annotated[str | None, typer.Option(help="The metric of the estimate.")] = None
+    score_range: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="[METRIC=]LOW,HIGH",
+            help="The lowest and highest possible score. Repeatable by metric.",
+        ),
+    ] = None
+    cluster_by: Annotated[
+        str | None, typer.Option(metavar="TAG", help="The tag whose tests are correlated.")
+    ] = None
+    branch_depth: Annotated[
+        int | None,
+        typer.Option(min=0, help="Lineage depth of the replicates. Default: the first fork."),
+    ] = None
+
+    def build_arguments(self, where: list[str] | None = None) -> dict[str, Any]:
+        """Return the options that were given, as validated keyword arguments of `pool`."""
+        from forkline.documents import build_pooling_options
+
+        arguments = dataclasses.asdict(self) | {
+            "fixed_kinds": self.fixed_kinds and tuple(sorted(set(map(str, self.fixed_kinds)))),
+            "score_range": self._parse_score_range(),
+            "where": parse_assignments("--where", where) or None,
+        }
+        build_pooling_options(**arguments)
+        return {name: value for name, value in arguments.items() if value not in (None, [])}
+
+    def _parse_score_range(self) -> object:
+        texts = self.score_range or []
+        if len(texts) == 1 and "=" not in texts[0]:
+            return _parse_bounds(texts[0])
+        texts_by_metric = parse_assignments("--score-range", texts)
+        return {metric: _parse_bounds(text) for metric, text in texts_by_metric.items()} or None
+
+
+def format_method_options(arguments: dict[str, Any]) -> list[str]:
+    """Return the options that give `pool` the keyword `arguments`, quoted for a shell."""
+    from forkline.schema import DEFAULT_CONFIDENCE
+
+    options = []
+    for name, value in arguments.items():
+        texts = [] if (name, value) == ("confidence", DEFAULT_CONFIDENCE) else [str(value)]
+        if name == "fixed_kinds":
+            name, texts = "fixed_kind", list(value)
+        elif name == "score_range":
+            ranges = value.items() if isinstance(value, dict) else [(None, value)]
+            texts = [f"{f'{key}=' if key else ''}{low!r},{high!r}" for key, (low, high) in ranges]
+        options += [f"--{name.replace('_', '-')} {shlex.quote(text)}" for text in texts]
+    return options
+
+
+class IdentityOption(StrEnum):
+    CONTENT = "content"
+    NAME = "name"
+
+
+def _build_column_option(option: str, help_text: str) -> Any:
+    return typer.Option(option, metavar="NAME", help=f"Tables: {help_text}")
+
+
 @dataclasses.dataclass(frozen=True)
 class ImportSelection:
-    """Which score to take from an eval log that holds several."""
+    """How to read eval logs and score tables."""
 
     scorer: Annotated[str | None, typer.Option(help="Inspect: the scorer to read.")] = None
     score_key: Annotated[
         str | None, typer.Option(help="Inspect: the key to read from a dictionary score.")
     ] = None
-    metric: Annotated[str | None, typer.Option(help="lm-eval: the metric to read.")] = None
+    reducer: Annotated[
+        str | None, typer.Option(help="Inspect: the reducer of a sample's epochs.")
+    ] = None
     filter: Annotated[str | None, typer.Option(help="lm-eval: the filter to read.")] = None
+    score_values: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--score-value",
+            metavar="LABEL=NUMBER",
+            help="The score of a label; LABEL=skip if it marks no score. Repeatable.",
+        ),
+    ] = None
+    test_id: Annotated[
+        IdentityOption | None,
+        typer.Option(help="Logs: identify a sample by its content (default), or its task and ID."),
+    ] = None
+    ignore_reported_score: Annotated[
+        bool,
+        typer.Option(
+            "--ignore-reported-score",
+            help="Pool the samples although the log reports another score.",
+        ),
+    ] = False
+    allow_mixed_models: Annotated[
+        bool, typer.Option("--allow-mixed-models", help="Pool the scores of different models.")
+    ] = False
+    test_columns: Annotated[
+        list[str] | None, _build_column_option("--test-column", "the test ID. Repeatable.")
+    ] = None
+    score_columns: Annotated[
+        list[str] | None, _build_column_option("--score-column", "a metric. Repeatable.")
+    ] = None
+    worker_column: Annotated[
+        str | None, _build_column_option("--worker-column", "the worker ID.")
+    ] = None
+    lineage_columns: Annotated[
+        list[str] | None,
+        _build_column_option("--lineage-column", "the path from the root. Repeatable by level."),
+    ] = None
+    tag_columns: Annotated[
+        list[str] | None, _build_column_option("--tag-column", "a tag of the test. Repeatable.")
+    ] = None
+
+    def build_options(self, arguments: dict[str, Any], allow_incomplete: bool) -> "ImportOptions":
+        """Return the options of an import whose records will be pooled with `arguments`."""
+        from forkline.importers import ImportOptions
+
+        fields = dataclasses.asdict(self)
+        fields["score_values"] = self._parse_score_values()
+        fields |= {name: arguments.get(name) for name in ("metric", "cluster_by", "where")}
+        given = {name: value for name, value in fields.items() if value is not None}
+        return ImportOptions(**given, allow_incomplete=allow_incomplete)
+
+    def _parse_score_values(self) -> dict[str, float | None]:
+        values = {}
+        for label, text in parse_assignments("--score-value", self.score_values).items():
+            try:
+                values[label] = None if text == "skip" else check_finite(float(text))
+            except ValueError:
+                message = f"--score-value {label!r} must be a number or skip, got {text!r}"
+                raise InvalidRequestError(message) from None
+        return values
 
 
 def expand_option_groups(command: Callable[..., None]) -> Callable[..., None]:

@@ -4,29 +4,35 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli.options import Confidence, Files, FixedKinds, ImportSelection, JsonFlag
+from forkline.cli.options import (
+    AllowIncompleteFlag,
+    Files,
+    ImportSelection,
+    JsonFlag,
+    MethodSelection,
+    Where,
+)
 from forkline.cli.output import print_explanation, print_result
-from forkline.schema import DEFAULT_CONFIDENCE
 
 
 def pool_files(
     files: Files,
+    method: MethodSelection,
     selection: ImportSelection,
-    confidence: Confidence = None,
-    fixed_kinds: FixedKinds = None,
+    where: Where = None,
     explain: Annotated[bool, typer.Option("--explain", help="Say what sets the width.")] = False,
+    allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
-    """Pool record files or eval logs without a cluster."""
-    from forkline.cli.sources import read_files
-    from forkline.pooling.pool import explain_stored, pool_stored
+    """Pool record files, eval logs or score tables without a cluster."""
+    from forkline.cli.sources import FileSource, resolve_arguments
 
-    arguments = (
-        read_files(files, selection),
-        confidence or DEFAULT_CONFIDENCE,
-        list(map(str, fixed_kinds or ())),
-    )
-    if explain:
-        print_explanation(explain_stored(*arguments), as_json)
-    else:
-        print_result(pool_stored(*arguments), as_json)
+    given = method.build_arguments(where)
+    with FileSource(files, selection.build_options(given, allow_incomplete)) as source:
+        # This command decides nothing, and its result is marked as incomplete.
+        source.check_complete(allow_incomplete=True)
+        arguments = resolve_arguments(given, [source])
+        if explain:
+            print_explanation(source.compute_explanation(arguments), as_json)
+        else:
+            print_result(source.compute_result(arguments), as_json)

@@ -81,7 +81,8 @@ def _describe_records(result: Result) -> str:
     if result.reexecuted_worker_count:
         description += f" ({result.reexecuted_worker_count:,} re-executed)"
     if result.is_incomplete:
-        description += f"; INCOMPLETE, expected {result.expected_workers:,}"
+        expected_count = result.expected_workers
+        description += "; INCOMPLETE" + (f", expected {expected_count:,}" if expected_count else "")
     return description
 
 

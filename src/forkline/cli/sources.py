@@ -1,26 +1,54 @@
-"""Reading stored records from files and from runs."""
+"""The files and runs that commands read, and the settings with which they are pooled."""
 
-import dataclasses
+import contextlib
 import io
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
-from forkline.cli.options import ImportSelection
+import msgspec
+
+from forkline.cli.options import Connection, ImportSelection
 from forkline.cli.terminal import show_progress
 from forkline.cli.text import print_notice
 from forkline.client import Client
-from forkline.errors import ConflictError, InvalidRecordError, UnavailableError
-from forkline.importers import ImportOptions, read_records
-from forkline.importers.common import ScoresHandler
-from forkline.schema import RUN_ID_PATTERN, RunInfo
+from forkline.documents import build_pooling_options
+from forkline.errors import (
+    ConflictError,
+    InvalidRecordError,
+    InvalidRequestError,
+    RunIncompleteError,
+    RunNotFoundError,
+    UnavailableError,
+    UnreachableError,
+)
+from forkline.importers import FileSet, ImportOptions
+from forkline.importers.file_set import check_consistency
+from forkline.importers.import_options import format_names
+from forkline.records.layout import DEFAULT_METRIC
+from forkline.results import Comparison, Explanation, Result
+from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunInfo
 
 PROGRESS_INTERVAL = 256
-FILE_SUFFIXES = (".json", ".jsonl", ".ndjson", ".eval")
+FILE_SUFFIXES = (
+    ".json",
+    ".jsonl",
+    ".ndjson",
+    ".eval",
+    ".csv",
+    ".tsv",
+    ".parquet",
+    ".gz",
+    ".archive",
+)
+# Labels that `runs submit --create` gives a run.
+MODEL_LABEL = "imported_model"
+GAP_LABEL = "incomplete_import"
 
 
 def is_file_argument(argument: str) -> bool:
-    """Return whether an argument that may be a run ID or a file names a file.
+    """Return whether an argument that may be a run ID or a file certainly names a file.
 
     A file or directory that is merely named after a run does not replace it. A run ID cannot hold
     a slash, so ./NAME selects a file of any name.
@@ -29,25 +57,10 @@ def is_file_argument(argument: str) -> bool:
     return is_record_file or not re.fullmatch(RUN_ID_PATTERN, argument)
 
 
-def read_files(
-    paths: Iterable[Path], selection: ImportSelection, on_scores: ScoresHandler | None = None
-) -> Iterator[bytes]:
-    """Yield the stored records of `paths`. It is an error if all of them are empty."""
-    paths = list(paths)
-    options = ImportOptions(**dataclasses.asdict(selection))
-    count = 0
-    with show_progress("Reading") as set_progress:
-        for path in paths:
-            previous_count = count
-            for stored in read_records(path, options, print_notice, on_scores):
-                count += 1
-                if count % PROGRESS_INTERVAL == 0:
-                    set_progress(count)
-                yield stored
-            if count == previous_count and len(paths) > 1:
-                print_notice(f"{path} has no records")
-    if not count:
-        raise InvalidRecordError(f"no records in {', '.join(map(str, paths))}")
+def get_run_arguments(run: RunInfo) -> dict[str, Any]:
+    """Return the options of the method that `run` has, as keyword arguments of `pool`."""
+    arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
+    return {name: value for name, value in arguments.items() if value is not None}
 
 
 def download_ndjson(client: Client, run: RunInfo, *, late: bool = False) -> Iterator[list[bytes]]:
@@ -67,19 +80,225 @@ def download_ndjson(client: Client, run: RunInfo, *, late: bool = False) -> Iter
         )
 
 
-def download_stored(client: Client, run: RunInfo) -> Iterator[bytes]:
-    """Yield the stored records of `run`."""
-    from forkline.records.ingest import parse_body
-
-    for lines in download_ndjson(client, run):
-        yield from parse_body(b"".join(lines))
-
-
 def get_sealed_run(client: Client, run_id: str) -> RunInfo:
     """Return the run, or raise `ConflictError` unless it is sealed."""
-    run = client.get_run(run_id)
+    return _require_sealed(client.get_run(run_id))
+
+
+def _require_sealed(run: RunInfo) -> RunInfo:
     if run.state != "sealed":
         raise ConflictError(
-            f"run {run_id!r} is {run.state}; seal it first with `forkline runs seal {run_id}`"
+            f"run {run.run_id!r} is {run.state}; "
+            f"seal it first with `forkline runs seal {run.run_id}`"
         )
     return run
+
+
+class FileSource:
+    """Files that are pooled in this process. Use it as a context manager."""
+
+    def __init__(self, paths: Sequence[str | Path], options: ImportOptions) -> None:
+        self.name = format_names(paths)
+        self.files = FileSet(paths, options, print_notice)
+
+    def __enter__(self) -> "FileSource":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.files.__exit__()
+
+    def get_declared_arguments(self) -> dict[str, Any]:
+        """Return the options of the method that the logs declare."""
+        return self.files.get_pooling_arguments()
+
+    def check_complete(self, allow_incomplete: bool) -> None:
+        """Raise `RunIncompleteError` for a failed or partial log, unless that is allowed."""
+        gaps = self.files.gaps
+        if gaps and not allow_incomplete:
+            others = f" (and {len(gaps) - 1:,} more gaps)" if len(gaps) > 1 else ""
+            raise RunIncompleteError(
+                f"{gaps[0]}{others}. Missing samples may bias the score; run them again, "
+                "or pass --allow-incomplete"
+            )
+        for gap in gaps:
+            print_notice(gap)
+
+    def iterate_records(self) -> Iterator[bytes]:
+        """Yield the stored records. It is an error if there is none."""
+        count = 0
+        with show_progress("Reading") as set_progress:
+            for count, stored in enumerate(self.files.iterate_records(), start=1):
+                if count % PROGRESS_INTERVAL == 0:
+                    set_progress(count)
+                yield stored
+        if not count:
+            raise InvalidRecordError(f"no records in {self.name}")
+
+    def compute_result(self, arguments: dict[str, Any]) -> Result:
+        """Pool the records."""
+        from forkline.pooling.pool import pool_stored
+
+        options = build_pooling_options(**arguments)
+        result = pool_stored(self.iterate_records(), options.confidence, options.fixed_kinds)
+        return self.add_source_fields(result)
+
+    def compute_explanation(self, arguments: dict[str, Any]) -> Explanation:
+        """Pool the records, and explain the result."""
+        from forkline.pooling.pool import explain_stored
+
+        options = build_pooling_options(**arguments)
+        explanation = explain_stored(
+            self.iterate_records(), options.confidence, options.fixed_kinds
+        )
+        return msgspec.structs.replace(
+            explanation, result=self.add_source_fields(explanation.result)
+        )
+
+    def add_source_fields(self, result: Result) -> Result:
+        """Return `result`, marked as incomplete if a log is."""
+        return msgspec.structs.replace(result, is_incomplete=bool(self.files.gaps))
+
+
+class RunSource:
+    """A run, which its cluster pools."""
+
+    def __init__(self, client: Client, run: RunInfo) -> None:
+        self.name, self.client, self.run = run.run_id, client, run
+        self.result = client.get_result(run.run_id)
+
+    def get_declared_arguments(self) -> dict[str, Any]:
+        """Return the options of the method that the run was created with."""
+        return get_run_arguments(self.run)
+
+    def check_complete(self, allow_incomplete: bool) -> None:
+        """Raise a `ConflictError` unless the run is sealed, with all of its workers and samples."""
+        run, result = _require_sealed(self.run), self.result
+        if not result.record_count:
+            raise RunIncompleteError(f"run {self.name!r} has no records")
+        gap = run.labels.get(GAP_LABEL) and f"holds a partial log ({run.labels[GAP_LABEL]})"
+        if result.is_incomplete:
+            gap = f"was sealed with {result.worker_count} of {run.expected_workers} workers"
+        if gap and not allow_incomplete:
+            raise RunIncompleteError(
+                f"run {self.name!r} {gap}, which may bias it; "
+                "pass --allow-incomplete to decide on it anyway"
+            )
+        if run.has_late_records:
+            print_notice(f"run {self.name} has late records; `forkline runs amend` can add them")
+
+    def iterate_records(self) -> Iterator[bytes]:
+        """Yield the stored records."""
+        from forkline.records.ingest import parse_body
+
+        for lines in download_ndjson(self.client, self.run):
+            yield from parse_body(b"".join(lines))
+
+    def compute_result(self, arguments: dict[str, Any]) -> Result:
+        """Return the run's own result, or pool it again if `arguments` differ from its options."""
+        if arguments == self.get_declared_arguments():
+            return self.result
+        from forkline.pooling.pool import pool_stored
+
+        options = build_pooling_options(**arguments)
+        result = pool_stored(self.iterate_records(), options.confidence, options.fixed_kinds)
+        return self.add_source_fields(result)
+
+    def add_source_fields(self, result: Result) -> Result:
+        """Return `result` with the fields that only the run knows."""
+        fields = ("run_id", "state", "expected_workers", "is_incomplete")
+        return msgspec.structs.replace(
+            result, **{field: getattr(self.result, field) for field in fields}
+        )
+
+
+Source = FileSource | RunSource
+
+
+def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[str, Any]:
+    """Return the `given` options of the method, and for the others what the `sources` declare."""
+    declared: dict[str, Any] = {}
+    for source in sources:
+        for name, value in source.get_declared_arguments().items():
+            first = declared.setdefault(name, value)
+            if isinstance(first, dict) and isinstance(value, dict):  # ranges by metric
+                value, first = first | value, value | first
+                declared[name] = value
+            if first != value and name not in given:
+                option = "--" + name.replace("_", "-").removesuffix("s")
+                raise InvalidRequestError(
+                    f"the two sides have the {name} {first!r} and {value!r}; choose with {option}"
+                )
+    # --metric may give a log's metric by another name, such as that of its scorer.
+    log_metrics = {
+        log.metric for item in sources if isinstance(item, FileSource) for log in item.files.logs
+    }
+    return declared | given | ({"metric": log_metrics.pop()} if len(log_metrics) == 1 else {})
+
+
+def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any]) -> Comparison:
+    """Return the difference between two sources."""
+    from forkline.pooling.comparison import compare_stored
+
+    options = build_pooling_options(**arguments)
+    comparison = compare_stored(
+        source_a.iterate_records(),
+        source_b.iterate_records(),
+        options.confidence,
+        options.fixed_kinds,
+    )
+    return msgspec.structs.replace(
+        comparison,
+        a=source_a.add_source_fields(comparison.a),
+        b=source_b.add_source_fields(comparison.b),
+    )
+
+
+def _find_run(client: Client, name: str) -> RunInfo | None:
+    """Return the run `name`, or None if there is no such run but a file of that name."""
+    try:
+        return client.get_run(name)
+    except (RunNotFoundError, UnreachableError) as error:
+        if Path(name).exists():
+            if isinstance(error, UnreachableError):
+                print_notice(f"no cluster is reachable, so {name} is read as a file")
+            return None
+        if name.lower().endswith(FILE_SUFFIXES):
+            raise InvalidRequestError(f"{name}: no such file, and as a run: {error}") from None
+        raise
+
+
+@contextlib.contextmanager
+def open_sources(
+    sides: Sequence[Sequence[str]],
+    connection: Connection,
+    selection: ImportSelection,
+    arguments: dict[str, Any],
+    allow_incomplete: bool,
+) -> Iterator[list[Source]]:
+    """Yield a source for each of `sides`: one run ID, or files.
+
+    The cluster is contacted only if a name may be a run ID. Logs are read with the metric and
+    clusters of a run on the other side.
+    """
+    with contextlib.ExitStack() as stack:
+        runs: dict[int, RunSource] = {}
+        client = None
+        for index, (name, *others) in enumerate(sides):
+            if not others and not is_file_argument(name):
+                client = client or stack.enter_context(connection.open_client())
+                if run := _find_run(client, name):
+                    runs[index] = RunSource(client, run)
+        run_arguments = resolve_arguments(arguments, list(runs.values()))
+        options = selection.build_options(run_arguments, allow_incomplete)
+        files = {
+            index: stack.enter_context(FileSource(names, options))
+            for index, names in enumerate(sides)
+            if index not in runs
+        }
+        logs = [log for source in files.values() for log in source.files.logs]
+        check_consistency(logs, options)
+        if len(metrics := {log.metric for log in logs}) > 1:
+            print_notice(f"the metrics {format_names(sorted(metrics))} are compared as one")
+            for source in files.values():
+                source.files.alias_metric(DEFAULT_METRIC)
+        yield [runs.get(index) or files[index] for index in range(len(sides))]

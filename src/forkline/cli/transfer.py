@@ -4,9 +4,10 @@ import contextlib
 import json
 import os
 import sys
+import tempfile
 from collections.abc import Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, BinaryIO
+from typing import TYPE_CHECKING, Annotated, Any, BinaryIO
 
 import typer
 
@@ -16,17 +17,29 @@ from forkline.cli.options import (
     Files,
     ImportSelection,
     JsonFlag,
+    MethodSelection,
     RunId,
+    format_method_options,
 )
 from forkline.cli.output import print_outcome, print_result
 from forkline.cli.text import format_count, print_notice
-from forkline.errors import ForbiddenError, InvalidRequestError, RunExistsError, UnavailableError
+from forkline.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidRequestError,
+    RunExistsError,
+    RunNotFoundError,
+    UnavailableError,
+)
+from forkline.records.layout import DEFAULT_METRIC
 
 if TYPE_CHECKING:
+    from forkline.cli.sources import FileSource
     from forkline.client import Client
     from forkline.schema import RunInfo
 
 MAX_EXPORT_ATTEMPTS = 3
+MAX_LABEL_LENGTH = 1024
 # Not JSON, so every reader of a truncated stream fails, even if it ignores the exit code.
 INCOMPLETE_MARKER = b"\nINCOMPLETE EXPORT: records are missing\n"
 
@@ -35,31 +48,38 @@ def submit_files(
     run_id: RunId,
     files: Files,
     connection: Connection,
+    method: MethodSelection,
     selection: ImportSelection,
     create: Annotated[
-        bool, typer.Option("--create", help="Create the run with defaults unless it exists.")
+        bool, typer.Option("--create", help="Create the run for these files unless it exists.")
     ] = False,
     seal: Annotated[bool, typer.Option("--seal", help="Then seal it.")] = False,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
-    """Submit record files or eval logs. Repeating the same command is harmless."""
-    from forkline.cli.sources import read_files
+    """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
+    from forkline.cli.sources import FileSource, get_run_arguments, resolve_arguments
     from forkline.cli.spool import spool_records
     from forkline.cli.terminal import show_progress
 
-    with connection.open_client() as client:
-        if not create:
-            # Fails before the files are read. A submit-only token may not ask.
-            with contextlib.suppress(ForbiddenError):
-                client.get_run(run_id)
+    given = method.build_arguments()
+    with connection.open_client() as client, contextlib.ExitStack() as stack:
+        run = _find_target_run(client, run_id, create)
+        run_arguments = get_run_arguments(run) if run else {}
+        if run_arguments.get("metric") == DEFAULT_METRIC:
+            del run_arguments["metric"]  # Any selected metric can be stored under this name.
+        options = selection.build_options(run_arguments | given, allow_incomplete)
+        source = stack.enter_context(FileSource(files, options))
+        source.check_complete(allow_incomplete)
+        arguments = resolve_arguments(given, [source])
+        if run is not None or not create:
+            _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
-        with spool_records(read_files(files, selection)) as (record_count, batches):
-            if create:
-                with contextlib.suppress(RunExistsError):
-                    client.create_run(run_id)
-            with show_progress("Submitting", record_count) as set_progress:
-                record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
+        record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
+        if run is None and create:
+            _create_run(client, run_id, source, arguments)
+        with show_progress("Submitting", record_count) as set_progress:
+            record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
         record_ids = sorted(set(record_ids))
         message = f"Submitted {format_count(len(record_ids), 'distinct record')} to {run_id}."
         if seal:
@@ -69,13 +89,83 @@ def submit_files(
             print_outcome(message, {"run_id": run_id, "record_ids": record_ids}, as_json)
 
 
+def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | None":
+    """Return the run, or None if it is to be created or the token may only submit."""
+    missing_errors = (RunNotFoundError,) if create else ()
+    with contextlib.suppress(ForbiddenError, *missing_errors):
+        return client.get_run(run_id)
+    return None
+
+
+def _create_run(
+    client: "Client", run_id: str, source: "FileSource", arguments: dict[str, Any]
+) -> None:
+    """Create a run that pools the files as `forkline pool` does."""
+    from forkline.cli.sources import GAP_LABEL, MODEL_LABEL, get_run_arguments
+
+    logs, gaps = source.files.logs, source.files.gaps
+    models = {log.model for log in logs if log.model}
+    labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
+    labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
+    try:
+        client.create_run(run_id, **arguments, labels=labels)
+    except RunExistsError:
+        # Another process created it after `_find_target_run`.
+        if not arguments.items() <= get_run_arguments(client.get_run(run_id)).items():
+            raise
+
+
+def _adapt_to_run(
+    source: "FileSource",
+    run: "RunInfo | None",
+    given: dict[str, Any],
+    arguments: dict[str, Any],
+    allow_mixed_models: bool,
+) -> None:
+    """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
+    from forkline.cli.sources import MODEL_LABEL, get_run_arguments
+
+    logs, required = source.files.logs, dict(arguments)
+    run_arguments = get_run_arguments(run) if run else {}
+    if logs and run_arguments.get("metric", DEFAULT_METRIC) == DEFAULT_METRIC:
+        del required["metric"]
+        if "metric" in run_arguments or any(len(log.scores) > 1 for log in logs):
+            source.files.alias_metric(DEFAULT_METRIC)
+    for name, value in required.items():
+        if run_arguments.get(name) == value:
+            continue
+        options = " ".join(format_method_options({name: value}))
+        if run is None:
+            print_notice(f"this token cannot read the run; it must be created with {options}")
+        elif name == "score_range" and name not in given:
+            if run.score_range is None:
+                print_notice(f"the run has no score range; pass {options} to create or to gate it")
+        else:
+            raise ConflictError(
+                f"these files are pooled with {options}, but run {run.run_id!r} has the {name} "
+                f"{run_arguments.get(name)!r}; create a run with that option, or pass --create "
+                "and a new run ID"
+            )
+    models = {log.model[:MAX_LABEL_LENGTH] for log in logs if log.model}
+    run_model = run.labels.get(MODEL_LABEL) if run else None
+    if run_model and models - {run_model} and not allow_mixed_models:
+        raise ConflictError(
+            f"the run holds scores of the model {run_model!r}, and these files of "
+            f"{min(models - {run_model})!r}; pass --allow-mixed-models to pool them"
+        )
+
+
 def export_run(
     run_id: RunId,
     connection: Connection,
     output: Annotated[
         Path | None,
         typer.Option(
-            "--output", "-o", dir_okay=False, readable=False, help="Default: standard output."
+            "--output",
+            "-o",
+            dir_okay=False,
+            readable=False,
+            help="A .csv, .tsv or .parquet file gets the scores. Default: standard output.",
         ),
     ] = None,
     late: Annotated[bool, typer.Option("--late", help="Export the late records instead.")] = False,
@@ -83,8 +173,8 @@ def export_run(
         bool, typer.Option("--json", help="With --output, print the summary as JSON.")
     ] = False,
 ) -> None:
-    """Write a run's records as JSON Lines that can be pooled or submitted again."""
-    from forkline.cli.sources import download_ndjson
+    """Write a run's records as JSON Lines, or its scores as a table. Both can be pooled."""
+    from forkline.cli.sources import download_ndjson, get_run_arguments
 
     with connection.open_client() as client:
         run = client.get_run(run_id)
@@ -92,6 +182,8 @@ def export_run(
             print_notice(f"run {run_id} is {run.state}, so more records may follow")
         elif run.has_late_records and not late:
             print_notice(f"run {run_id} also has late records; export them with --late")
+        if options := format_method_options(get_run_arguments(run)):
+            print_notice(f"pool the export with the run's options: {' '.join(options)}")
         if output is None or str(output) == "-":
             _write_stream(download_ndjson(client, run, late=late), sys.stdout.buffer)
         elif output.exists() and not output.is_file():  # a pipe or a device
@@ -131,6 +223,7 @@ def _escape_line(line: bytes) -> bytes:
 def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) -> int:
     """Replace `output` only with a whole export. A broken stream restarts, on any node."""
     from forkline.cli.sources import download_ndjson
+    from forkline.cli.table_export import TABLE_SUFFIXES, write_score_table
 
     target = output.resolve()
     if not target.parent.is_dir():
@@ -141,7 +234,14 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
         while True:
             try:
                 with temporary_path.open("wb") as stream:
-                    count = _write_stream(download_ndjson(client, run, late=late), stream)
+                    chunks = download_ndjson(client, run, late=late)
+                    if output.name.lower().endswith(TABLE_SUFFIXES):
+                        with tempfile.TemporaryFile(dir=target.parent) as export:
+                            count = _write_stream(chunks, export)
+                            write_score_table(export, stream, output.name, print_notice)
+                    else:
+                        count = _write_stream(chunks, stream)
+                    stream.flush()
                     os.fsync(stream.fileno())
                 break
             except UnavailableError as error:

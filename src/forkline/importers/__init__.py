@@ -1,9 +1,9 @@
-"""Reading of records from record files, Inspect AI logs and lm-evaluation-harness samples.
+"""Reading of records from record files, eval logs and score tables.
 
 Importing this package loads neither NumPy, Numba nor Inspect AI.
 """
 
-from forkline.importers.common import ImportOptions
-from forkline.importers.reader import read_records
+from forkline.importers.file_set import FileSet, read_records
+from forkline.importers.import_options import ImportOptions
 
-__all__ = ["ImportOptions", "read_records"]
+__all__ = ["FileSet", "ImportOptions", "read_records"]

@@ -1,29 +1,28 @@
 """The importer for Inspect AI logs. It needs the optional extra `forkline[inspect]`."""
 
-import math
-from collections import defaultdict
-from collections.abc import Mapping
+import json
+from collections import Counter
+from collections.abc import Hashable
+from datetime import datetime
 from pathlib import Path
 from typing import IO, Literal
 
 from inspect_ai.log import EvalLog, EvalSample, read_eval_log
 from inspect_ai.model import ChatMessage
-from inspect_ai.scorer import CORRECT, INCORRECT, NOANSWER, PARTIAL, Score
 
-from forkline.errors import InvalidRecordError
-from forkline.importers.common import (
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import (
+    Attempt,
     ImportedLog,
-    ImportOptions,
-    NoticeHandler,
     describe_samples,
     hash_content,
-    select_choice,
+    select_tags,
 )
+from forkline.importers.inspect_scores import LogScores
 
-# Inspect's `value_to_float` has the same table, but it turns every other value into 0.
-_GRADES = {CORRECT: 1.0, PARTIAL: 0.5, INCORRECT: 0.0, NOANSWER: 0.0}
-_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
+_REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
@@ -36,21 +35,7 @@ def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> 
         raise InvalidRecordError(f"not a readable Inspect AI log: {error!s:.500}") from error
 
 
-def _convert_score(score: Score | None, score_key: str | None) -> float | None:
-    """Return the score as a number, or None if it has no numeric meaning."""
-    value: object = None if score is None else score.value
-    if isinstance(value, Mapping):
-        value = value.get(score_key)
-    if isinstance(value, str):
-        value = _GRADES.get(value, _WORDS.get(value.lower(), value))
-    try:
-        number = float(value) if isinstance(value, str | int | float) else math.nan
-    except (ValueError, OverflowError):
-        return None
-    return number if math.isfinite(number) else None
-
-
-def _describe_message(message: ChatMessage) -> object:
+def _describe_message(message: ChatMessage) -> list[object]:
     """Return a message's content without its ID, which is random."""
     parts = [] if isinstance(message.content, str) else message.content
     media = [
@@ -59,113 +44,127 @@ def _describe_message(message: ChatMessage) -> object:
     return [message.role, message.text, media]
 
 
-def _hash_question(sample: EvalSample) -> str:
-    messages: list[object] = [["user", sample.input, []]]
+def _describe_question(sample: EvalSample) -> dict[str, object]:
+    messages: list[list[object]] = [["user", sample.input, []]]
     if not isinstance(sample.input, str):
         messages = [_describe_message(message) for message in sample.input]
     if sample.choices:
         # Shuffling changes the order of the choices and the letter of the target.
-        return hash_content({"input": messages, "choices": sorted(sample.choices)})
+        return {"input": messages, "choices": sorted(sample.choices)}
     targets = [sample.target] if isinstance(sample.target, str) else sample.target
-    return hash_content({"input": messages, "target": sorted(targets)})
+    return {"input": messages, "target": sorted(targets)}
 
 
-def _compute_test_case_ids(samples: list[EvalSample]) -> dict[int | str, str]:
-    """Return the evidence ID of each sample ID.
+def _compute_test_ids(samples: dict[str, EvalSample]) -> dict[str, str]:
+    """Return the test ID of each sample ID. Distinct samples of a log are distinct tests.
 
-    Agent tasks often give one instruction to samples that differ in their environment. Only then is
-    the sample ID hashed too: solvers write to `metadata`, so it is not the same in two logs.
+    Inspect AI numbers the samples that have no ID, so an integer may name another question after
+    a shuffle or in another shard. It is used only where the content does not identify the sample.
     """
-    samples_by_question: dict[str, list[EvalSample]] = defaultdict(list)
-    for sample in {sample.id: sample for sample in samples}.values():
-        samples_by_question[_hash_question(sample)].append(sample)
-    test_case_ids = {}
-    for question_hash, group in samples_by_question.items():
-        environments = [(item.metadata, item.files, item.setup, item.sandbox) for item in group]
-        are_copies = all(environment == environments[0] for environment in environments)
-        for sample in group:
-            test_case_ids[sample.id] = (
-                question_hash if are_copies else hash_content([question_hash, str(sample.id)])
-            )
-    return test_case_ids
-
-
-def _select_score(samples: list[EvalSample], options: ImportOptions) -> tuple[str, str | None]:
-    """Return the scorer, and the key if its values are objects."""
-    all_scores = [sample.scores for sample in samples if sample.scores]
-    scorer = select_choice("scorer", options.scorer, {name for row in all_scores for name in row})
-    values = [scores[scorer].value for scores in all_scores if scorer in scores]
-    keys = {key for value in values if isinstance(value, Mapping) for key in value}
-    return scorer, select_choice("score_key", options.score_key, keys) if keys else None
-
-
-def _collect_scores(
-    samples: list[EvalSample], scorer: str, score_key: str | None, on_notice: NoticeHandler
-) -> dict[int | str, list[float]]:
-    """Return the scores of each sample's epochs, and report every sample that is irregular."""
-    scores: dict[int | str, list[float]] = defaultdict(list)
-    names_by_problem: dict[str, list[str]] = defaultdict(list)
-    for sample in samples:
-        name = f"{sample.id!r} (epoch {sample.epoch})"
-        score = _convert_score((sample.scores or {}).get(scorer), score_key)
-        if sample.invalidation is not None:
-            names_by_problem["were invalidated and are left out"].append(name)
-        elif score is None:
-            problem = "errored" if sample.error else "have no numeric score"
-            names_by_problem[f"{problem} and are left out"].append(name)
+    questions = {name: _describe_question(sample) for name, sample in samples.items()}
+    hashes = {name: hash_content(question) for name, question in questions.items()}
+    hash_counts = Counter(hashes.values())
+    test_ids = {}
+    for name, content_hash in hashes.items():
+        if isinstance(samples[name].id, str):
+            test_ids[name] = f"{name:.200}#{content_hash[:12]}"
+        elif hash_counts[content_hash] > 1 or _REMOVED_MEDIA in json.dumps(questions[name]):
+            test_ids[name] = hash_content([content_hash, name])
         else:
-            scores[sample.id].append(score)
-            if sample.error:
-                names_by_problem["errored but were scored, and are included"].append(name)
-    for problem, names in names_by_problem.items():
-        on_notice(describe_samples(names, len(samples), problem))
-    return scores
+            test_ids[name] = content_hash
+    return test_ids
 
 
-def _apply_epoch_reducer(
-    log: EvalLog, scorer: str, score_key: str | None, scores: dict[int | str, list[float]]
-) -> None:
-    """Replace each sample's epochs by the log's own reduction, such as `max` or `pass_at_2`."""
-    reduction = next((item for item in log.reductions or () if item.scorer == scorer), None)
-    # The reducer's name is absent from the reduction if the task has only one.
-    reducers = log.eval.config.epochs_reducer or ["mean"]
-    if reduction is None or (reduction.reducer or reducers[0]) == "mean":
-        return
-    for reduced in reduction.samples:
-        score = _convert_score(reduced, score_key)
-        if reduced.sample_id is not None and reduced.sample_id in scores and score is not None:
-            scores[reduced.sample_id] = [score]
+def _build_sample_key(log: EvalLog, sample: EvalSample) -> Hashable:
+    """Return what stays the same if a task randomizes the text of `sample`."""
+    if isinstance(sample.id, str):
+        arguments = {
+            name: value for name, value in log.eval.task_args.items() if "seed" not in name
+        }
+        return log.eval.task, repr(sorted(arguments.items())), sample.id
+    text = sample.input
+    words = (text if isinstance(text, str) else " ".join(item.text for item in text)).split()
+    # Without an order to shuffle, equal words with unequal content are different media or targets.
+    if not isinstance(text, str) or len(sample.target) != 1 or sample.choices:
+        return None
+    return log.eval.task, sample.id, hash_content(sorted(words))
+
+
+def _count_planned_samples(log: EvalLog) -> int:
+    """Return the number of sample epochs that the task was to run."""
+    listed_count = len(log.eval.dataset.sample_ids or ()) * (log.eval.config.epochs or 1)
+    return max(listed_count, log.results.total_samples if log.results else 0)
+
+
+def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
+    """Fill in the scores and tags of `imported`."""
+    if not log.samples:
+        raise InvalidRecordError("the log has no samples; run the task without --no-log-samples")
+    samples = {str(sample.id): sample for sample in log.samples}
+    names = {name: f"{log.eval.task}/{name}" for name in samples}
+    test_ids = names if options.test_id == "name" else _compute_test_ids(samples)
+    planned_count = max(_count_planned_samples(log), len(log.samples))
+    log_scores = LogScores(log, options, is_truncated=len(log.samples) < planned_count)
+    selected = log_scores.selected
+    for source in log_scores.sources:
+        try:
+            scores = log_scores.compute_scores(source)
+        except (InvalidRecordError, RunIncompleteError) as error:
+            if source == selected:
+                raise
+            imported.notices.append(f"metric {source.metric!r} is not imported: {error}")
+            continue
+        imported.scores[source.metric] = {test_ids[name]: item for name, item in scores.items()}
+        if log_scores.has_unit_range(source):
+            imported.unit_metrics.add(source.metric)
+    imported.metric, imported.reducer = selected.metric, log_scores.reducer
+    imported.cluster_by = log_scores.find_cluster_key()
+    imported.notices += log_scores.describe_irregular_samples()
+    left_out = log_scores.find_left_out_samples()
+    imported.gaps += [describe_samples(item, planned_count, key) for key, item in left_out.items()]
+    imported.metadata = {
+        "model": log.eval.model,
+        "scorer": selected.scorer,
+        "reducer": log_scores.reducer,
+        "left_out_count": planned_count - len(log.samples) + sum(map(len, left_out.values())),
+    }
+    imported.tags = select_tags(
+        {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},
+        ["task", imported.cluster_by, options.cluster_by, *options.where, *options.tag_columns],
+    )
+    for name, sample in samples.items():
+        imported.test_names[test_ids[name]] = names[name]
+        if (key := _build_sample_key(log, sample)) is not None:
+            imported.test_ids_by_key[key] = test_ids[name]
 
 
 def import_log(
-    source: Path | IO[bytes],
-    log_format: Literal["eval", "json"],
-    options: ImportOptions,
-    on_notice: NoticeHandler,
+    source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
 ) -> ImportedLog:
-    """Return the scores of one log. Each sample is one test case, whatever its epoch count."""
+    """Return the scores of one log. Each sample is one test, whatever its epoch count."""
     log = _read_log(source, log_format)
-    samples = log.samples or []
-    expected_count = len(log.eval.dataset.sample_ids or ()) * (log.eval.config.epochs or 1)
-    if log.status != "success" or len(samples) < expected_count:
-        on_notice(
-            f"the log has status {log.status!r} and {len(samples)} of {expected_count} samples"
-        )
-    scorer, score_key = _select_score(samples, options)
-    scores = _collect_scores(samples, scorer, score_key, on_notice)
-    if not scores:
-        raise InvalidRecordError(f"no sample has a numeric score from scorer {scorer!r}")
-    left_out_count = max(expected_count, len(samples)) - sum(map(len, scores.values()))
-    _apply_epoch_reducer(log, scorer, score_key, scores)
-
-    test_case_ids = _compute_test_case_ids(samples)
-    scores_by_test_case: dict[str, list[float]] = defaultdict(list)
-    for sample_id, epoch_scores in scores.items():
-        scores_by_test_case[test_case_ids[sample_id]] += epoch_scores
-    if repeat_count := len(scores) - len(scores_by_test_case):
-        on_notice(f"{repeat_count} samples repeat another sample and are averaged with it")
-    return ImportedLog(
-        scores_by_test_case,
-        worker_id=f"{log.eval.task}/{log.eval.eval_id}",
-        metadata={"model": log.eval.model, "scorer": scorer, "left_out_count": left_out_count},
+    task_id, sample_count = log.eval.task_id or log.eval.eval_id, len(log.samples or ())
+    is_success, planned_count = log.status == "success", _count_planned_samples(log)
+    imported = ImportedLog(
+        worker_id=f"{log.eval.task}/{task_id}",
+        metric="",
+        scores={},
+        model=log.eval.model,
+        task=log.eval.task,
+        attempt=Attempt(
+            task_id,
+            frozenset(map(str, log.eval.dataset.sample_ids or ())),
+            (datetime.fromisoformat(log.eval.created).timestamp(), is_success, sample_count),
+        ),
     )
+    if not is_success or sample_count < planned_count:
+        imported.gaps.append(
+            f"the log has status {log.status!r} and {sample_count:,} of {planned_count:,} samples"
+        )
+    try:
+        _add_scores(imported, log, options)
+    except InvalidRecordError as error:
+        if is_success:
+            raise
+        imported.error = error
+    return imported

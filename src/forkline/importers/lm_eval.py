@@ -3,38 +3,83 @@
 import hashlib
 import json
 import math
-from collections.abc import Iterable
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 from typing import Any
 
-from forkline.errors import InvalidRecordError
-from forkline.importers.common import (
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_options import ImportOptions, select_choice
+from forkline.importers.imported_log import (
+    MAX_AUTOMATIC_TAG_LENGTH,
     ImportedLog,
-    ImportOptions,
-    NoticeHandler,
+    RepeatsByTest,
+    check_reported_score,
+    compute_mean,
+    convert_score,
     describe_samples,
     hash_content,
-    select_choice,
+    is_same_score,
+    select_tags,
 )
+from forkline.importers.lm_eval_results import TaskResults
 from forkline.records.validation import build_field_error, prefix_error
+
+DOCUMENT_TAG = "document"
 
 # Files of releases that write no `metrics` list hold a metric under every other key.
 _NON_METRIC_FIELDS = frozenset(
     ("doc_id", "doc", "target", "arguments", "resps", "filtered_resps", "filter", "metrics")
 ) | {"doc_hash", "prompt_hash", "target_hash"}
+# The fields of a multiple-choice document that change when a task shuffles its choices.
+_CHOICE_FIELD = re.compile(r"(choice|option|ending)(s|[_ ]?[0-9a-z])|[a-j]", re.IGNORECASE)
+_LABEL_FIELD = re.compile(
+    r"(correct_?)?(answer|label|gold|target|correct)(_?(key|idx|index|letter|option|choice))?",
+    re.IGNORECASE,
+)
+_POSITION_LABEL = re.compile(r"\(?([A-Za-z]|\d\d?)\)?")
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Row:
-    line_number: int
-    name: str
-    filter: str
-    document_hash: str
+    position: str  # in the file, for an error message
+    document_id: str
+    filter: str | None
+    content_hash: str
+    value_hash: str  # of the document's values in any order
     response_hash: str
+    fields: dict[str, Any]  # of the document, that may become tags
     metrics: dict[str, Any]
+    test_id: str = ""
 
 
-def _hash_document(fields: dict[str, Any]) -> str:
+def _iterate_leaves(value: object) -> Iterator[str]:
+    if not isinstance(value, dict | list):
+        yield str(value)
+        return
+    for item in value.values() if isinstance(value, dict) else value:
+        yield from _iterate_leaves(item)
+
+
+def _remove_labels(document: dict[str, Any]) -> dict[str, Any]:
+    """Return `document` without the fields that give the position of the correct choice."""
+    return {
+        name: value
+        for name, value in document.items()
+        if not (_LABEL_FIELD.fullmatch(name) and _POSITION_LABEL.fullmatch(str(value)))
+    }
+
+
+def _hash_document(fields: dict[str, Any], document: dict[str, Any]) -> str:
+    """Return the harness's `doc_hash`, or a hash that does not depend on the order of choices."""
+    choices = {name: value for name, value in document.items() if _CHOICE_FIELD.fullmatch(name)}
+    question = {
+        name: item for name, item in _remove_labels(document).items() if name not in choices
+    }
+    if len(choice_texts := sorted(_iterate_leaves(choices))) > 1 and question:
+        return hash_content([question, choice_texts])
     if fields.get("doc_hash"):
         return str(fields["doc_hash"])
     # The harness's own definition of `doc_hash`, so that older files overlap with newer ones.
@@ -42,78 +87,255 @@ def _hash_document(fields: dict[str, Any]) -> str:
     return hashlib.sha256(text.encode(errors="surrogatepass")).hexdigest()
 
 
-def _parse_row(line: bytes, line_number: int) -> _Row:
-    try:
-        fields = json.loads(line)
-    except (ValueError, RecursionError) as error:
-        raise InvalidRecordError(f"malformed JSON: {getattr(error, 'msg', error)}") from None
+def _parse_row(fields: object, position: str, tag_names: set[str | None]) -> _Row:
     if not isinstance(fields, dict) or not fields.keys() >= {"doc_id", "doc"}:
         raise build_field_error("a sample", "an object with doc_id and doc", fields)
     names = fields.get("metrics", list(fields.keys() - _NON_METRIC_FIELDS))
     if not isinstance(names, list) or not all(isinstance(name, str) for name in names):
         raise build_field_error("metrics", "a list of names", names)
+    document = fields["doc"] if isinstance(fields["doc"], dict) else {"doc": fields["doc"]}
     return _Row(
-        line_number=line_number,
-        name=f"doc_id {fields['doc_id']!r}",
-        filter=str(fields.get("filter", "none")),
-        document_hash=_hash_document(fields),
+        position=position,
+        document_id=str(fields["doc_id"]),
+        filter=str(fields["filter"]) if "filter" in fields else None,
+        content_hash=_hash_document(fields, document),
+        value_hash=hash_content(sorted(_iterate_leaves(_remove_labels(document)))),
         response_hash=hash_content(fields.get("resps")),
+        fields={
+            # One more character than an automatic tag may have excludes the whole field.
+            name: value if name in tag_names else _truncate_value(value)
+            for name, value in document.items()
+            if name in tag_names
+            or not (_CHOICE_FIELD.fullmatch(name) or _LABEL_FIELD.fullmatch(name))
+        },
         metrics={name: fields.get(name) for name in names},
     )
 
 
-def _parse_rows(lines: Iterable[bytes]) -> list[_Row]:
-    rows = []
+def _truncate_value(value: object) -> object:
+    if isinstance(value, str):
+        return value[: MAX_AUTOMATIC_TAG_LENGTH + 1]
+    return None if isinstance(value, dict | list) else value
+
+
+def _decode_json(text: bytes, first_line_number: int) -> Any:
+    try:
+        return json.loads(text)
+    except (ValueError, RecursionError) as error:
+        line_number = first_line_number + getattr(error, "lineno", 1) - 1
+        message = f"line {line_number}: malformed JSON: {getattr(error, 'msg', error)}"
+        raise InvalidRecordError(message, line=line_number) from None
+
+
+def _iterate_samples(lines: Iterable[bytes]) -> Iterator[tuple[str, object]]:
+    """Yield the position and value of each sample. Release 0.4.2 writes one JSON array."""
+    lines = iter(lines)
     for line_number, line in enumerate(lines, start=1):
+        if line.lstrip().startswith(b"["):
+            samples = _decode_json(b"\n".join(chain([line], lines)), line_number)
+            yield from ((f"element {index}", sample) for index, sample in enumerate(samples))
+        elif line.strip():
+            yield f"line {line_number}", _decode_json(line, line_number)
+
+
+def _parse_rows(lines: Iterable[bytes], options: ImportOptions) -> list[_Row]:
+    tag_names = {options.cluster_by, *options.where, *options.tag_columns}
+    rows = []
+    for position, fields in _iterate_samples(lines):
         try:
-            if line.strip():
-                rows.append(_parse_row(line, line_number))
+            rows.append(_parse_row(fields, position, tag_names))
         except InvalidRecordError as error:
-            raise prefix_error(error, f"line {line_number}", line=line_number) from None
+            raise prefix_error(error, position) from None
     return rows
 
 
-def _get_score(row: _Row, metric: str) -> float | None:
-    """Return the row's score, or None if it has none."""
-    value = row.metrics.get(metric)
-    if value is None or (isinstance(value, float) and not math.isfinite(value)):
-        return None
-    # A row's `perplexity` is a log-likelihood; BLEU, F1 and others are pairs of raw values.
-    if metric == "perplexity" or not isinstance(value, int | float):
-        error = build_field_error(metric, "a score that the harness averages over samples", value)
-        raise prefix_error(error, f"line {row.line_number}", line=row.line_number)
-    return value
+def _assign_filters(rows: list[_Row], filter_names: list[str]) -> None:
+    """Name the filters of releases that write a document once for each filter, without its name."""
+    counts: Counter[tuple[str, str]] = Counter()
+    unnamed_rows = [row for row in rows if row.filter is None]
+    for row in unnamed_rows:
+        counts[row.document_id, row.content_hash] += 1
+        row.filter = str(counts[row.document_id, row.content_hash])
+    filter_count = max(counts.values(), default=0)
+    if len(filter_names) != filter_count:
+        filter_names = ["none"] if filter_count == 1 else []
+    for row in unnamed_rows if filter_names else ():
+        row.filter = filter_names[int(row.filter or 0) - 1]
+
+
+def _assign_test_ids(rows: list[_Row], task: str | None, options: ImportOptions) -> None:
+    """Give each document a test ID. The harness counts documents with equal content separately."""
+    documents = {(row.content_hash, row.document_id) for row in rows}
+    counts = Counter(content_hash for content_hash, _ in documents)
+    for row in rows:
+        if options.test_id == "name":
+            row.test_id = _format_document(task, row)
+        elif counts[row.content_hash] > 1:
+            row.test_id = hash_content([row.content_hash, row.document_id])
+        else:
+            row.test_id = row.content_hash
+
+
+def _format_document(task: str | None, row: _Row) -> str:
+    return f"{task or 'doc'}/{row.document_id}"
+
+
+def _collect_scores(rows: list[_Row], metric: str, options: ImportOptions) -> RepeatsByTest:
+    """Return the numbers of each document. The value of a row may be a list of them."""
+    scores: RepeatsByTest = defaultdict(list)
+    for row in rows:
+        value = row.metrics.get(metric)
+        items = value if isinstance(value, list) else [value]
+        numbers = [convert_score(item, options.score_values) for item in items]
+        # A row's `perplexity` is a log-likelihood.
+        if metric == "perplexity" or None in numbers:
+            error = build_field_error(metric, "a score that the harness averages", value)
+            raise prefix_error(error, row.position)
+        scores[row.test_id] += [
+            item for item in numbers if item is not None and not math.isnan(item)
+        ]
+    return {test_id: numbers for test_id, numbers in scores.items() if numbers}
+
+
+def _split_lists(
+    rows: list[_Row], metric: str, scores: RepeatsByTest, reported_score: float | None
+) -> RepeatsByTest:
+    """Return one test for each element of the lists, unless the harness averages each list."""
+    rows = [row for row in rows if isinstance(row.metrics.get(metric), list)]
+    if not rows:
+        return scores
+    # F1, BLEU, Matthews's correlation and the perplexities are computed from pairs of raw values.
+    are_pairs = all(len(row.metrics[metric]) == 2 for row in rows)
+    items = [item for row in rows for item in row.metrics[metric]]
+    are_flags = all(str(item) in ("True", "False") for item in items)
+    if reported_score is None:
+        is_averaged = not are_pairs and all(set(item) <= {0, 1} for item in scores.values())
+    else:
+        is_averaged = are_flags or not are_pairs
+    if not is_averaged:
+        error = build_field_error(
+            metric, "a score that the harness averages", rows[0].metrics[metric]
+        )
+        raise prefix_error(error, rows[0].position)
+    if reported_score is not None and is_same_score(compute_mean(scores.values()), reported_score):
+        return scores
+    return {
+        f"{test_id}/{index}": [number]
+        for test_id, numbers in scores.items()
+        for index, number in enumerate(numbers)
+    }
+
+
+def _remove_sentinel(
+    metric: str, scores: RepeatsByTest, reported_score: float | None, options: ImportOptions
+) -> RepeatsByTest:
+    """Drop a value such as -1 among fractions if the reported score shows that it is a marker."""
+    outliers = {number for numbers in scores.values() for number in numbers if not 0 <= number <= 1}
+    if len(outliers) != 1 or (sentinel := min(outliers)) > -1 or not sentinel.is_integer():
+        return scores
+    if sentinel in options.score_values.values():
+        return scores
+    others = {test_id: numbers for test_id, numbers in scores.items() if sentinel not in numbers}
+    mean, other_mean = compute_mean(scores.values()), compute_mean(others.values())
+    if reported_score is not None:
+        return others if is_same_score(other_mean, reported_score) else scores
+    raise InvalidRecordError(
+        f"{metric} is {sentinel:g} for {len(scores) - len(others):,} samples, which some tasks "
+        f"write if a metric does not apply. The mean is {mean:.7g} with them and {other_mean:.7g} "
+        f"without; pass --score-value={sentinel:g}=skip or --score-value={sentinel:g}={sentinel:g}"
+    )
+
+
+def _compute_metric(
+    rows: list[_Row], metric: str, results: TaskResults, options: ImportOptions, is_truncated: bool
+) -> RepeatsByTest:
+    """Return the scores of `metric` as the harness aggregates them, or raise an error."""
+    reported_score = results.get_score(metric, str(rows[0].filter))
+    scores = _collect_scores(rows, metric, options)
+    scores = _split_lists(rows, metric, scores, reported_score)
+    scores = _remove_sentinel(metric, scores, reported_score, options)
+    if not scores:
+        raise InvalidRecordError(f"no sample has a score for metric {metric!r}")
+    if reported_score is not None:
+        subject = f"the {metric} of task {results.task!r} in {results.file_name}"
+        mean = compute_mean(scores.values())
+        check_reported_score(mean, reported_score, subject, options, is_truncated=is_truncated)
+    return scores
 
 
 def import_samples(
-    lines: Iterable[bytes], options: ImportOptions, on_notice: NoticeHandler
+    lines: Iterable[bytes], results: TaskResults, options: ImportOptions
 ) -> ImportedLog:
-    """Return the scores of one samples file. Its test cases are the harness's `doc_hash`."""
-    rows = _parse_rows(lines)
-    filter_name = select_choice("filter", options.filter, {row.filter for row in rows})
+    """Return the scores of one samples file, checked against the `results` of its task."""
+    rows = _parse_rows(lines, options)
+    _assign_filters(rows, results.list_filters())
+    filter_name = select_choice("filter", options.filter, {str(row.filter) for row in rows})
     rows = [row for row in rows if row.filter == filter_name]
-    metric = select_choice("metric", options.metric, {name for row in rows for name in row.metrics})
-    scores: dict[str, list[float]] = {}
-    unscored_names, repeated_names = [], []
-    for row in rows:
-        score = _get_score(row, metric)
-        if score is None:
-            unscored_names.append(row.name)
-            continue
-        if row.document_hash in scores:
-            repeated_names.append(row.name)
-        scores.setdefault(row.document_hash, []).append(score)
-    if unscored_names:
-        on_notice(describe_samples(unscored_names, len(rows), "have no score and are left out"))
-    if repeated_names:
-        predicate = "repeat an earlier document and are averaged with it"
-        on_notice(describe_samples(repeated_names, len(rows), predicate))
-    if not scores:
-        raise InvalidRecordError("no sample has a score")
+    _assign_test_ids(rows, results.task, options)
+    rows_by_test = {row.test_id: row for row in rows}
+    metrics = sorted({name for row in rows for name in row.metrics})
+    metric = select_choice("metric", options.metric, metrics)
     # The file holds no run ID, and its name changes when it is copied.
-    run_hash = hash_content(sorted({(row.document_hash, row.response_hash) for row in rows}))
-    return ImportedLog(
-        scores,
+    run_hash = hash_content(sorted({(row.content_hash, row.response_hash) for row in rows}))
+    log = ImportedLog(
         worker_id=f"lm-eval/{run_hash[:16]}",
-        metadata={"metric": metric, "filter": filter_name, "left_out_count": len(unscored_names)},
+        metric=metric,
+        scores={},
+        model=results.get_model(),
+        task=results.task,
+        reducer=filter_name,
+        groups=results.list_groups(metric, filter_name),
     )
+    planned_count = max(results.get_sample_count(), len(rows_by_test))
+    if is_truncated := len(rows_by_test) < planned_count:
+        counts = f"{len(rows_by_test):,} of the {planned_count:,}"
+        log.gaps.append(f"the file has {counts} samples that {results.file_name} reports")
+    for name in metrics:
+        try:
+            scores = _compute_metric(rows, name, results, options, is_truncated)
+            if scores.keys() <= rows_by_test.keys():
+                log.scores[name] = scores
+            elif name == metric:
+                log.scores[name], log.cluster_by = scores, DOCUMENT_TAG
+            else:
+                raise InvalidRecordError(
+                    "it has several scores a document; select it with --metric"
+                )
+        except (InvalidRecordError, RunIncompleteError) as error:
+            if name == metric:
+                raise
+            log.notices.append(f"metric {name!r} is not imported: {error}")
+    _describe_tests(log, rows_by_test, results, options)
+    scored = {_get_document(test_id, rows_by_test).test_id for test_id in log.scores[metric]}
+    if unscored := [row.document_id for row in rows_by_test.values() if row.test_id not in scored]:
+        predicate = f"have no {metric} and are left out, by doc_id"
+        log.notices.append(describe_samples(unscored, len(rows_by_test), predicate))
+    left_out_count = planned_count - len(scored)
+    log.metadata = {"metric": metric, "filter": filter_name, "left_out_count": left_out_count}
+    log.metadata |= {"model": log.model} if log.model else {}
+    return log
+
+
+def _get_document(test_id: str, rows_by_test: dict[str, _Row]) -> _Row:
+    """Return the row of a test, which may be one element of the row's list of scores."""
+    return rows_by_test.get(test_id) or rows_by_test[test_id.rpartition("/")[0]]
+
+
+def _describe_tests(
+    log: ImportedLog, rows_by_test: dict[str, _Row], results: TaskResults, options: ImportOptions
+) -> None:
+    """Fill in the tags, names and keys of the tests of `log`."""
+    fields_by_test = {}
+    for test_id in dict.fromkeys(chain.from_iterable(log.scores.values())):
+        row = _get_document(test_id, rows_by_test)
+        fields_by_test[test_id] = {"task": results.task} | row.fields
+        if log.cluster_by:
+            fields_by_test[test_id][log.cluster_by] = row.test_id
+        log.test_names[test_id] = _format_document(log.task, row) + test_id[len(row.test_id) :]
+        log.test_ids_by_key[row.document_id, row.value_hash] = row.test_id
+        if results.is_task_certain:
+            log.test_ids_by_key[results.task, row.document_id] = row.test_id
+    required_names = ["task", log.cluster_by, options.cluster_by, *options.where]
+    # A field of a document is a category only if its values repeat.
+    max_value_count = len(rows_by_test) // 2
+    log.tags = select_tags(fields_by_test, [*required_names, *options.tag_columns], max_value_count)

@@ -1,34 +1,47 @@
-"""The entry point that recognizes a file's format from its content."""
+"""Recognition of a file's format from its content."""
 
+import contextlib
+import gzip
 import io
 import re
 import sys
-import warnings
+import zlib
 from collections.abc import Iterator
-from contextlib import nullcontext
+from functools import partial
 from itertools import chain
 from pathlib import Path
-from typing import IO, BinaryIO, Literal
+from typing import IO, BinaryIO, Literal, cast
 
-from forkline.errors import InvalidRecordError
-from forkline.importers.common import ImportedLog, ImportOptions, NoticeHandler, ScoresHandler
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import ImportedLog
 from forkline.importers.lm_eval import import_samples
-from forkline.records import Record
+from forkline.importers.lm_eval_results import find_task_results
+from forkline.importers.score_table import import_table
+from forkline.importers.table_cells import PARQUET_MAGIC, read_parquet_table, read_text_table
+from forkline.importers.table_columns import count_known_columns
+from forkline.records.partial_format import PARTIAL_MAGIC
 from forkline.records.validation import FIELDS, prefix_error
 
+JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
+TEXT_TABLE_SUFFIXES = (".csv", ".tsv")
+
+_GZIP_MAGIC = b"\x1f\x8b"
 _ZIP_MAGIC = b"PK\x03\x04"
-_FIRST_KEY = re.compile(rb'\s*\{\s*"(\w+)"')
+_SPREADSHEET_MEMBER = re.compile(rb"\[Content_Types\]\.xml|xl/work|opendocument\.spreadsheet")
+_FIRST_KEY = re.compile(rb'\s*(?:\[\s*)?\{\s*"([\w-]+)"')
 _INSPECT_FIELD = re.compile(rb"version|status|eval|plan|results|stats|error|samples|reductions")
 _INSPECT_KEY = re.compile(rb'"eval"\s*:\s*\{')
 _LM_EVAL_KEY = re.compile(rb'"doc_id"\s*:')
-_LM_EVAL_RESULTS_KEY = re.compile(rb'"n-shot"\s*:')
+_LM_EVAL_RESULTS_KEY = re.compile(rb'"(?:n-shot|group_subtasks)"\s*:')
+
+
+class ResultsFileError(InvalidRecordError):
+    """The file is a results file of lm-evaluation-harness, which has no per-sample scores."""
 
 
 def _import_inspect_log(
-    source: Path | IO[bytes],
-    log_format: Literal["eval", "json"],
-    options: ImportOptions,
-    on_notice: NoticeHandler,
+    source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
 ) -> ImportedLog:
     try:
         from forkline.importers.inspect_log import import_log
@@ -36,7 +49,7 @@ def _import_inspect_log(
         raise InvalidRecordError(
             f"reading an Inspect AI log needs `pip install 'forkline[inspect]'` ({error})"
         ) from error
-    return import_log(source, log_format, options, on_notice)
+    return import_log(source, log_format, options)
 
 
 def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
@@ -47,71 +60,96 @@ def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
     yield remainder
 
 
-def _read_file(
-    file: BinaryIO, path: Path | None, options: ImportOptions, on_notice: NoticeHandler
-) -> Iterator[bytes | ImportedLog]:
-    from forkline.records import files  # loads Numba
+def _is_text_table(head: bytes, path: Path | None) -> bool:
+    name = path.name.lower().removesuffix(".gz") if path else ""
+    if _FIRST_KEY.match(head) or name.endswith(JSON_SUFFIXES) or not head.strip():
+        return False
+    return name.endswith(TEXT_TABLE_SUFFIXES) or not head.lstrip().startswith((b"{", b"["))
 
-    head = file.read(files.CHUNK_SIZE)
-    if head.startswith(_ZIP_MAGIC):
-        source = path.absolute() if path and path.is_file() else io.BytesIO(head + file.read())
-        yield _import_inspect_log(source, "eval", options, on_notice)
-        return
-    chunks = files.convert_to_utf8(chain([head], files.iterate_file_chunks(file)))
+
+def _read_text(
+    chunks: Iterator[bytes], path: Path | None, options: ImportOptions
+) -> list[ImportedLog] | Iterator[bytes]:
+    from forkline.records import files
+
     head = next(chunks, b"")
     chunks = chain([head], chunks)
+    if _is_text_table(head, path):
+        table = read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
+        return import_table(table, options)
     first_key = _FIRST_KEY.match(head)
-    if first_key is None or first_key[1].decode() in FIELDS:
-        yield from files.parse_record_chunks(chunks)
-    elif _INSPECT_FIELD.fullmatch(first_key[1]) and _INSPECT_KEY.search(head):
-        yield _import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options, on_notice)
-    elif _LM_EVAL_KEY.search(head):
-        yield import_samples(_iterate_lines(chunks), options, on_notice)
-    elif _LM_EVAL_RESULTS_KEY.search(head):
-        raise InvalidRecordError(
-            "an lm-evaluation-harness results file has no per-sample scores; "
-            "pass the samples_*.jsonl files that --log_samples writes"
-        )
-    else:
-        yield from files.parse_record_chunks(chunks)
+    if first_key is not None and first_key[1].decode() not in FIELDS:
+        if _INSPECT_FIELD.fullmatch(first_key[1]) and _INSPECT_KEY.search(head):
+            return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)]
+        if _LM_EVAL_RESULTS_KEY.search(head) and first_key[1] != b"doc_id":
+            raise ResultsFileError(
+                "an lm-evaluation-harness results file has no per-sample scores; "
+                "pass the samples_*.jsonl files that --log_samples writes"
+            )
+        if _LM_EVAL_KEY.search(head):
+            return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+    return files.parse_record_chunks(chunks)
 
 
-def _encode_log(log: ImportedLog, on_scores: ScoresHandler | None) -> bytes:
-    record = Record.from_scores(log.scores, worker_id=log.worker_id, metadata=log.metadata)
-    if on_scores is not None:
-        on_scores(log.scores)
-    return record.to_stored()
+def _read_stream(
+    file: BinaryIO, path: Path | None, options: ImportOptions
+) -> list[ImportedLog] | Iterator[bytes]:
+    from forkline.records import files  # loads Numba
+    from forkline.records.archive_format import ARCHIVE_MAGIC
+
+    head = file.read(files.CHUNK_SIZE)
+    if is_compressed := head.startswith(_GZIP_MAGIC):
+        if file.seekable():
+            file.seek(-len(head), io.SEEK_CUR)
+        else:
+            file = io.BytesIO(head + file.read())
+        file = cast(BinaryIO, gzip.GzipFile(fileobj=file))
+        head = file.read(files.CHUNK_SIZE)
+    chunks = chain([head], files.iterate_file_chunks(file))
+    if head.startswith(PARQUET_MAGIC):
+        return import_table(read_parquet_table(b"".join(chunks)), options)
+    if head.startswith(_ZIP_MAGIC):
+        if _SPREADSHEET_MEMBER.search(head):
+            raise InvalidRecordError("the file is a spreadsheet; save the table as CSV")
+        if path and path.is_file() and not is_compressed:
+            return [_import_inspect_log(path.absolute(), "eval", options)]
+        return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)]
+    if head.startswith((PARTIAL_MAGIC, ARCHIVE_MAGIC)):
+        return _defer_parsing(chunks)
+    return _read_text(files.convert_to_utf8(chunks), path, options)
 
 
-def read_records(
-    path: str | Path,
-    options: ImportOptions | None = None,
-    on_notice: NoticeHandler | None = None,
-    on_scores: ScoresHandler | None = None,
-) -> Iterator[bytes]:
-    """Yield the stored records of a file. `forkline.pool` accepts them as they are.
+def _defer_parsing(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    from forkline.records import files
 
-    Args:
-        path: A record file, an encoded Partial, an Inspect AI log or an lm-evaluation-harness
-            samples file; "-" for standard input. A log or samples file gives one record.
-        options: Which score to import, if a log has several.
-        on_notice: Receives a line of plain text for each kind of errored or unscored sample.
-            The default is `warnings.warn`.
-        on_scores: Receives the scores of a log or samples file, by test case ID.
+    yield from files.parse_record_chunks(chunks)
 
-    Raises:
-        InvalidRecordError: The message names the file and, where known, the line and the field.
-        OSError: The file cannot be read.
-    """
+
+def get_file_name(path: str | Path) -> str:
+    """Return the name by which messages refer to `path`."""
+    return "<stdin>" if str(path) == "-" else str(path)
+
+
+@contextlib.contextmanager
+def name_file_in_errors(name: str) -> Iterator[None]:
+    """Prefix the message of an import error with the file's `name`."""
+    try:
+        yield
+    except InvalidRecordError as error:
+        raise prefix_error(error, name, file=name) from None
+    except RunIncompleteError as error:
+        raise RunIncompleteError(f"{name}: {error}") from None
+    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+        raise InvalidRecordError(f"{name}: the gzip stream is damaged: {error}") from None
+
+
+@contextlib.contextmanager
+def open_file(
+    path: str | Path, options: ImportOptions
+) -> Iterator[list[ImportedLog] | Iterator[bytes]]:
+    """Yield the logs in a log or table, or a lazy iterator of another file's stored records."""
     file_path = None if str(path) == "-" else Path(path)
-    name = str(file_path or "<stdin>")
-
-    def report_notice(notice: str) -> None:
-        (on_notice or warnings.warn)(f"{name}: {notice}")
-
-    with open(file_path, "rb") if file_path else nullcontext(sys.stdin.buffer) as file:
-        try:
-            for item in _read_file(file, file_path, options or ImportOptions(), report_notice):
-                yield _encode_log(item, on_scores) if isinstance(item, ImportedLog) else item
-        except InvalidRecordError as error:
-            raise prefix_error(error, name, file=name) from None
+    with open(file_path, "rb") if file_path else contextlib.nullcontext(sys.stdin.buffer) as file:
+        with name_file_in_errors(get_file_name(path)):
+            content = _read_stream(file, file_path, options)
+        yield content

@@ -1,0 +1,303 @@
+"""Files that are pooled together: which of them count, and the settings that they declare."""
+
+import contextlib
+import warnings
+from collections import defaultdict
+from collections.abc import Collection, Hashable, Iterable, Iterator, Sequence
+from itertools import chain
+from pathlib import Path
+from typing import Any, Self
+
+from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
+from forkline.importers.import_options import ImportOptions, format_names
+from forkline.importers.imported_log import (
+    ImportedLog,
+    NoticeHandler,
+    RepeatsByTest,
+    check_reported_score,
+    compute_mean,
+)
+from forkline.importers.reader import (
+    ResultsFileError,
+    get_file_name,
+    name_file_in_errors,
+    open_file,
+)
+from forkline.records import Record, limits
+from forkline.records.layout import DEFAULT_METRIC
+
+# What Inspect AI and lm-evaluation-harness name their logs.
+_LOG_PATTERNS = ("*.eval", "????-??-??T*.json", "samples_*.jsonl", "samples_*.jsonl.gz")
+
+
+class FileSet:
+    """Record files, eval logs and score tables, as the records of one run.
+
+    Logs and tables are read and checked by the constructor; record files are streamed by
+    `iterate_records`, which may be called once. The logs have one model and one selected metric,
+    and no log is an earlier attempt of another. Use it as a context manager.
+
+    Args:
+        paths: Files, directories of logs, or "-" for standard input.
+        options: Which score to import, and the overrides of the checks.
+        on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
+
+    Raises:
+        InvalidRecordError: A file is invalid, or its mean is not the score that it reports.
+        ConflictError: The logs are of different models, or contradict each other.
+        OSError: A file cannot be read.
+    """
+
+    def __init__(
+        self,
+        paths: Iterable[str | Path],
+        options: ImportOptions | None = None,
+        on_notice: NoticeHandler | None = None,
+    ) -> None:
+        self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
+        self._paths = [item for path in paths for item in _expand_directory(path)]
+        self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
+        self.logs: list[ImportedLog] = []
+        with contextlib.ExitStack() as self._stack:
+            for path in self._paths:
+                self._add_file(path)
+            self.logs = self._remove_superseded_logs()
+            self._check_logs()
+            self._stack = self._stack.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    @property
+    def gaps(self) -> list[str]:
+        """Why the logs are incomplete: failures, and samples without a score."""
+        return [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+
+    def get_pooling_arguments(self) -> dict[str, Any]:
+        """Return the `metric`, `cluster_by` and `score_range` that the logs declare."""
+        arguments: dict[str, Any] = {"metric": self.logs[0].metric} if self.logs else {}
+        if names := {log.cluster_by for log in self.logs if log.cluster_by}:
+            if len(names) > 1 and self._options.cluster_by is None:
+                raise ConflictError(
+                    f"the logs declare clusters by {format_names(sorted(names))}; "
+                    "choose with --cluster-by"
+                )
+            arguments["cluster_by"] = min(names)
+        fractional, unbounded = set[str](), set[str]()
+        for log in self.logs:
+            for metric, scores in log.scores.items():
+                if not {0, 1}.issuperset(chain.from_iterable(scores.values())):
+                    (fractional if metric in log.unit_metrics else unbounded).add(metric)
+        # Scores that are all 0 or 1 are pass/fail without a declaration.
+        if ranges := dict.fromkeys(sorted(fractional - unbounded), (0.0, 1.0)):
+            arguments["score_range"] = ranges
+        return arguments
+
+    def alias_metric(self, name: str) -> None:
+        """Store the selected metric of every log under `name` too, and select that name."""
+        for log in self.logs:
+            log.scores[name] = log.scores.get(log.metric, {})
+            is_unit = log.metric in log.unit_metrics
+            log.unit_metrics = log.unit_metrics - {name} | ({name} if is_unit else set())
+            log.metric = name
+
+    def remove_other_metrics(self) -> None:
+        """Keep only the selected metric, so that it is pooled without being named."""
+        for log in self.logs:
+            log.scores = {name: item for name, item in log.scores.items() if name == log.metric}
+
+    def iterate_records(self) -> Iterator[bytes]:
+        """Yield the stored records. `forkline.pool` accepts them as they are."""
+        for log in self.logs:
+            if test_ids := list(dict.fromkeys(chain.from_iterable(log.scores.values()))):
+                with name_file_in_errors(log.file_name):
+                    yield from _encode_log(log, test_ids)
+        for path, records in self._record_files:
+            opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
+            with opened as content, name_file_in_errors(get_file_name(path)):
+                if isinstance(content, list):
+                    raise InvalidRecordError("the file changed while it was read")
+                if (first_record := next(content, None)) is not None:
+                    yield from chain([first_record], content)
+                elif len(self._paths) > 1:
+                    self._on_notice(f"{get_file_name(path)} has no records")
+
+    def _add_file(self, path: str | Path) -> None:
+        with contextlib.ExitStack() as stack:
+            try:
+                content = stack.enter_context(open_file(path, self._options))
+            except ResultsFileError:
+                if len(self._paths) == 1:
+                    raise
+                return  # as in `DIRECTORY/*`; the samples files find it
+            if isinstance(content, list):
+                for log in content:
+                    log.file_name = get_file_name(path)
+                self.logs += content
+            elif str(path) != "-" and Path(path).is_file():
+                # Opened again later, because a process may hold only so many open files.
+                self._record_files.append((path, None))
+            else:
+                self._record_files.append((path, content))
+                self._stack.enter_context(stack.pop_all())
+
+    def _remove_superseded_logs(self) -> list[ImportedLog]:
+        """Return the logs without those that a retry of the same samples replaces."""
+        attempts = defaultdict(list)
+        for log in self.logs:
+            if log.attempt is not None:
+                attempts[log.attempt.task_id].append((log.attempt, log))
+        superseded_ids = set()
+        for (attempt, log), (other_attempt, other) in (
+            (first, second) for group in attempts.values() for first in group for second in group
+        ):
+            if id(log) in superseded_ids or not attempt.sample_ids <= other_attempt.sample_ids:
+                continue
+            if attempt.rank < other_attempt.rank:
+                superseded_ids.add(id(log))
+                self._on_notice(f"{log.file_name}: superseded by its retry {other.file_name}")
+            elif attempt == other_attempt and log.scores.get(log.metric) != other.scores.get(
+                other.metric
+            ):
+                raise ConflictError(
+                    f"{log.file_name} and {other.file_name} are one evaluation with different "
+                    "scores; pass only one of them"
+                )
+        return [log for log in self.logs if id(log) not in superseded_ids]
+
+    def _check_logs(self) -> None:
+        for log in self.logs:
+            for notice in log.notices:
+                self._on_notice(f"{log.file_name}: {notice}")
+            if log.error is not None:
+                gaps = "; ".join(log.gaps)
+                raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
+        models = {log.model: log.file_name for log in self.logs if log.model}
+        if len(models) > 1 and not self._options.allow_mixed_models:
+            listed = format_names([f"{model!r} in {name}" for model, name in models.items()])
+            raise ConflictError(
+                f"the scores are of different models: {listed}. Use `forkline compare`, select the "
+                "rows of a table with --where, or pass --allow-mixed-models to pool them"
+            )
+        check_consistency(self.logs, self._options)
+        self._check_groups()
+        if len(metrics := {log.metric for log in self.logs}) > 1:
+            self._on_notice(f"the metrics {format_names(sorted(metrics))} are pooled as one")
+            self.alias_metric(DEFAULT_METRIC)
+        cluster_by = self._options.cluster_by
+        for log in self.logs if cluster_by else ():
+            if not any(cluster_by in tags for tags in log.tags.values()):
+                message = f"--cluster-by {cluster_by!r} is not a field of any sample"
+                raise InvalidRecordError(f"{log.file_name}: {message}", field="cluster_by")
+
+    def _check_groups(self) -> None:
+        """Check the logs against the score of a harness group whose tasks they are."""
+        tasks = {log.task for log in self.logs}
+        if len(tasks) != len(self.logs):
+            return
+        groups = [
+            group
+            for group in (self.logs[0].groups if self.logs else ())
+            if group.tasks == tasks and all(group in log.groups for log in self.logs)
+        ]
+        scores: RepeatsByTest = defaultdict(list)
+        for log in self.logs if groups else ():
+            for test_id, repeats in log.scores[log.metric].items():
+                scores[test_id].append(compute_mean([repeats]))
+        mean = compute_mean(scores.values())
+        if group := min(groups, key=lambda group: abs(group.score - mean), default=None):
+            check_reported_score(
+                mean,
+                group.score,
+                f"the reported score of group {group.name!r}, which weights its tasks otherwise,",
+                self._options,
+                is_truncated=bool(self.gaps),
+            )
+
+
+def check_consistency(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
+    """Raise `ConflictError` if `logs` define a task's score or identify a sample differently."""
+    first_logs: dict[str | None, ImportedLog] = {}
+    for log in logs:
+        if log.reducer and log.reducer != (first := first_logs.setdefault(log.task, log)).reducer:
+            raise ConflictError(
+                f"{first.file_name} scores a sample by {first.reducer!r} and {log.file_name} by "
+                f"{log.reducer!r}; choose one with --reducer or --filter"
+            )
+    tests_by_key: dict[Hashable, tuple[str, ImportedLog]] = {}
+    for log in logs if options.test_id is None and len(logs) > 1 else ():
+        for key, test_id in log.test_ids_by_key.items():
+            first_id, first = tests_by_key.setdefault(key, (test_id, log))
+            if first_id != test_id:
+                raise ConflictError(
+                    f"sample {log.test_names.get(test_id, test_id)!r} has different content in "
+                    f"{first.file_name} and {log.file_name}. Pass --test-id name if it is one "
+                    "test, or --test-id content if they are two"
+                )
+
+
+def _expand_directory(path: str | Path) -> Collection[str | Path]:
+    if str(path) == "-" or not Path(path).is_dir():
+        return [path]
+    if paths := sorted(item for pattern in _LOG_PATTERNS for item in Path(path).rglob(pattern)):
+        return paths
+    raise InvalidRecordError(f"{path}: the directory has no file named {', '.join(_LOG_PATTERNS)}")
+
+
+def _encode_log(log: ImportedLog, test_ids: list[str]) -> Iterator[bytes]:
+    """Yield the record of `test_ids`, or several if one would be past a limit."""
+    metrics = sorted(log.scores, key=lambda name: name != log.metric)
+    columns = {name: log.scores[name] for name in metrics[: limits.MAX_METRICS_PER_RECORD]}
+    scores = {
+        test_id: {name: column[test_id] for name, column in columns.items() if test_id in column}
+        for test_id in test_ids
+    }
+    try:
+        record = Record(
+            log.worker_id,
+            lineage=log.lineage,
+            metadata=log.metadata or None,
+            scores={test_id: item for test_id, item in scores.items() if item},
+            tags={key: log.tags[key] for key in test_ids if key in log.tags and scores[key]}
+            or None,
+        )
+    except LimitExceededError:
+        if len(test_ids) == 1:
+            raise
+        middle = len(test_ids) // 2
+        yield from chain(_encode_log(log, test_ids[:middle]), _encode_log(log, test_ids[middle:]))
+    else:
+        yield record.to_stored()
+
+
+def read_records(
+    path: str | Path, options: ImportOptions | None = None, on_notice: NoticeHandler | None = None
+) -> Iterator[bytes]:
+    """Yield the stored records of one file. `forkline.pool` accepts them as they are.
+
+    The record of a log or table has only the selected metric. `FileSet` keeps every metric, reads
+    several files together, and returns the clusters and range that a log declares.
+
+    Args:
+        path: A record file, an eval log or a score table; "-" for standard input.
+        options: Which score to import, if the file has several.
+        on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
+
+    Raises:
+        InvalidRecordError: The message names the file and, where known, the line and the field.
+        ConflictError: A log failed before it scored a sample, or a table has several models.
+        OSError: The file cannot be read.
+    """
+    report_notice = on_notice or warnings.warn
+    with FileSet([path], options, report_notice) as file_set:
+        for gap in file_set.gaps:
+            report_notice(gap)
+        if (cluster_by := file_set.get_pooling_arguments().get("cluster_by")) and not (
+            options and options.cluster_by
+        ):
+            report_notice(f"{path}: the log declares clusters; pool it with {cluster_by=}")
+        file_set.remove_other_metrics()
+        yield from file_set.iterate_records()

@@ -1,0 +1,177 @@
+"""What an importer extracts from one file, and the conversions that the importers share."""
+
+import hashlib
+import json
+import math
+from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from decimal import Decimal
+from typing import TypeAlias
+
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_options import ImportOptions, format_names
+from forkline.records import limits
+
+NoticeHandler: TypeAlias = Callable[[str], None]
+RepeatsByTest: TypeAlias = dict[str, list[float]]
+
+MAX_AUTOMATIC_TAG_COUNT = 8
+MAX_AUTOMATIC_TAG_LENGTH = 64  # characters of a name or value
+# Covers the summation order and the float32 arithmetic of a harness.
+_REPORTED_SCORE_TOLERANCE = 1e-6
+_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
+
+
+@dataclass
+class ImportedLog:
+    """The scores of one worker: an eval log, a samples file, or one worker's rows of a table.
+
+    The mean over the tests of `scores[metric]` is the score that the source reports, if it
+    reports one and the options do not waive the check.
+    """
+
+    worker_id: str
+    metric: str  # the selected one
+    scores: dict[str, RepeatsByTest]  # by metric
+    tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
+    lineage: Sequence[str] = ()
+    metadata: dict[str, object] = field(default_factory=dict)
+    model: str | None = None
+    task: str | None = None
+    reducer: str | None = None  # or the harness's filter: it defines the score of a test
+    cluster_by: str | None = None
+    unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
+    gaps: list[str] = field(default_factory=list)  # why the file is incomplete
+    notices: list[str] = field(default_factory=list)
+    test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
+    # Keys that identify a test in every file of a data set, and the test ID that each has here.
+    test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
+    attempt: "Attempt | None" = None
+    groups: Sequence["ReportedGroup"] = ()
+    error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
+    file_name: str = ""
+
+
+@dataclass(frozen=True)
+class Attempt:
+    """One execution of an Inspect AI task. Retries have the same `task_id`."""
+
+    task_id: str
+    sample_ids: frozenset[str]  # planned
+    rank: tuple[float, bool, int]  # creation time, success and sample count; the highest is final
+
+
+@dataclass(frozen=True)
+class ReportedGroup:
+    """The score that an lm-evaluation-harness results file gives a group of tasks."""
+
+    name: str
+    tasks: frozenset[str]
+    score: float
+
+
+def hash_content(content: object) -> str:
+    """Return the SHA-256 of a JSON value, whatever the order of its keys."""
+    return hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()
+
+
+def describe_samples(sample_names: Collection[object], total_count: int, predicate: str) -> str:
+    """Return a notice such as `2 of 50 samples errored: 7, 9`."""
+    counts = f"{len(sample_names):,} of {total_count:,}"
+    return f"{counts} samples {predicate}: {format_names(sample_names)}"
+
+
+def convert_score(value: object, score_values: Mapping[str, float | None]) -> float | None:
+    """Return a scalar as a number, NaN if it is no score, or None if it has no numeric meaning."""
+    if value is None:
+        return math.nan
+    if not isinstance(value, str | int | float | Decimal):
+        return None
+    try:
+        number = float(_WORDS.get(value.lower(), value) if isinstance(value, str) else value)
+    except (ValueError, OverflowError):
+        number = None
+    if score_values:
+        for text in (str(value), *(() if number is None else (repr(number), f"{number:g}"))):
+            if text in score_values:
+                return math.nan if (declared := score_values[text]) is None else declared
+    return None if number is not None and math.isinf(number) else number
+
+
+def compute_mean(repeats_of_tests: Collection[Sequence[float]]) -> float:
+    """Return the mean over the tests of each test's mean, or NaN if there is no test."""
+    means = [sum(repeats) / len(repeats) for repeats in repeats_of_tests]
+    return sum(means) / len(means) if means else math.nan
+
+
+def is_same_score(first: float, second: float) -> bool:
+    """Return whether two scores differ by rounding only."""
+    return math.isclose(first, second, rel_tol=_REPORTED_SCORE_TOLERANCE, abs_tol=1e-12)
+
+
+def check_reported_score(
+    mean: float,
+    reported_score: float,
+    subject: str,
+    options: ImportOptions,
+    *,
+    is_truncated: bool = False,
+    remedy: str = "",
+) -> None:
+    """Raise an error unless `mean` is the `reported_score` that `subject` names.
+
+    `is_truncated` says that the reported score includes samples that `mean` lacks.
+    """
+    if options.ignore_reported_score or is_same_score(mean, reported_score):
+        return
+    message = f"the mean of the samples is {mean:.7g}, but {subject} is {reported_score:.7g}"
+    if not is_truncated:
+        raise InvalidRecordError(
+            f"{message}; {remedy}pass --ignore-reported-score to pool the samples' mean"
+        )
+    if not options.allow_incomplete:
+        raise RunIncompleteError(
+            f"{message}, and includes samples that are missing or invalidated; "
+            "pass --allow-incomplete to use the others"
+        )
+
+
+def format_tag_value(value: object) -> str | None:
+    """Return a scalar as the text of a tag, and None for any other value."""
+    if isinstance(value, float):
+        return None if math.isnan(value) else str(int(value) if value.is_integer() else value)
+    return str(value) or None if isinstance(value, str | int) else None
+
+
+def select_tags(
+    fields_by_test: Mapping[str, Mapping[str, object]],
+    required_names: Iterable[str | None],
+    max_value_count: float = math.inf,
+) -> dict[str, dict[str, str]]:
+    """Return the fields in `required_names` and the other short fields as tags, by test ID.
+
+    Of the other fields with at most `max_value_count` values, those with the fewest are kept.
+    """
+    required = {name for name in required_names if name}
+    texts_by_name: dict[str, dict[str, str]] = {}
+    for test_id, fields in fields_by_test.items():
+        for name, value in fields.items():
+            is_compound = name in required and isinstance(value, list | tuple | dict)
+            if (text := json.dumps(value) if is_compound else format_tag_value(value)) is not None:
+                texts_by_name.setdefault(name, {})[test_id] = text
+    candidates = []
+    for name in texts_by_name.keys() - required:
+        values = set(texts_by_name[name].values())
+        is_short = all(
+            len(text) <= MAX_AUTOMATIC_TAG_LENGTH and text.strip() and text.isprintable()
+            for text in (name, *values)
+        )
+        if is_short and len(values) <= max_value_count:
+            candidates.append((len(values), name))
+    names = sorted(required & texts_by_name.keys())
+    free_count = min(MAX_AUTOMATIC_TAG_COUNT, limits.MAX_TAG_NAMES_PER_RECORD - len(names))
+    tags: dict[str, dict[str, str]] = {}
+    for name in names + [name for _, name in sorted(candidates)[: max(0, free_count)]]:
+        for test_id, text in texts_by_name[name].items():
+            tags.setdefault(test_id, {})[name] = text
+    return tags

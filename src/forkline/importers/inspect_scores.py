@@ -1,0 +1,330 @@
+"""The scores of an Inspect AI log, reduced and checked as the log reports them."""
+
+import math
+import re
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+from inspect_ai.log import EvalLog, EvalMetric, EvalSample, EvalScore
+from inspect_ai.scorer import CORRECT, INCORRECT, NOANSWER, PARTIAL, Score, ScoreReducer
+from inspect_ai.scorer._reducer import create_reducers  # No public function parses a logged name.
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import ImportOptions, format_names, select_choice
+from forkline.importers.imported_log import (
+    RepeatsByTest,
+    check_reported_score,
+    compute_mean,
+    convert_score,
+    describe_samples,
+    is_same_score,
+)
+
+_GRADES = {CORRECT: 1.0, PARTIAL: 0.5, INCORRECT: 0.0, NOANSWER: 0.0}
+# Metrics that describe the spread of a score, not its level.
+_SPREAD_METRIC = re.compile(r"(.*[/_])?(stderr|std|var|ci|ci_wilson)\d*")
+_PASS_REDUCER = re.compile(r"(pass_at|pass_k|at_least)_\d+")
+_ORDER_REDUCERS = frozenset(("mean", "median", "mode", "majority", "max", "min"))
+
+
+@dataclass(frozen=True)
+class ScoreSource:
+    """Where the values of one metric are in a sample's scores."""
+
+    metric: str
+    scorer: str
+    key: str | None  # if the scorer's values are objects
+
+    def get_value(self, score: Score | None) -> object:
+        """Return the value in `score`, or None if it has none."""
+        value = None if score is None else score.value
+        return value.get(self.key or "") if isinstance(value, Mapping) else value
+
+
+def _get_score(sample: EvalSample, scorer: str) -> Score | None:
+    return (sample.scores or {}).get(scorer)
+
+
+def _find_sources(samples: list[EvalSample]) -> list[ScoreSource]:
+    """Return each scorer, or each key of its values. A name that is ambiguous is qualified."""
+    keys_by_scorer: dict[str, set[str]] = defaultdict(set)
+    for sample in samples:
+        for scorer, score in (sample.scores or {}).items():
+            keys_by_scorer[scorer].update(score.value if isinstance(score.value, Mapping) else ())
+    pairs: list[tuple[str, str | None]] = []
+    for scorer, keys in sorted(keys_by_scorer.items()):
+        pairs += [(scorer, key) for key in sorted(keys)] or [(scorer, None)]
+    counts = Counter(key or scorer for scorer, key in pairs)
+    return [
+        ScoreSource(f"{scorer}/{key}" if key and counts[key] > 1 else key or scorer, scorer, key)
+        for scorer, key in pairs
+    ]
+
+
+def _create_reducer(name: str) -> ScoreReducer:
+    try:
+        return create_reducers(name)[0]
+    except (LookupError, TypeError, ValueError):
+        raise InvalidRecordError(
+            f"the log has no results of reducer {name!r}, and Inspect AI does not define it; "
+            "choose another with --reducer, such as mean",
+            field="reducer",
+        ) from None
+
+
+class LogScores:
+    """Computes each metric of one log by sample ID.
+
+    The log's stored reductions take precedence over its epochs, because the log does not hold the
+    parameters or code of its reducer. Epochs are kept as repeats if their mean is the reduction.
+    """
+
+    def __init__(self, log: EvalLog, options: ImportOptions, is_truncated: bool) -> None:
+        self._log, self._options, self._samples = log, options, log.samples or []
+        self._is_truncated = is_truncated or any(item.invalidation for item in self._samples)
+        self._score_values = {**_GRADES, **options.score_values}
+        self._declared_reducers = log.eval.config.epochs_reducer or ["mean"]
+        self.sources = _find_sources(self._samples)
+        self.selected = self._select_source()
+        self.reducer = options.reducer or self._select_reducer()
+
+    def compute_scores(self, source: ScoreSource) -> RepeatsByTest:
+        """Return the scores by sample ID, after checking them against the reported score."""
+        epochs: RepeatsByTest = defaultdict(list)
+        for sample in self._samples:
+            if sample.invalidation is None:
+                epochs[str(sample.id)] += self._convert_value(self._get_value(sample, source))
+        scores = self._reduce_epochs(source, epochs)
+        values = [self._get_value(sample, source) for sample in self._samples]
+        labels = sorted({str(value) for value in values if self._is_unknown_label(value)})
+        has_number = any(self._convert_value(value, unknown=math.nan) for value in values)
+        if labels and not has_number and not any(map(any, scores.values())):
+            raise InvalidRecordError(
+                f"the scores are labels with no numeric meaning: {format_names(labels)}; "
+                "give each a number with --score-value LABEL=NUMBER"
+            )
+        if not scores:
+            raise InvalidRecordError(f"no sample has a numeric score from scorer {source.scorer!r}")
+        has_text = any(isinstance(value, str) for value in values)
+        remedy = "give each label its number with --score-value LABEL=NUMBER, or "
+        for subject, mean, reported_score in self._pair_reported_scores(source, scores):
+            check_reported_score(
+                mean,
+                reported_score,
+                f"the log's {subject}",
+                self._options,
+                is_truncated=self._is_truncated,
+                remedy=remedy if has_text else "",
+            )
+        return scores
+
+    def has_unit_range(self, source: ScoreSource) -> bool:
+        """Return whether the type of the scores, or the reducer, confines them to [0, 1]."""
+        if _PASS_REDUCER.fullmatch(self.reducer):
+            return True
+        return self.reducer in _ORDER_REDUCERS and all(
+            0 <= number <= 1 if value in _GRADES else number in (0, 1)
+            for value in (self._get_value(sample, source) for sample in self._samples)
+            if not isinstance(value, list)
+            for number in self._convert_value(value)
+        )
+
+    def find_cluster_key(self) -> str | None:
+        """Return the metadata key by which the task clusters its standard error, if it does."""
+        parameters = [metric.params for metric in self._list_reported_metrics(self.selected)]
+        if not parameters:  # A failed log has only the definitions.
+            definitions = self._log.eval.model_dump(include={"scorers", "metrics"})
+            parameters = [definitions["metrics"] or definitions["scorers"]]
+        keys = set(_find_cluster_keys(parameters))
+        if len(keys) > 1:
+            return self._options.cluster_by or select_choice("cluster_by", None, keys)
+        return next(iter(keys), None)
+
+    def find_left_out_samples(self) -> dict[str, list[str]]:
+        """Return the sample epochs that lack the selected score, by a description of the cause."""
+        names_by_cause: dict[str, list[str]] = defaultdict(list)
+        for sample in self._samples:
+            score = _get_score(sample, self.selected.scorer)
+            # A NaN under one key of an object marks a metric that does not apply.
+            is_unscored = score is None or (
+                isinstance(score.value, float) and math.isnan(score.value)
+            )
+            if sample.invalidation is not None:
+                names_by_cause["were invalidated and are left out"].append(_format_sample(sample))
+            elif is_unscored and not (score and score.reason == "excluded"):
+                cause = "errored" if sample.error else "have no score"
+                names_by_cause[f"{cause} and are left out"].append(_format_sample(sample))
+        return names_by_cause
+
+    def describe_irregular_samples(self) -> list[str]:
+        """Return notices about the samples that count although they errored or have no number."""
+        names_by_cause: dict[str, list[str]] = defaultdict(list)
+        for sample in self._samples:
+            value = self._get_value(sample, self.selected)
+            if self._is_unknown_label(value):
+                cause = "have a label with no numeric meaning, and count as they do in the log"
+                names_by_cause[cause].append(_format_sample(sample))
+            elif sample.error and self._convert_value(value):
+                cause = "errored but were scored, and are included"
+                names_by_cause[cause].append(_format_sample(sample))
+        total_count = len(self._samples)
+        return [describe_samples(item, total_count, key) for key, item in names_by_cause.items()]
+
+    def _select_source(self) -> ScoreSource:
+        options, headline, sources = self._options, self._log.eval.headline_metric, self.sources
+        if options.metric is not None:
+            sources = [item for item in sources if options.metric in (item.metric, item.key)] or [
+                item for item in sources if self._reports_metric(item, options.metric)
+            ]
+            if not sources:
+                select_choice("metric", options.metric, [item.metric for item in self.sources])
+        elif headline and not (options.scorer or options.score_key):
+            sources = [
+                item
+                for item in sources
+                if headline.scorer in (None, item.scorer)
+                and headline.score in (None, item.scorer, item.key)
+            ] or sources
+        scorer = select_choice("scorer", options.scorer, {item.scorer for item in sources})
+        sources_by_key = {item.key: item for item in sources if item.scorer == scorer}
+        if None in sources_by_key:
+            return sources_by_key[None]
+        keys = list(map(str, sources_by_key))
+        return sources_by_key[select_choice("score_key", options.score_key, keys)]
+
+    def _reports_metric(self, source: ScoreSource, name: str) -> bool:
+        results = self._log.results.scores if self._log.results else []
+        return name == source.scorer or any(
+            result.scorer == source.scorer and name in result.metrics for result in results
+        )
+
+    def _select_reducer(self) -> str:
+        headline = self._log.eval.headline_metric
+        name = headline.reducer if headline else None
+        return select_choice("reducer", name, self._declared_reducers)
+
+    def _get_value(self, sample: EvalSample, source: ScoreSource) -> object:
+        return source.get_value(_get_score(sample, source.scorer))
+
+    def _is_unknown_label(self, value: object) -> bool:
+        return isinstance(value, str) and convert_score(value, self._score_values) is None
+
+    def _convert_value(self, value: object, unknown: float = 0.0) -> list[float]:
+        """Return the numbers in a value. Inspect AI counts a label that it does not know as 0."""
+        numbers = []
+        for item in value if isinstance(value, list) else [value]:
+            number = convert_score(item, self._score_values)
+            numbers.append(number if number is not None else unknown)
+        return [number for number in numbers if not math.isnan(number)]
+
+    def _has_reducer(self, name: str | None) -> bool:
+        # The name is absent from the results of the default reducer, and of older releases.
+        return (name or self._declared_reducers[0]) == self.reducer
+
+    def _get_stored_reductions(self, source: ScoreSource) -> dict[str, list[float]] | None:
+        """Return the log's reduced scores, unless the options or later edits outdate them."""
+        if self._options.score_values or any(
+            sample.invalidation or ((score := _get_score(sample, source.scorer)) and score.history)
+            for sample in self._samples
+        ):
+            return None
+        for reduction in self._log.reductions or ():
+            if reduction.scorer == source.scorer and self._has_reducer(reduction.reducer):
+                return {
+                    str(item.sample_id): self._convert_value(source.get_value(item))
+                    for item in reduction.samples
+                }
+        return None
+
+    def _reduce_epochs(self, source: ScoreSource, epochs: RepeatsByTest) -> RepeatsByTest:
+        scores = {name: numbers for name, numbers in epochs.items() if numbers}
+        if (reductions := self._get_stored_reductions(source)) is None:
+            if self.reducer == "mean":
+                return scores
+            reduce = _create_reducer(self.reducer)
+            reductions = {
+                name: self._convert_value(reduce([Score(value=item) for item in numbers]).value)
+                for name, numbers in scores.items()
+            }
+        for name, numbers in list(scores.items()):
+            if not (reduced := reductions.get(name)):
+                del scores[name]
+            elif self.reducer != "mean" or not is_same_score(
+                compute_mean([numbers]), compute_mean([reduced])
+            ):
+                scores[name] = reduced
+        return scores
+
+    def _list_reported_metrics(self, source: ScoreSource) -> list[EvalMetric]:
+        results: list[EvalScore] = self._log.results.scores if self._log.results else []
+        return [
+            metric
+            for result in results
+            if result.scorer == source.scorer and self._has_reducer(result.reducer)
+            for metric in result.metrics.values()
+            # `aggregate(key=...)` reports one key of the values under the scorer's name.
+            if source.key in (None, result.name, metric.params.get("key"), metric.name)
+        ]
+
+    def _pair_reported_scores(
+        self, source: ScoreSource, scores: RepeatsByTest
+    ) -> Iterator[tuple[str, float, float]]:
+        """Yield the name of the headline metric, the mean that it should equal, and its value."""
+        metrics = [
+            metric
+            for metric in self._list_reported_metrics(source)
+            if not _SPREAD_METRIC.fullmatch(_get_function_name(metric))
+        ]
+        headline = self._log.eval.headline_metric
+        name = self._options.metric or (headline and headline.metric)
+        metrics = [item for item in metrics if item.name.rpartition("/")[2] == name] or metrics
+        if not metrics:
+            return
+        first, mean = metrics[0], compute_mean(scores.values())
+        # A metric function that returns an object has one entry for each of its keys.
+        entries = {
+            item.name: item.value
+            for item in metrics
+            if item is first or ((first.group or first.params) and _is_same_call(item, first))
+        }
+        if (key := first.params.get("group_key")) is None:
+            name = min(entries, key=lambda name: abs(entries[name] - mean))
+            yield name, mean, entries[name]
+        elif (name := first.params.get("all_label", "all")) in entries:
+            yield f"score of all {key} groups", mean, entries[name]
+        else:
+            template = first.params.get("name_template", "{group_name}")
+            groups: dict[str, RepeatsByTest] = defaultdict(dict)
+            for sample in self._samples:
+                if repeats := scores.get(str(sample.id)):
+                    name = template.replace("{group_name}", str(sample.metadata.get(key)))
+                    groups[name][str(sample.id)] = repeats
+            for name in groups.keys() & entries.keys():
+                yield f"score of group {name!r}", compute_mean(groups[name].values()), entries[name]
+
+
+def _is_same_call(first: EvalMetric, second: EvalMetric) -> bool:
+    return (first.group, first.params) == (second.group, second.params)
+
+
+def _get_function_name(metric: EvalMetric) -> str:
+    """Return the name of the function that computed `metric`, inside `grouped` or `aggregate`."""
+    inner = metric.params.get("metric") or metric.params.get("agg")
+    if isinstance(inner, Mapping):
+        inner = inner.get("name")
+    return str(inner or metric.group or metric.name)
+
+
+def _find_cluster_keys(value: object) -> Iterator[str]:
+    """Yield each `cluster` argument in nested metric definitions or parameters."""
+    if isinstance(value, Mapping):
+        if isinstance(key := value.get("cluster"), str):
+            yield key
+        value = list(value.values())
+    for item in value if isinstance(value, list) else ():
+        yield from _find_cluster_keys(item)
+
+
+def _format_sample(sample: EvalSample) -> str:
+    return f"{sample.id!r} (epoch {sample.epoch})"

@@ -1,0 +1,114 @@
+"""The results file that lm-evaluation-harness writes beside its samples files."""
+
+import json
+import math
+import re
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.imported_log import ReportedGroup, convert_score
+
+_SAMPLES_FILE_NAME = re.compile(
+    r"(?:samples_(?=.))?(?P<task>.*?)(?:_(?P<date>\d{4}-\d\d-\d\dT[\d.:-]+?))?(?:\.jsonl?)?(?:\.gz)?",
+    re.DOTALL,
+)
+
+
+class _ResultsDocument(msgspec.Struct):
+    results: dict[str, dict[str, Any]] = {}
+    group_subtasks: dict[str, list[str]] = {}
+    configs: dict[str, dict[str, Any]] = {}
+    sample_counts: dict[str, dict[str, int | None]] = msgspec.field(default={}, name="n-samples")
+    config: dict[str, Any] = {}
+    model_name: str | None = None
+
+
+@dataclass(frozen=True)
+class TaskResults:
+    """What the file name and the results file say about the task of one samples file."""
+
+    task: str | None = None
+    is_task_certain: bool = False  # False if `task` is only the stem of a renamed file
+    file_name: str = ""  # of the results file
+    _document: _ResultsDocument = field(default_factory=_ResultsDocument)
+
+    def get_score(self, metric: str, filter_name: str, task: str | None = None) -> float | None:
+        """Return the reported score of this task, or of the task or group named `task`."""
+        scores = self._document.results.get(task or self.task or "", {})
+        score = convert_score(scores.get(f"{metric},{filter_name}", scores.get(metric)), {})
+        return None if score is None or math.isnan(score) else score
+
+    def get_sample_count(self) -> int:
+        """Return the number of documents that the harness evaluated, or 0 if it is unknown."""
+        return self._document.sample_counts.get(self.task or "", {}).get("effective") or 0
+
+    def get_model(self) -> str | None:
+        """Return the model's name, with its revision and adapter."""
+        config = self._document.config
+        arguments = config.get("model_args") or {}
+        if not isinstance(arguments, dict):
+            arguments = dict(item.partition("=")[::2] for item in str(arguments).split(","))
+        keys = ("pretrained", "model", "path", "engine", "revision", "peft", "delta")
+        parts = [str(arguments[key]) for key in keys if arguments.get(key, "main") != "main"]
+        return "@".join(parts) or self._document.model_name or config.get("model")
+
+    def list_filters(self) -> list[str]:
+        """Return the task's filters in the order in which the harness wrote their samples."""
+        keys = self._document.results.get(self.task or "", {})
+        return list(dict.fromkeys(key.partition(",")[2] for key in keys if "," in key))
+
+    def list_groups(self, metric: str, filter_name: str) -> list[ReportedGroup]:
+        """Return the groups that have a score."""
+        return [
+            ReportedGroup(name, self._find_leaf_tasks(name, frozenset()), score)
+            for name, subtasks in self._document.group_subtasks.items()
+            if subtasks and (score := self.get_score(metric, filter_name, name)) is not None
+        ]
+
+    def _find_leaf_tasks(self, name: str, ancestors: frozenset[str]) -> frozenset[str]:
+        subtasks = set(self._document.group_subtasks.get(name, ())) - ancestors - {name}
+        leaves = [self._find_leaf_tasks(subtask, ancestors | {name}) for subtask in subtasks]
+        return frozenset().union(*leaves) if leaves else frozenset([name])
+
+
+def _read_document(path: Path) -> _ResultsDocument:
+    try:
+        # The harness writes NaN, which only the standard library's parser accepts.
+        return msgspec.convert(json.loads(path.read_bytes()), _ResultsDocument)
+    except (ValueError, RecursionError) as error:
+        raise InvalidRecordError(f"the results file {path} is not readable: {error}") from None
+
+
+def _match_task(stem: str, document: _ResultsDocument, path: Path) -> str | None:
+    """Return the task of the file `path`. Release 0.4.2 names it `{model_args}_{task}.jsonl`."""
+    tasks = [name for name in document.results if not document.group_subtasks.get(name)]
+    if matches := [name for name in tasks if f"_{stem}".endswith(f"_{name}")]:
+        return max(matches, key=len)
+    is_only_file = len(tasks) == 1 and list(path.parent.glob("*.jsonl*")) == [path]
+    return tasks[0] if is_only_file else None
+
+
+def find_task_results(path: Path | None) -> TaskResults:
+    """Return the results of the samples file `path`, from the results file of the same run."""
+    if path is None or not path.is_file():
+        return TaskResults()
+    match = _SAMPLES_FILE_NAME.fullmatch(path.name)
+    assert match is not None
+    stem, date = match["task"], match["date"]
+    # The files of one run have the same date in their names. --output_path may rename `results`.
+    patterns = [f"*_{date}.json", "results.json"] if date else ["results*.json"]
+    for pattern in patterns:
+        paths = [item for item in path.parent.glob(pattern) if not item.match("samples_*")]
+        documents = {item: _read_document(item) for item in paths if item != path}
+        matches = [
+            TaskResults(task, True, item.name, document)
+            for item, document in documents.items()
+            if (task := _match_task(stem, document, path))
+        ]
+        if len(matches) == 1:
+            return matches[0]
+    return TaskResults(stem if path.name.startswith("samples_") else None, date is not None)

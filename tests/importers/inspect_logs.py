@@ -1,0 +1,59 @@
+"""Inspect AI logs, written by Inspect AI with its mock model."""
+
+import inspect_ai
+import pytest
+from inspect_ai.dataset import Sample
+from inspect_ai.scorer import Score, accuracy, scorer, stderr
+from inspect_ai.solver import solver
+
+ERROR = "raise an error"  # as the value of an epoch
+
+
+@solver
+def fail_on_request():
+    async def solve(state, generate):
+        if state.metadata["values"][state.epoch - 1] == ERROR:
+            raise RuntimeError("the sandbox failed")
+        return state
+
+    return solve
+
+
+async def read_score(state, target):
+    return Score(value=state.metadata["values"][state.epoch - 1])
+
+
+@scorer(metrics=[accuracy(), stderr()])
+def scripted():
+    return read_score
+
+
+def make_sample(values, text="question", sample_id=None, target="answer", **metadata):
+    """Return a sample whose epochs have the score `values`."""
+    return Sample(input=text, id=sample_id, target=target, metadata={"values": values, **metadata})
+
+
+def make_samples(*epoch_values):
+    return [make_sample(values, f"question {index}") for index, values in enumerate(epoch_values)]
+
+
+@pytest.fixture
+def write_log(tmp_path, monkeypatch):
+    """A function that evaluates samples and returns the log."""
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+
+    def write(samples, log_format="eval", model="mockllm/model", eval_options=None, **task_options):
+        task_options = {"solver": fail_on_request(), "scorer": scripted()} | task_options
+        (log,) = inspect_ai.eval(
+            inspect_ai.Task(samples, **task_options),
+            model=model,
+            log_dir=str(tmp_path / "logs"),
+            log_format=log_format,
+            log_realtime=False,
+            display="none",
+            **eval_options or {},
+        )
+        return log
+
+    return write

@@ -1,0 +1,148 @@
+"""Score tables as people save them give the clean table's result, or name the cause."""
+
+import gzip
+import io
+import sys
+
+import pandas as pd
+import pytest
+
+from forkline.errors import ConflictError, InvalidRecordError
+from forkline.importers import FileSet, ImportOptions
+from forkline.records import Record, limits
+
+CLEAN = "task_id,trial,reward,repo\n1,0,1,x\n1,1,0.5,x\né 2,0,0,x\né 2,1,0,x\n"
+SCORES = {"1": [1, 0.5], "é 2": [0, 0]}
+
+
+@pytest.fixture
+def open_table(tmp_path):
+    def open_(content, name="scores.csv", **options):
+        (tmp_path / name).write_bytes(content.encode() if isinstance(content, str) else content)
+        return FileSet([tmp_path / name], ImportOptions(**options), pytest.fail)
+
+    return open_
+
+
+def list_records(files):
+    return [Record.from_stored(stored) for stored in files.iterate_records()]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        CLEAN.replace(",", "\t"),
+        CLEAN.replace(",", ";").replace("0.5", "0,5"),
+        CLEAN.replace(",", " | "),
+        CLEAN.replace("\n", "\r"),
+        "\ufeffsep=,\r\n" + CLEAN.replace("\n", "\r\n"),
+        "[draft] Scores; nightly,,,\nreward by task\n,,,\n" + CLEAN,
+        "\n" + CLEAN.replace("\n", "\n\n,,,\n"),
+        CLEAN.replace("\n", ",,\n"),
+        CLEAN.replace("task_id", "Task ID").replace("reward", " Reward "),
+        CLEAN.replace("1,0,1", '"1", "0", "TRUE"').replace("0.5", "50%").replace("0,x", "fail,x"),
+        CLEAN.replace("é 2,0", "task_id,trial,reward,repo\né 2,0"),
+        CLEAN.encode("utf-16"),
+        gzip.compress(CLEAN.encode()),
+        pd.read_csv(io.StringIO(CLEAN), dtype={"repo": "category"}).to_parquet(),
+        gzip.compress(pd.read_csv(io.StringIO(CLEAN)).to_parquet(compression="zstd")),
+    ],
+    ids=[
+        *("tabs", "decimal-comma", "pipes", "cr", "bom", "title", "empty-rows", "empty-columns"),
+        *("header-case", "words", "concatenated", "utf-16", "gzip", "parquet", "parquet-gzip"),
+    ],
+)
+def test_saved_table_gives_the_record_of_the_clean_table(open_table, content):
+    (expected,) = list_records(open_table(CLEAN))
+    assert (expected.scores, expected.tags["1"]) == (SCORES, {"repo": "x"})
+    assert list_records(open_table(content)) == [expected]
+
+
+def test_table_is_recognized_without_a_suffix(open_table, monkeypatch):
+    monkeypatch.setattr(sys, "stdin", io.TextIOWrapper(io.BytesIO(gzip.compress(CLEAN.encode()))))
+    assert list_records(FileSet(["-"])) == list_records(open_table(CLEAN, "scores"))
+
+
+def test_options_name_the_columns(open_table):
+    text = "suite,n,ok,usd,host,top,fork,lang\na,1,1,0.5,h1,s,f1,go\nb,1,0,,h2,s,f2,c\n"
+    files = open_table(
+        text,
+        test_columns=["suite", "n"],
+        score_columns=["ok", "usd"],
+        worker_column="host",
+        lineage_columns=["top", "fork"],
+        tag_columns=["lang"],
+    )
+    assert (files.get_pooling_arguments(), files.gaps) == ({"metric": "ok"}, [])
+    assert list_records(files) == [
+        Record(
+            "h1",
+            lineage=["s", "f1"],
+            scores={"a/1": {"ok": 1, "usd": 0.5}},
+            tags={"a/1": {"lang": "go"}},
+        ),
+        Record("h2", lineage=["s", "f2"], scores={"b/1": {"ok": 0}}, tags={"b/1": {"lang": "c"}}),
+    ]
+
+
+def test_parquet_types_are_read(open_table):
+    columns = {"test_id": [1.0, 2.0], "score": [[True, False], [True]], "lineage": [["s", "f"]] * 2}
+    (record,) = list_records(open_table(pd.DataFrame(columns).to_parquet()))
+    assert (record.scores, record.lineage) == ({"1": [1, 0], "2": 1}, ["s", "f"])
+
+
+def test_row_for_each_metric_is_not_a_repeat(open_table):
+    text = "id,metric,value\nt,solved,1\nt,cost,30\n"
+    with pytest.raises(InvalidRecordError, match=r"--metric.*'cost', 'solved'"):
+        open_table(text)
+    (record,) = list_records(open_table(text, metric="cost"))
+    assert record.scores == {"t": {"cost": 30, "solved": 1}}
+
+
+def test_rows_of_different_models_are_not_pooled(open_table):
+    text = "model,test,score\na,t,1\nb,t,0\n"
+    with pytest.raises(ConflictError, match=r"'a'.*'b'.*--where"):
+        open_table(text)
+    assert list_records(open_table(text, where={"model": "b"}))[0].scores == {"t": 0}
+    assert len(list_records(open_table(text, allow_mixed_models=True))) == 2
+
+
+def test_row_without_a_score_is_a_gap(open_table):
+    files = open_table("test,score\na,1\nb,\nc,N/A\nd,skipped\n", score_values={"skipped": None})
+    assert list_records(files)[0].scores == {"a": 1}
+    assert files.gaps[0].endswith("left out: line 3, line 4")
+
+
+def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
+    monkeypatch.setattr(limits, "MAX_IDS_PER_RECORD", 2)
+    records = list_records(open_table("test,score\n" + "".join(f"t{i},1\n" for i in range(7))))
+    assert sorted(record.sample_count for record in records) == [1, 2, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("name,score\na,1\n", r"--test-column.*'name', 'score'"),
+        ("test,points\na,1\n", r"--score-column.*'test', 'points'"),
+        ("test,score,correct\na,1,1\n", "several columns hold a score"),
+        ("test,score,score\na,1,1\n", "several columns"),
+        ("test,score\n", "no row has a score"),
+        ("test,score\na,high\n", r"line 2: score must be .*--score-value.*'high'"),
+        ("test,score\na,inf\n", "line 2: score must be a finite number"),
+        ("test,score\n,1\n", "line 2: column 'test' is empty"),
+        ("test,score\na,0,5\n", "line 2: the header has 2 cells, but this row has 3"),
+        ("test,score,repo\na,1,x\nb,1", "line 3: the header has 3 cells"),
+        ('test,score,note\na,1,"open\nb,0,x\n', "line 2: .*quot"),
+        ("test;score\na;1,250\n", "line 2: .*decimal comma or a thousands separator"),
+        ("test,score\na,1\nb,1\nTotal,2\n", "line 4: the last row, 'Total', is a summary"),
+        ("task,sample_id,score\na,1,1\nb,1,0\n", "--test-column 'task' --test-column 'sample_id'"),
+        (CLEAN.encode("cp1252"), "line 4: the text is not UTF-8"),
+        (gzip.compress(CLEAN.encode())[:-9], "gzip stream is damaged"),
+        (b"PAR1 truncated", "not a readable Parquet file"),
+        (b"PK\x03\x04 [Content_Types].xml", "spreadsheet; save the table as CSV"),
+    ],
+    ids=lambda value: value[:24] if isinstance(value, str) else "bytes",
+)
+def test_ambiguous_or_invalid_table_names_the_cause(open_table, content, message):
+    with pytest.raises(InvalidRecordError, match=rf"scores\.csv: .*{message}"):
+        open_table(content)
