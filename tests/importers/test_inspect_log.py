@@ -47,7 +47,10 @@ def always_correct():
 
 @scorer(metrics={"*": [mean(), stderr()]})
 def scripted_keys():
-    return read_score
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
 
 
 @metric

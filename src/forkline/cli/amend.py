@@ -56,13 +56,17 @@ class Amendment:
         source, client = self._source, self._client
         if self._excluded_workers:
             self._check_exclusions()
-        expected_workers = source.expected_workers
+        expected_count = source.expected_workers
+        expected_workers = expected_count and max(1, expected_count - len(self._excluded_workers))
+        roster = None
+        if source.roster_digest:
+            roster = sorted(set(client.get_roster(source.run_id)) - self._excluded_workers)
         client.create_run(
             new_run_id,
             **get_run_arguments(source),
             require_scores=source.require_scores,
-            expected_workers=expected_workers
-            and max(1, expected_workers - len(self._excluded_workers)),
+            expected_workers=None if roster else expected_workers,
+            roster=roster or None,
             labels=source.labels | labels | self._build_provenance(),
         )
         kept_lines = (line for line in self._iterate_lines() if not self._is_excluded(line))

@@ -10,19 +10,18 @@ import typer
 
 from forkline.cli.options import (
     AllowIncompleteFlag,
-    Confidence,
     Connection,
-    FixedKinds,
     JsonFlag,
+    MethodSelection,
     RunId,
     YesFlag,
     check_finite,
+    parse_assignments,
     require_confirmation,
 )
 from forkline.cli.output import print_explanation, print_outcome, print_result
 from forkline.cli.text import print_json, print_notice
-from forkline.errors import ConflictError, InvalidRequestError
-from forkline.schema import DEFAULT_CONFIDENCE
+from forkline.errors import ConflictError
 
 MAX_TABLE_ROWS = 1000
 
@@ -39,29 +38,19 @@ Labels = Annotated[
 ]
 
 
-def parse_labels(texts: list[str] | None) -> dict[str, str]:
-    """Return the labels given as NAME=VALUE."""
-    labels: dict[str, str] = {}
-    for text in texts or ():
-        name, separator, value = text.partition("=")
-        if not (name and separator):
-            raise InvalidRequestError(f"--label must have the form NAME=VALUE, got {text!r}")
-        if labels.setdefault(name, value) != value:
-            raise InvalidRequestError(f"--label {name!r} is both {labels[name]!r} and {value!r}")
-    return labels
-
-
 def create_run(
     run_id: RunId,
     connection: Connection,
+    method: MethodSelection,
     expected_workers: Annotated[
         int | None, typer.Option(min=1, help="Refuse to seal with fewer workers.")
     ] = None,
     auto_seal: Annotated[
         bool, typer.Option("--auto-seal", help="Seal once all expected workers have reported.")
     ] = False,
-    confidence: Confidence = None,
-    fixed_kinds: FixedKinds = None,
+    require_scores: Annotated[
+        bool, typer.Option("--require-scores", help="Refuse a record without per-test scores.")
+    ] = False,
     labels: Labels = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -72,11 +61,11 @@ def create_run(
     with connection.open_client() as client:
         run = client.create_run(
             run_id,
-            confidence=confidence or DEFAULT_CONFIDENCE,
+            **method.build_arguments(),
+            require_scores=require_scores,
             expected_workers=expected_workers,
             auto_seal=auto_seal,
-            fixed_kinds=list(map(str, fixed_kinds or ())),
-            labels=parse_labels(labels),
+            labels=parse_assignments("--label", labels),
         )
     if as_json:
         print_json(run)
@@ -97,7 +86,7 @@ def list_runs(
     from forkline.cli.cluster_views import render_runs
     from forkline.cli.terminal import print_sections
 
-    required = parse_labels(labels).items()
+    required = parse_assignments("--label", labels).items()
     with connection.open_client() as client:
         all_runs = client.list_runs(state.value if state else None)
         matches = (run for run in all_runs if required <= run.labels.items())

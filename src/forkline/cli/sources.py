@@ -177,7 +177,9 @@ class RunSource:
             raise RunIncompleteError(f"run {self.name!r} has no records")
         gap = run.labels.get(GAP_LABEL) and f"holds a partial log ({run.labels[GAP_LABEL]})"
         if result.is_incomplete:
-            gap = f"was sealed with {result.worker_count} of {run.expected_workers} workers"
+            expected_count = run.expected_workers or 0
+            missing_count = result.missing_worker_count or expected_count - result.worker_count
+            gap = f"was sealed with {expected_count - missing_count} of {expected_count} workers"
         if gap and not allow_incomplete:
             raise RunIncompleteError(
                 f"run {self.name!r} {gap}, which may bias it; "
