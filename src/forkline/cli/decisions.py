@@ -16,11 +16,11 @@ from forkline.cli.options import (
     check_finite,
 )
 from forkline.cli.output import print_outcome
-from forkline.cli.text import print_json
-from forkline.errors import InvalidRequestError
+from forkline.cli.text import print_json, print_notice
+from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 
 if TYPE_CHECKING:
-    from forkline.results import Interval
+    from forkline.results import Comparison, Interval, Result
 
 Decision = Literal["pass", "fail", "inconclusive"]
 
@@ -36,6 +36,10 @@ AtLeast = Annotated[
 ]
 AtMost = Annotated[
     float | None, typer.Option(callback=check_finite, help="Required maximum of the upper bound.")
+]
+
+MarkdownFlag = Annotated[
+    bool, typer.Option("--markdown", help="Print Markdown for a pull request.")
 ]
 
 
@@ -65,11 +69,60 @@ class Gate:
             f"{name} {value!r}" for name, value in bounds.items() if value is not None
         )
         verb = {"pass": "is", "fail": "is not", "inconclusive": "may or may not be"}[decision]
-        return f"{decision.upper()}: {subject} {verb} {required}"
+        return f"{subject} {verb} {required}"
 
     def build_document(self, decision: Decision) -> dict[str, Any]:
         """Return the JSON fields of the decision."""
         return {"decision": decision, "at_least": self.at_least, "at_most": self.at_most}
+
+
+def _check_output_options(as_json: bool, as_markdown: bool) -> None:
+    if as_json and as_markdown:
+        raise InvalidRequestError("pass --json or --markdown, not both")
+
+
+def _check_settings(name: str, result: "Result", arguments: dict[str, Any]) -> None:
+    """Refuse a result whose number is not the one that the options ask for."""
+    from forkline.records.layout import DEFAULT_METRIC
+
+    if result.interval is None:
+        raise ConflictError(f"{name} has no score for this --metric and --where")
+    if (
+        "metric" not in arguments
+        and len(result.metrics) > 1
+        and DEFAULT_METRIC not in result.metrics
+    ):
+        raise InvalidRequestError(
+            f"{name} has the metrics {', '.join(result.metrics)}; choose with --metric"
+        )
+    has_no_cluster = result.metric is None or (
+        "missing_cluster_tag" in result.warnings
+        and result.cluster_count == result.metrics[result.metric].test_count
+    )
+    if "cluster_by" in arguments and has_no_cluster:
+        raise ConflictError(
+            f"{name} cannot be clustered by {arguments['cluster_by']!r}: "
+            + ("no two tests share that tag" if result.metric else "a record has no scores")
+        )
+
+
+def _describe_test_mismatch(comparison: "Comparison", name_a: str, name_b: str) -> str | None:
+    """Return why the two sides' tests are no basis for a decision, if they are not."""
+    if counts := comparison.test_counts:
+        common_count, extra_counts = counts.common, [counts.only_a, counts.only_b]
+    else:
+        common_count = comparison.shared_evidence_count
+        evidence = (comparison.a.distinct_evidence, comparison.b.distinct_evidence)
+        extra_counts = [item.count - common_count if item else 0 for item in evidence]
+    if not common_count:
+        return f"{name_a} and {name_b} share no test, so their difference is not paired"
+    if min(extra_counts) > 0 or max(extra_counts) == 0:
+        return None
+    smaller, larger = (name_b, name_a) if extra_counts[0] else (name_a, name_b)
+    return (
+        f"{smaller} lacks {max(extra_counts):,} of the {common_count + max(extra_counts):,} tests "
+        f"of {larger}, and tests rarely go missing at random"
+    )
 
 
 def check_run(
@@ -84,24 +137,37 @@ def check_run(
     where: Where = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
+    as_markdown: MarkdownFlag = False,
 ) -> None:
     """Gate on the interval of a sealed, complete run, or of files.
 
     Exits with 0 if the whole interval meets the bounds, 1 if none of it does, and otherwise 3.
     """
-    from forkline.cli.result_views import summarize_result
+    from forkline.cli.markdown import print_report
+    from forkline.cli.result_views import list_warnings, render_summary, summarize_result
     from forkline.cli.sources import open_sources, resolve_arguments
 
+    _check_output_options(as_json, as_markdown)
     gate, given = Gate(at_least, at_most), method.build_arguments(where)
     if not gate.is_set:
         raise InvalidRequestError("pass --at-least, --at-most or both")
     with open_sources([names], connection, selection, given, allow_incomplete) as (source,):
         source.check_complete(allow_incomplete)
-        result = source.compute_result(resolve_arguments(given, [source]))
+        arguments = resolve_arguments(given, [source])
+        result = source.compute_result(arguments)
+    _check_settings(source.name, result, arguments)
+    if result.is_incomplete and not allow_incomplete:
+        raise RunIncompleteError("a file has no records; pass --allow-incomplete to decide anyway")
     assert result.interval is not None
     decision = gate.decide(result.interval)
-    message = f"{gate.describe(source.name, decision)}: {summarize_result(result)}"
-    print_outcome(message, gate.build_document(decision) | {"result": result}, as_json)
+    sentence = gate.describe(source.name, decision)
+    if as_markdown:
+        print_report(f"Forkline: {decision.upper()}", sentence, render_summary(result))
+    else:
+        for warning in list_warnings(result):
+            print_notice(warning, "warning")
+        message = f"{decision.upper()}: {sentence}: {summarize_result(result)}"
+        print_outcome(message, gate.build_document(decision) | {"result": result}, as_json)
     raise typer.Exit(EXIT_CODES[decision])
 
 
@@ -116,26 +182,53 @@ def compare_runs(
     where: Where = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
+    as_markdown: MarkdownFlag = False,
+    allow_different_tests: Annotated[
+        bool,
+        typer.Option(
+            "--allow-different-tests",
+            help="Gate although the runs share no test, or one has only some of the other's.",
+        ),
+    ] = False,
 ) -> None:
     """Estimate A minus B, paired by test.
 
     With --at-least or --at-most, gate on the difference as `check` does.
     """
+    from forkline.cli.markdown import print_report
     from forkline.cli.result_views import render_comparison
-    from forkline.cli.sources import compare_sources, open_sources, resolve_arguments
+    from forkline.cli.sources import (
+        collect_test_names,
+        compare_sources,
+        open_sources,
+        resolve_arguments,
+    )
     from forkline.cli.terminal import print_sections
 
+    _check_output_options(as_json, as_markdown)
     gate, given = Gate(at_least, at_most), method.build_arguments(where)
     sides = [[name_a], [name_b]]
     with open_sources(sides, connection, selection, given, allow_incomplete) as sources:
         for source in sources:
             source.check_complete(allow_incomplete)
-        comparison = compare_sources(sources[0], sources[1], resolve_arguments(given, sources))
+        arguments = resolve_arguments(given, sources)
+        comparison = compare_sources(sources[0], sources[1], arguments)
+    for name, result in ((name_a, comparison.a), (name_b, comparison.b)) if gate.is_set else ():
+        _check_settings(name, result, arguments)
+    if mismatch := _describe_test_mismatch(comparison, name_a, name_b):
+        if gate.is_set and not allow_different_tests:
+            raise ConflictError(f"{mismatch}; pass --allow-different-tests to decide anyway")
+        print_notice(mismatch)
     decision = gate.decide(comparison.interval)
+    sentence = gate.describe("A - B", decision) if gate.is_set else None
+    tables = render_comparison(comparison, name_a, name_b, collect_test_names(sources))
     if as_json:
         gate_fields = gate.build_document(decision) if gate.is_set else {}
-        print_json(msgspec.structs.asdict(comparison) | gate_fields)
+        print_json(msgspec.to_builtins(comparison) | gate_fields)
+    elif as_markdown:
+        print_report(
+            f"Forkline: {decision.upper() if sentence else 'comparison'}", sentence, tables
+        )
     else:
-        gate_lines = [gate.describe("A - B", decision)] if gate.is_set else []
-        print_sections(render_comparison(comparison, name_a, name_b), *gate_lines)
+        print_sections(*tables, *([f"{decision.upper()}: {sentence}"] if sentence else []))
     raise typer.Exit(EXIT_CODES[decision])

@@ -11,8 +11,8 @@ from forkline.cli.text import escape_text
 _PLAIN_TEXT = re.compile(r"(?!.*www\.)[A-Za-z0-9 ,.;%()+=^-]*", re.IGNORECASE)
 
 
-def format_cell(text: str) -> str:
-    """Return `text` so that a table cell shows it literally.
+def _format_text(text: str) -> str:
+    """Return `text` so that it is shown literally.
 
     A code span is the one form in which GitHub also leaves @names, #numbers and URLs alone.
     """
@@ -21,18 +21,25 @@ def format_cell(text: str) -> str:
         return text
     fence = "`" * (1 + max(map(len, re.findall("`+", text)), default=0))
     padding = " " if "`" in text else ""
-    return fence + padding + text.replace("|", r"\|") + padding + fence
+    return fence + padding + text + padding + fence
 
 
 def _format_row(cells: Iterable[object]) -> str:
-    return "| " + " | ".join(format_cell(str(cell)) for cell in cells) + " |"
+    return "| " + " | ".join(_format_text(str(cell)).replace("|", r"\|") for cell in cells) + " |"
 
 
-def format_table(table: Table) -> str:
+def _format_table(table: Table) -> str:
     """Return `table` with its title."""
     columns = table.columns
     alignments = ["--:" if column.justify == "right" else "---" for column in columns]
-    lines = [f"#### {format_cell(str(table.title))}", ""] if table.title else []
+    lines = [f"#### {_format_text(str(table.title))}", ""] if table.title else []
     lines += [_format_row(column.header for column in columns), f"|{'|'.join(alignments)}|"]
     lines += map(_format_row, zip(*(column.cells for column in columns), strict=True))
     return "\n".join(lines)
+
+
+def print_report(heading: str, sentence: str | None, tables: Iterable[Table]) -> None:
+    """Print a report for a pull request."""
+    blocks = [f"### {heading}"]
+    blocks += [_format_text(sentence)] if sentence else []
+    print("\n\n".join([*blocks, *map(_format_table, tables)]), flush=True)

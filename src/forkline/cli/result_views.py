@@ -1,6 +1,8 @@
 """Results, explanations and comparisons as tables."""
 
 import math
+from collections.abc import Mapping, Sequence
+from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal, localcontext
 from statistics import NormalDist
 
 from rich.console import RenderableType
@@ -9,11 +11,31 @@ from rich.text import Text
 
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
-from forkline.results import Comparison, Explanation, Interval, Result
+from forkline.results import (
+    Branch,
+    ChangedTest,
+    Comparison,
+    Explanation,
+    Interval,
+    Result,
+    ScoreDifference,
+    ScoreSummary,
+)
 
 PLOT_WIDTH = 29
 MAX_ROWS = 10
 MAX_ID_WIDTH = 48  # so that a row fits 80 columns; --json has whole IDs
+VERDICTS = {
+    "a_higher": "A is higher",
+    "b_higher": "B is higher",
+    "inconclusive": "no significant difference",
+}
+WARNINGS: dict[str, str] = {
+    "unknown_spread": "all scores are equal, so the width is a guess; pass --score-range",
+    "shared_private_difference": "the tests that workers share score differently from the others",
+    "missing_cluster_tag": "some tests lack the tag of --cluster-by, and count as independent",
+    "missing_metric": "no record has this metric",
+}
 
 
 class NumberFormat:
@@ -30,11 +52,12 @@ class NumberFormat:
         return format(value, sign + self._specifier)
 
     def format_interval(self, interval: Interval, sign: str = "") -> str:
-        """Return the two bounds."""
-        lower, upper = (
-            self.format_value(bound, sign) for bound in (interval.lower, interval.upper)
-        )
-        return f"{lower} to {upper}"
+        """Return the two bounds, rounded outward so that they never contradict a gate."""
+        bounds = []
+        for bound, rounding in ((interval.lower, ROUND_FLOOR), (interval.upper, ROUND_CEILING)):
+            with localcontext(rounding=rounding):
+                bounds.append(format(Decimal(repr(bound)), sign + self._specifier))
+        return " to ".join(bounds)
 
 
 def format_confidence(interval: Interval) -> str:
@@ -45,7 +68,7 @@ def format_confidence(interval: Interval) -> str:
 def summarize_result(result: Result) -> str:
     """Return the estimate and its interval on one line."""
     if result.estimate is None or result.interval is None:
-        return "no records"
+        return "no scores" if result.record_count else "no records"
     numbers = NumberFormat(result.interval)
     return (
         f"{numbers.format_value(result.estimate)} ({format_confidence(result.interval)} interval "
@@ -53,37 +76,99 @@ def summarize_result(result: Result) -> str:
     )
 
 
-def render_result(result: Result, true_value: float | None = None) -> list[RenderableType]:
-    """Return the headline figures, and a plot of the interval beside the two dishonest ones."""
+def list_warnings(result: Result) -> list[str]:
+    """Return what a reader must know before relying on `result`."""
+    warnings = [WARNINGS.get(name, name) for name in result.warnings]
+    if 0 < result.unscored_record_count < result.record_count:
+        count = format_count(result.unscored_record_count, "record")
+        warnings.append(f"every record is pooled as a mean, because of {count} without scores")
+    if result.tag_conflict_count:
+        warnings.append(f"records disagree on {format_count(result.tag_conflict_count, 'tag')}")
+    return warnings
+
+
+def render_summary(result: Result) -> list[Table]:
+    """Return the headline figures, then the other metrics and the pass rates of repeats."""
     rows: list[tuple[Cell, Cell]] = []
     if result.run_id is not None:
         rows.append(("Run", f"{result.run_id} ({result.state})"))
     rows.append(("Estimate", build_text(summarize_result(result), "bold")))
+    if result.score_model is not None:
+        rows.append(("Metric" if result.metric else "Score model", _describe_metric(result)))
     rows.append(("Records", _describe_records(result)))
-    if result.distinct_evidence is None or result.disagreement is None:
-        return [build_table(["", ""], rows)]
-    disagreement = result.disagreement
-    rows += [
-        ("Evidence", format_count(result.distinct_evidence.count, "distinct ID")),
-        ("Worth", f"{result.effective_workers:,.1f} independent workers"),
-        ("Limited by", str(result.limiting_factor).replace("_", " ")),
-        (
-            "Disagreement",
-            f"Q = {disagreement.q:.4g}, expected {disagreement.expected_q:.4g}, "
-            f"I^2 = {disagreement.i_squared:.0%}",
-        ),
+    if result.distinct_evidence is not None:
+        noun = "distinct test" if result.metric else "distinct ID"
+        evidence = format_count(result.distinct_evidence.count, noun)
+        if result.cluster_count is not None:
+            evidence += f" in {format_count(result.cluster_count, 'cluster')}"
+        rows.append(("Evidence", evidence))
+    if result.effective_workers is not None and result.worker_count > 1:
+        rows.append(("Worth", f"{result.effective_workers:,.1f} independent workers"))
+    if result.limiting_factor is not None:
+        rows.append(("Limited by", result.limiting_factor.replace("_", " ")))
+    if (disagreement := result.disagreement) is not None and result.worker_count > 1:
+        statistic = f"Q = {disagreement.q:.4g}, expected {disagreement.expected_q:.4g}"
+        rows.append(("Disagreement", f"{statistic}, I^2 = {disagreement.i_squared:.0%}"))
+    rows += [("Warning", text) for text in list_warnings(result)]
+    metrics = list(result.metrics.items()) if len(result.metrics) > 1 else []
+    rates = [
+        pair
+        for rate in result.repeated_pass_rates
+        if rate.k > 1
+        for pair in ((f"pass@{rate.k}", rate.pass_at_k), (f"pass^{rate.k}", rate.pass_hat_k))
     ]
-    return [build_table(["", ""], rows), _render_intervals(result, true_value)]
+    tables = [
+        _render_summaries("Metrics", metrics),
+        _render_summaries("Any (pass@k) and all (pass^k) of k attempts", rates),
+    ]
+    return [build_table(["", ""], rows), *(table for table in tables if table.row_count)]
+
+
+def render_result(result: Result, true_value: float | None = None) -> list[RenderableType]:
+    """Return the summary, and a plot of the interval beside the two dishonest ones."""
+    sections: list[RenderableType] = [*render_summary(result)]
+    # The three intervals of a single worker differ only in their approximations.
+    has_plot = result.worker_count > 1 or true_value is not None
+    if has_plot and result.naive is not None and result.distinct_evidence is not None:
+        sections.insert(1, _render_intervals(result, true_value))
+    return sections
+
+
+def _describe_metric(result: Result) -> str:
+    model = str(result.score_model).replace("_", "/")
+    if result.score_model == "bounded" and result.score_range:
+        model = "from {:g} to {:g}".format(*result.score_range)
+    description = f"{result.metric} ({model})" if result.metric else model
+    conditions = " and ".join(f"{tag}={value}" for tag, value in result.where.items())
+    return f"{description}, where {conditions}" if conditions else description
 
 
 def _describe_records(result: Result) -> str:
     description = f"{result.record_count:,} from {format_count(result.worker_count, 'worker')}"
     if result.reexecuted_worker_count:
         description += f" ({result.reexecuted_worker_count:,} re-executed)"
-    if result.is_incomplete:
-        expected_count = result.expected_workers
-        description += "; INCOMPLETE" + (f", expected {expected_count:,}" if expected_count else "")
+    if result.is_incomplete and result.expected_workers:
+        missing_count = count_missing_workers(result)
+        description += f"; INCOMPLETE, {missing_count:,} of {result.expected_workers:,} missing"
+    elif result.is_incomplete:
+        description += "; INCOMPLETE"
     return description
+
+
+def count_missing_workers(result: Result) -> int:
+    """Return how many expected workers have no record. A worker outside a roster replaces none."""
+    return result.missing_worker_count or (result.expected_workers or 0) - result.worker_count
+
+
+def _render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]]) -> Table:
+    rows = []
+    for name, item in summaries:
+        numbers = NumberFormat(item.interval)
+        estimate = numbers.format_value(item.estimate)
+        rows.append(
+            (name, f"{item.test_count:,}", estimate, numbers.format_interval(item.interval))
+        )
+    return build_table(["", "Tests>", "Estimate>", "Interval"], rows, title)
 
 
 def _render_intervals(result: Result, true_value: float | None) -> RenderableType:
@@ -94,7 +179,8 @@ def _render_intervals(result: Result, true_value: float | None) -> RenderableTyp
     assert distinct is not None
     intervals = {
         "Forkline": interval,
-        "Distinct evidence": _build_interval(result.estimate, distinct.standard_error, interval),
+        "Distinct evidence": result.floor_interval
+        or _build_interval(result.estimate, distinct.standard_error, interval),
         "Naive": _build_interval(naive.estimate, naive.standard_error, interval),
     }
     marks = [] if true_value is None else [true_value]
@@ -157,22 +243,47 @@ def render_explanation(explanation: Explanation) -> list[RenderableType]:
     action_rows = [
         (f"{item.variance_share:.0%}", item.message) for item in explanation.recommendations
     ]
+    groups = {"Shared": explanation.shared_tests, "Private": explanation.private_tests}
+    summaries = [(name, item) for name, item in groups.items() if item is not None]
+    # A tag that every test has, such as the task of one log, repeats the estimate.
+    test_count = max((item.test_count for item in explanation.result.metrics.values()), default=0)
+    slices = [
+        (f"{item.tag}={item.value}", item)
+        for item in explanation.slices
+        if item.test_count < test_count
+    ]
+    numbers = NumberFormat(interval)
+    branches = explanation.branches[:MAX_ROWS] if explanation.branch_count > 1 else []
+    has_hidden_branches = explanation.branch_count > MAX_ROWS
     tables = [
+        _render_summaries(
+            "Tests of several workers and of one", summaries if len(summaries) > 1 else []
+        ),
+        _render_summaries(f"Slices ({len(slices)} of {explanation.slice_count:,})", slices),
         build_table(["", ">"], share_rows, "Sources of variance"),
         build_table(["ID", "Kind", "Records>"], evidence_rows, "Most shared evidence"),
-        _render_branches(explanation, NumberFormat(interval)),
-        _render_influential_records(explanation, NumberFormat(interval)),
+        _render_branches(
+            f"Branches ({len(branches)} of {explanation.branch_count:,})", branches, numbers
+        ),
+        _render_branches(
+            "Branches that deviate most",
+            explanation.deviating_branches if has_hidden_branches else [],
+            numbers,
+        ),
+        _render_influential_records(explanation, numbers),
         build_table(["Variance>", "Change"], action_rows, "To narrow the interval"),
     ]
     return sections + [table for table in tables if table.row_count]
 
 
 def _shorten_id(evidence_id: str) -> str:
-    return evidence_id if len(evidence_id) <= MAX_ID_WIDTH else evidence_id[:MAX_ID_WIDTH] + "..."
+    """Cut the middle, because the names of tests often differ only at one end."""
+    if len(evidence_id) <= MAX_ID_WIDTH:
+        return evidence_id
+    return f"{evidence_id[: MAX_ID_WIDTH // 2]}...{evidence_id[-MAX_ID_WIDTH // 2 :]}"
 
 
-def _render_branches(explanation: Explanation, numbers: NumberFormat) -> Table:
-    branches = explanation.branches[:MAX_ROWS]
+def _render_branches(title: str, branches: Sequence[Branch], numbers: NumberFormat) -> Table:
     plot = _Plot(
         [b for item in branches for b in (item.interval.lower, item.interval.upper)] or [0]
     )
@@ -186,7 +297,6 @@ def _render_branches(explanation: Explanation, numbers: NumberFormat) -> Table:
         )
         for branch in branches
     ]
-    title = f"Branches ({len(branches)} of {explanation.branch_count:,})"
     return build_table(["Path", "Records>", "Estimate>", "Weight>", ""], rows, title)
 
 
@@ -204,24 +314,78 @@ def _render_influential_records(explanation: Explanation, numbers: NumberFormat)
     return build_table(headers, rows, "Most influential records")
 
 
-def render_comparison(comparison: Comparison, name_a: str, name_b: str) -> RenderableType:
-    """Return both results, their difference and the verdict."""
-    numbers, interval = NumberFormat(comparison.interval), comparison.interval
-    difference = (
-        f"{numbers.format_value(comparison.difference, '+')} ({format_confidence(interval)} "
-        f"interval {numbers.format_interval(interval, '+')})"
+def _format_difference(item: Comparison | ScoreDifference) -> str:
+    numbers = NumberFormat(item.interval)
+    return (
+        f"{numbers.format_value(item.difference, '+')} ({format_confidence(item.interval)} "
+        f"interval {numbers.format_interval(item.interval, '+')})"
     )
-    verdict = {
-        "a_higher": "A is higher",
-        "b_higher": "B is higher",
-        "inconclusive": "no significant difference",
-    }[comparison.verdict]
-    shared = format_count(comparison.shared_evidence_count, "evidence ID")
+
+
+def _render_differences(
+    title: str, header: str, differences: Sequence[tuple[str, ScoreDifference]]
+) -> Table:
+    rows = []
+    for name, item in differences:
+        numbers = NumberFormat(item.interval)
+        difference = numbers.format_value(item.difference, "+")
+        interval = numbers.format_interval(item.interval, "+")
+        rows.append((name, f"{item.test_count:,}", difference, interval, VERDICTS[item.verdict]))
+    return build_table([header, "Tests>", "A - B>", "Interval", "Verdict"], rows, title)
+
+
+def _render_changed_tests(
+    title: str, tests: Sequence[ChangedTest], count: int, test_names: Mapping[str, str]
+) -> Table:
+    rows = [
+        (_shorten_id(test_names.get(test.id, test.id)), f"{test.a:.4g}", f"{test.b:.4g}")
+        for test in tests[:MAX_ROWS]
+    ]
+    return build_table(["Test", "A>", "B>"], rows, f"{title} ({len(rows)} of {count:,})")
+
+
+def render_comparison(
+    comparison: Comparison, name_a: str, name_b: str, test_names: Mapping[str, str]
+) -> list[Table]:
+    """Return both results and their difference, then the metrics, slices and changed tests."""
     rows: list[tuple[Cell, ...]] = [
         ("A", summarize_result(comparison.a), name_a),
         ("B", summarize_result(comparison.b), name_b),
-        ("A - B", build_text(difference, "bold")),
-        ("Shared", f"{shared}, correlation {comparison.correlation:.2f}"),
-        ("Verdict", verdict),
+        ("A - B", build_text(_format_difference(comparison), "bold")),
     ]
-    return build_table(["", "", ""], rows)
+    if comparison.a.metric is not None:
+        rows.append(("Metric", _describe_metric(comparison.a)))
+    if (counts := comparison.test_counts) is None:
+        shared = format_count(comparison.shared_evidence_count, "evidence ID")
+    else:
+        shared = format_count(counts.common, "test")
+    rows.append(("Shared", f"{shared}, correlation {comparison.correlation:.2f}"))
+    if counts and (counts.only_a or counts.only_b):
+        rows.append(("Unpaired", f"{counts.only_a:,} only in A, {counts.only_b:,} only in B"))
+        if counts.common and comparison.all_tests:
+            rows.append(("All tests", _format_difference(comparison.all_tests)))
+    rows.append(("Verdict", VERDICTS[comparison.verdict]))
+    for side, result in (("A", comparison.a), ("B", comparison.b)):
+        rows += [("Warning", f"{side}: {text}") for text in list_warnings(result)]
+    metrics = list(comparison.metrics.items()) if len(comparison.metrics) > 1 else []
+    slices = [
+        (f"{item.tag}={item.value}", item)
+        for item in comparison.slices
+        if counts and item.test_count < counts.common
+    ]
+    # A slice with a significant difference is never cut off.
+    slices.sort(key=lambda pair: pair[1].verdict == "inconclusive")
+    shown_count = max(MAX_ROWS, sum(item.verdict != "inconclusive" for _, item in slices))
+    slices = slices[:shown_count]
+    slice_title = f"Slices ({len(slices)} of {comparison.slice_count:,}; simultaneous intervals)"
+    tables = [
+        _render_differences("Metrics", "Metric", metrics),
+        _render_differences(slice_title, "Slice", slices),
+        _render_changed_tests(
+            "Lower in A", comparison.b_higher_tests, comparison.b_higher_count, test_names
+        ),
+        _render_changed_tests(
+            "Higher in A", comparison.a_higher_tests, comparison.a_higher_count, test_names
+        ),
+    ]
+    return [build_table(["", "", ""], rows), *(table for table in tables if table.row_count)]

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 
 from forkline.cli.options import Connection, ImportSelection
+from forkline.cli.result_views import count_missing_workers
 from forkline.cli.terminal import show_progress
 from forkline.cli.text import print_notice
 from forkline.client import Client
@@ -26,6 +27,7 @@ from forkline.errors import (
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.file_set import check_consistency
 from forkline.importers.import_options import format_names
+from forkline.importers.imported_log import ImportedLog
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import Comparison, Explanation, Result
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunInfo
@@ -155,8 +157,9 @@ class FileSource:
         )
 
     def add_source_fields(self, result: Result) -> Result:
-        """Return `result`, marked as incomplete if a log is."""
-        return msgspec.structs.replace(result, is_incomplete=bool(self.files.gaps))
+        """Return `result`, marked as incomplete if a log is, or if a file is empty."""
+        is_incomplete = bool(self.files.gaps or self.files.empty_file_names)
+        return msgspec.structs.replace(result, is_incomplete=is_incomplete)
 
 
 class RunSource:
@@ -177,9 +180,8 @@ class RunSource:
             raise RunIncompleteError(f"run {self.name!r} has no records")
         gap = run.labels.get(GAP_LABEL) and f"holds a partial log ({run.labels[GAP_LABEL]})"
         if result.is_incomplete:
-            expected_count = run.expected_workers or 0
-            missing_count = result.missing_worker_count or expected_count - result.worker_count
-            gap = f"was sealed with {expected_count - missing_count} of {expected_count} workers"
+            present_count = (run.expected_workers or 0) - count_missing_workers(result)
+            gap = f"was sealed with {present_count} of {run.expected_workers} workers"
         if gap and not allow_incomplete:
             raise RunIncompleteError(
                 f"run {self.name!r} {gap}, which may bias it; "
@@ -207,7 +209,7 @@ class RunSource:
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result` with the fields that only the run knows."""
-        fields = ("run_id", "state", "expected_workers", "is_incomplete")
+        fields = ("run_id", "state", "expected_workers", "is_incomplete", "missing_worker_count")
         return msgspec.structs.replace(
             result, **{field: getattr(self.result, field) for field in fields}
         )
@@ -231,9 +233,7 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
                     f"the two sides have the {name} {first!r} and {value!r}; choose with {option}"
                 )
     # --metric may give a log's metric by another name, such as that of its scorer.
-    log_metrics = {
-        log.metric for item in sources if isinstance(item, FileSource) for log in item.files.logs
-    }
+    log_metrics = {log.metric for log in _list_logs(sources)}
     return declared | given | ({"metric": log_metrics.pop()} if len(log_metrics) == 1 else {})
 
 
@@ -253,6 +253,31 @@ def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any
         a=source_a.add_source_fields(comparison.a),
         b=source_b.add_source_fields(comparison.b),
     )
+
+
+def collect_test_names(sources: Sequence[Source]) -> dict[str, str]:
+    """Return the task and sample ID of each test of a log, by test ID."""
+    return {
+        test_id: name for log in _list_logs(sources) for test_id, name in log.test_names.items()
+    }
+
+
+def _list_logs(sources: Sequence[Source]) -> list[ImportedLog]:
+    return [log for item in sources if isinstance(item, FileSource) for log in item.files.logs]
+
+
+def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
+    """Give the logs' selected metric the name under which the other side has its own."""
+    names = {log.metric for log in _list_logs(sources)}
+    results = [source.result for source in sources if isinstance(source, RunSource)]
+    run_names = {
+        item.metric for item in results if item.metric and given_metric not in item.metrics
+    }
+    if names and len(names | run_names) > 1:
+        print_notice(f"the metrics {format_names(sorted(names | run_names))} are compared as one")
+        for source in sources:
+            if isinstance(source, FileSource):
+                source.files.alias_metric(min(run_names, default=DEFAULT_METRIC))
 
 
 def _find_run(client: Client, name: str) -> RunInfo | None:
@@ -297,10 +322,7 @@ def open_sources(
             for index, names in enumerate(sides)
             if index not in runs
         }
-        logs = [log for source in files.values() for log in source.files.logs]
-        check_consistency(logs, options)
-        if len(metrics := {log.metric for log in logs}) > 1:
-            print_notice(f"the metrics {format_names(sorted(metrics))} are compared as one")
-            for source in files.values():
-                source.files.alias_metric(DEFAULT_METRIC)
-        yield [runs.get(index) or files[index] for index in range(len(sides))]
+        sources = [runs.get(index) or files[index] for index in range(len(sides))]
+        check_consistency(_list_logs(sources), options)
+        _align_metrics(sources, arguments.get("metric"))
+        yield sources

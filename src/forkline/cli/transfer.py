@@ -66,8 +66,6 @@ def submit_files(
     with connection.open_client() as client, contextlib.ExitStack() as stack:
         run = _find_target_run(client, run_id, create)
         run_arguments = get_run_arguments(run) if run else {}
-        if run_arguments.get("metric") == DEFAULT_METRIC:
-            del run_arguments["metric"]  # Any selected metric can be stored under this name.
         options = selection.build_options(run_arguments | given, allow_incomplete)
         source = stack.enter_context(FileSource(files, options))
         source.check_complete(allow_incomplete)

@@ -58,6 +58,7 @@ class FileSet:
         self._paths = [item for path in paths for item in _expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
+        self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         with contextlib.ExitStack() as self._stack:
             for path in self._paths:
                 self._add_file(path)
@@ -123,6 +124,7 @@ class FileSet:
                 if (first_record := next(content, None)) is not None:
                     yield from chain([first_record], content)
                 elif len(self._paths) > 1:
+                    self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
 
     def _add_file(self, path: str | Path) -> None:
@@ -186,6 +188,7 @@ class FileSet:
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
             self._on_notice(f"the metrics {format_names(sorted(metrics))} are pooled as one")
+        if len(metrics) > 1 or self._options.metric == DEFAULT_METRIC:
             self.alias_metric(DEFAULT_METRIC)
         cluster_by = self._options.cluster_by
         for log in self.logs if cluster_by else ():

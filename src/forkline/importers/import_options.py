@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from forkline.errors import InvalidRecordError
+from forkline.records.layout import DEFAULT_METRIC
 
 MAX_LISTED_NAMES = 10
 
@@ -35,6 +36,10 @@ class ImportOptions:
     tag_columns: Sequence[str] = ()
     cluster_by: str | None = None  # a tag that the records must keep
     where: Mapping[str, str] = field(default_factory=dict)  # tags to keep; selects a table's rows
+
+    def get_requested_metric(self, names: Collection[str]) -> str | None:
+        """Return `metric`. `DEFAULT_METRIC` stands for any metric, unless one has that name."""
+        return None if self.metric == DEFAULT_METRIC and self.metric not in names else self.metric
 
 
 def format_names(names: Collection[object]) -> str:

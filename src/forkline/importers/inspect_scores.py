@@ -173,12 +173,13 @@ class LogScores:
 
     def _select_source(self) -> ScoreSource:
         options, headline, sources = self._options, self._log.eval.headline_metric, self.sources
-        if options.metric is not None:
-            sources = [item for item in sources if options.metric in (item.metric, item.key)] or [
-                item for item in sources if self._reports_metric(item, options.metric)
+        names = [item.metric for item in sources]
+        if (metric := options.get_requested_metric(names)) is not None:
+            sources = [item for item in sources if metric in (item.metric, item.key)] or [
+                item for item in sources if self._reports_metric(item, metric)
             ]
             if not sources:
-                select_choice("metric", options.metric, [item.metric for item in self.sources])
+                select_choice("metric", metric, names)
         elif headline and not (options.scorer or options.score_key):
             sources = [
                 item

@@ -274,7 +274,7 @@ def import_samples(
     _assign_test_ids(rows, results.task, options)
     rows_by_test = {row.test_id: row for row in rows}
     metrics = sorted({name for row in rows for name in row.metrics})
-    metric = select_choice("metric", options.metric, metrics)
+    metric = select_choice("metric", options.get_requested_metric(metrics), metrics)
     # The file holds no run ID, and its name changes when it is copied.
     run_hash = hash_content(sorted({(row.content_hash, row.response_hash) for row in rows}))
     log = ImportedLog(

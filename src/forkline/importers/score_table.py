@@ -123,7 +123,9 @@ class _TableImport:
         metric = self._metrics[columns.scores[0]]
         if columns.metric is not None:
             default = DEFAULT_METRIC if DEFAULT_METRIC in metrics else None
-            metric = select_choice("metric", self._options.metric or default, metrics)
+            metric = select_choice(
+                "metric", self._options.get_requested_metric(metrics) or default, metrics
+            )
         elif metric not in metrics:
             raise InvalidRecordError(f"no row has a score in column {metric!r}")
         tags = self._select_tags()
