@@ -1,12 +1,17 @@
-"""Numba's disk cache, made safe across upgrades.
+"""Numba's disk cache, made safe across upgrades and usable in a read-only installation.
 
 Numba invalidates a cached kernel only when the file that defines it changes. After an upgrade that
 changes a constant or an inlined function in another file, it would load the old machine code.
 """
 
+import contextlib
 import functools
 import hashlib
+import os
 import re
+import stat
+import tempfile
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -23,10 +28,38 @@ def compile_cached(function: F, **options: Any) -> F:
     """Return `numba.njit(**options)(function)`, cached by all the source that it can depend on."""
     # The qualified name is part of the cache file's name.
     function.__qualname__ += "_" + _hash_sources(Path(function.__code__.co_filename))
-    try:
+    with contextlib.suppress(RuntimeError):  # raised if none of Numba's directories is writable
         return cast(F, numba.njit(cache=True, **options)(function))
-    except RuntimeError:  # neither the package nor the home directory is writable
-        return cast(F, numba.njit(**options)(function))
+    if directory := _create_fallback_directory():
+        # Numba reads this setting only while it decorates a function.
+        configured = vars(numba.config)["CACHE_DIR"]
+        vars(numba.config)["CACHE_DIR"] = directory
+        try:
+            return cast(F, numba.njit(cache=True, **options)(function))
+        finally:
+            vars(numba.config)["CACHE_DIR"] = configured
+    return cast(F, numba.njit(**options)(function))
+
+
+@functools.cache
+def _create_fallback_directory() -> str | None:
+    """Return a temporary directory that only this user can write, or warn that there is none."""
+    try:
+        directory = Path(tempfile.gettempdir(), f"forkline-kernels-{os.getuid()}")
+        directory.mkdir(mode=0o700, exist_ok=True)
+        # The cache holds machine code, and any user could have created this path.
+        status = directory.lstat()
+        if status.st_uid != os.getuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            raise PermissionError(f"another user can write to {directory}")
+    except OSError as error:
+        warnings.warn(
+            f"every process compiles Forkline's kernels again, because they cannot be cached "
+            f"({error}); set NUMBA_CACHE_DIR to a writable directory",
+            RuntimeWarning,
+            stacklevel=1,
+        )
+        return None
+    return str(directory)
 
 
 @functools.cache

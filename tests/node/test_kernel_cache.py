@@ -22,13 +22,18 @@ print(kernel(), sum(kernel.stats.cache_hits.values()))
 """
 
 
-def test_change_in_an_indirectly_imported_module_recompiles(tmp_path: Path) -> None:
+def create_package(tmp_path: Path) -> Path:
     package = tmp_path / "forkline"
     (package / "nested").mkdir(parents=True)
     shutil.copy(kernel_cache.__file__, package)
     (package / "__init__.py").touch()
     (package / "kernel.py").write_text(KERNEL_SOURCE)
     (package / "nested" / "derived.py").write_text("from forkline.constants import VALUE")
+    return package
+
+
+def test_change_in_an_indirectly_imported_module_recompiles(tmp_path: Path) -> None:
+    package = create_package(tmp_path)
 
     def run_kernel(value: int) -> list[str]:
         """Return the kernel's result and its number of cache hits."""
@@ -38,3 +43,27 @@ def test_change_in_an_indirectly_imported_module_recompiles(tmp_path: Path) -> N
         return subprocess.check_output(command, env=environment, text=True).split()
 
     assert [run_kernel(value) for value in (1, 1, 2)] == [["1", "0"], ["1", "1"], ["2", "0"]]
+
+
+def test_read_only_installation_caches_elsewhere_or_warns(tmp_path: Path) -> None:
+    package = create_package(tmp_path)
+    (package / "constants.py").write_text("VALUE = 1")
+    # Permissions do not restrict root, so files take the place of the cache directories.
+    (package / "__pycache__").touch()
+    (tmp_path / "home").touch()
+    environment = {"PYTHONPATH": str(tmp_path), "HOME": str(tmp_path / "home")}
+
+    def run_kernel() -> tuple[str, bool]:
+        """Return the kernel's result with its number of cache hits, and whether it warned."""
+        process = subprocess.run(
+            [sys.executable, "-B", "-c", "import forkline.kernel"],
+            env=environment | {"TMPDIR": str(tmp_path)},
+            capture_output=True,
+            text=True,
+            check=True,
+        )
+        return process.stdout.strip(), "NUMBA_CACHE_DIR" in process.stderr
+
+    assert [run_kernel(), run_kernel()] == [("1 0", False), ("1 1", False)]
+    (tmp_path / f"forkline-kernels-{os.getuid()}").chmod(0o777)
+    assert run_kernel() == ("1 0", True)

@@ -13,6 +13,7 @@ from forkline.rpc.transport import Endpoint, Request
 
 ENDPOINT = Endpoint("node-0")
 KEY = derive_key("secret", b"cluster", ENDPOINT)
+servers = {}  # by address
 
 
 class Echo(Request, frozen=True):
@@ -35,7 +36,7 @@ async def connect_peers(client_key=KEY):
     async def resolve_address(endpoint):
         return address
 
-    server = await start_server(listener, {Echo: answer_echo}, KEY, None)
+    server = servers[address] = await start_server(listener, {Echo: answer_echo}, KEY, None)
     peers = Peers(resolve_address, lambda endpoint: client_key, None)
     with contextlib.closing(server), contextlib.closing(peers):
         yield peers, address
@@ -62,6 +63,17 @@ def test_errors_keep_their_class_and_details():
     with pytest.raises(RunSealedError) as raised:
         asyncio.run(call_echo(b"fail"))
     assert raised.value.late_record_ids == ["ab"]
+
+
+def test_a_closed_server_starts_no_handler():
+    async def call_after_close():
+        async with connect_peers() as (peers, address):
+            assert await peers.call(ENDPOINT, Echo(b"first"), bytes, 30) == b"first"
+            servers[address].close()
+            await peers.call(ENDPOINT, Echo(b"second"), bytes, 30)
+
+    with pytest.raises(UnavailableError, match="the process is stopping"):
+        asyncio.run(call_after_close())
 
 
 def test_a_call_without_a_reply_times_out():

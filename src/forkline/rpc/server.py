@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from forkline.concurrency import BackgroundTasks
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, UnavailableError
 from forkline.rpc.connection import Connection
 from forkline.rpc.transport import Handlers, Request
 
@@ -20,15 +20,24 @@ logger = logging.getLogger(__name__)
 
 class _ServerConnection(Connection):
     def __init__(
-        self, key: bytes, handlers: Handlers, decoder: "msgspec.msgpack.Decoder[Any]"
+        self,
+        key: bytes,
+        handlers: Handlers,
+        decoder: "msgspec.msgpack.Decoder[Any]",
+        server: asyncio.Server,
     ) -> None:
         super().__init__(key, is_server=True)
         self._handlers = handlers
         self._decoder = decoder
+        self._server = server
         self._tasks = BackgroundTasks()
 
     def handle_frame(self, call_id: int, is_error: bool, body: memoryview) -> None:
-        self._tasks.start(self._answer(call_id, self._decoder.decode(body)))
+        # A connection outlives its server, while the process shuts down what the handlers use.
+        if self._server.is_serving():
+            self._tasks.start(self._answer(call_id, self._decoder.decode(body)))
+        else:
+            self._send_error(call_id, UnavailableError("the process is stopping"))
 
     async def _answer(self, call_id: int, request: Request) -> None:
         try:
@@ -49,11 +58,14 @@ class _ServerConnection(Connection):
 async def start_server(
     listener: socket.socket, handlers: Handlers, key: bytes, tls_context: ssl.SSLContext | None
 ) -> asyncio.Server:
-    """Answer each request that arrives on `listener` in a task of its own."""
+    """Answer each request that arrives on `listener` in a task of its own, until `close`."""
     decoder = msgspec.msgpack.Decoder(functools.reduce(operator.or_, handlers))
-    return await asyncio.get_running_loop().create_server(
-        lambda: _ServerConnection(key, handlers, decoder),
+    server: asyncio.Server = await asyncio.get_running_loop().create_server(
+        lambda: _ServerConnection(key, handlers, decoder, server),
         sock=listener,
         ssl=tls_context,
         backlog=1024,
+        start_serving=False,
     )
+    await server.start_serving()
+    return server
