@@ -13,8 +13,9 @@ from forkline.concurrency import retry_until_available
 from forkline.errors import UnavailableError
 from forkline.metadata import open_store
 from forkline.metadata.directory import NodeDirectory
+from forkline.metadata.model import Node
 from forkline.metadata.registry import Registry
-from forkline.rpc.connection import derive_key
+from forkline.rpc.connection import WIRE_VERSION, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
 from forkline.rpc.transport import Endpoint, Handlers, Transport
@@ -64,8 +65,17 @@ async def serve_peers(
     return await start_server(listener, handlers, key, create_server_context(settings.tls))
 
 
+def describe_other_protocol(node: Node) -> str:
+    return (
+        f"node {node.name} was last started with peer protocol version {node.protocol_version}, "
+        f"and this node speaks version {WIRE_VERSION}: start all nodes with the same release"
+    )
+
+
 async def _resolve_address(directory: NodeDirectory, endpoint: Endpoint) -> tuple[str, int]:
     node = await directory.get_node(endpoint.node)
+    if node.protocol_version != WIRE_VERSION:
+        raise UnavailableError(describe_other_protocol(node))
     if endpoint.role not in node.addresses:
         raise UnavailableError(f"node {node.name!r} has no process {endpoint.role!r}")
     return node.addresses[endpoint.role]

@@ -180,3 +180,7 @@ class ConfigurationError(ForklineError, ValueError):
     """A node or local cluster cannot start with its settings."""
 
     code = "invalid_configuration"
+
+
+class SupersededError(Exception):
+    """Another process has this node's name. Unlike a `ForklineError`, it is never retried."""

@@ -99,6 +99,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     effective_workers: float | None
     limiting_factor: LimitingFactor | None
     missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
+    # Nodes whose disks an operator gave up: acknowledged records may be missing. Omitted if none.
+    lost_disks: tuple[str, ...] = ()
     record_ids: list[str] | None = None  # sorted; omitted from JSON unless requested
     # JSON omits each later field that has its default. Results of release 0.1.0 have none.
     score_model: ScoreModel | None = None

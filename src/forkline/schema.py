@@ -125,6 +125,7 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     missing_worker_count: int | None = None  # of `expected_workers`, by ID if there is a roster
     has_late_records: bool
     roster_digest: str | None = None  # None without a roster
+    lost_disks: list[str] = []  # as in a result, but for the late records too
     score_range: ScoreRange | dict[str, ScoreRange] | None = None
     cluster_by: str | None = None
     branch_depth: int | None = None
@@ -167,7 +168,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     open_run_count: int
     recovering_run_count: int
-    missing_archive_count: int
+    blocked_run_count: int = 0  # those of the recovering runs that wait for another node or a disk
+    missing_archive_count: int  # runs with sealed records that this node should hold and does not
+    has_checked_archives: bool = True  # false from a start until it has compared all runs
+    pending_run_count: int = 0  # runs that it has yet to archive, copy, move or delete
     archive_count: int
     archive_bytes: int
     log_bytes: int
@@ -190,3 +194,23 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     nodes: list[NodeStatus]
     replication_factor: int
     is_metadata_available: bool
+    # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.
+    problems: list[str] = []
+
+
+class LossAcceptance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The body of `POST /v1/cluster/accept_loss`."""
+
+    run_ids: Annotated[list[Annotated[str, Meta(max_length=200)]], Meta(max_length=1000)] = []
+    all_runs: bool = False  # every run that waits for a majority of damaged disks
+
+    def __post_init__(self) -> None:
+        if bool(self.run_ids) == self.all_runs:
+            raise ValueError(
+                f"expected either run_ids or all_runs, got {len(self.run_ids)} run_ids and "
+                f"all_runs={self.all_runs}"
+            )
+
+
+class AcceptedLosses(msgspec.Struct, frozen=True):
+    run_ids: list[str]

@@ -178,7 +178,7 @@ class Injector:
         return status == 200 and any(
             (entry["name"], entry["state"]) == (node.name, "ready")
             and not entry["replica"]["is_scrubbing"]
-            and not entry["replica"]["missing_archive_count"]
+            and not entry["replica"]["pending_run_count"]
             for entry in json.loads(body)["nodes"]
         )
 

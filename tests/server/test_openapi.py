@@ -59,6 +59,9 @@ CALLS = [
     ("delete", f"{NODE}/drain", 204, {}),
     ("delete", NODE, 409, {}),
     ("post", "/v1/cluster/scrub", 204, {}),
+    ("post", "/v1/cluster/accept_loss", 200, {"json": {"all_runs": True}}),
+    ("post", "/v1/cluster/accept_loss", 404, {"json": {"run_ids": ["unknown"]}}),
+    ("post", "/v1/cluster/accept_loss", 422, {"json": {}}),
     *(("get", path, 200, {}) for path in ("/healthz", "/readyz", "/metrics", "/openapi.json", "/")),
     ("get", "/static/{file_name}", 200, {}),
 ]

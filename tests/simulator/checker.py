@@ -55,6 +55,9 @@ class RunChecker:
     submitted: set[bytes] = field(default_factory=set)
     may_be_deleted: bool = False
     may_be_incomplete: bool = False
+    # What was submitted before an operator accepted a loss. A document that lacks any must say so.
+    forfeited: frozenset[bytes] = frozenset()
+    forfeited_late: frozenset[bytes] = frozenset()
     stored: Run | None = None  # the current value in the metadata store
     sealed_result: bytes | None = None
     sealed_records: frozenset[bytes] = frozenset()
@@ -72,6 +75,9 @@ class RunChecker:
                 require(order(new.state) >= order(old.state), "a stream's state went backward")
                 is_same = old.record_set_digest in (None, new.record_set_digest)
                 require(is_same, "the content of a closed stream changed")
+                if not new.is_final and new.accepted_losses != old.accepted_losses:
+                    name = "forfeited" if new is run.streams[0] else "forfeited_late"
+                    setattr(self, name, frozenset(self.submitted))
         if run.is_deleted:
             require(self.may_be_deleted, "the run was deleted without a request")
         elif self.sealed_result is not None:
@@ -81,7 +87,8 @@ class RunChecker:
 
     def check_acknowledged(self, records: Collection[bytes]) -> None:
         if self.sealed_result is not None:
-            require_subset(records, self.sealed_records, "200 for records outside the sealed set")
+            kept = set(records) - self.forfeited
+            require_subset(kept, self.sealed_records, "200 for records outside the sealed set")
         self.learn(records=self.known.records.union(records))
 
     def check_late_verdict(self, records: Collection[bytes], late_record_ids: list[str]) -> None:
@@ -96,9 +103,11 @@ class RunChecker:
         """Check the content of a result, an explanation or an export."""
         require(len(set(records)) == len(records), "a read holds a record twice")
         require_subset(records, self.submitted, "a read holds records that no client sent")
-        require_subset(before.records, records, "a read lacks acknowledged or earlier read records")
+        kept = before.records - self.forfeited
+        require_subset(kept, records, "a read lacks acknowledged or earlier read records")
         if self.sealed_result is not None:
-            require_subset(records, self.sealed_records, "a read exceeds the sealed set")
+            kept = set(records) - self.forfeited
+            require_subset(kept, self.sealed_records, "a read exceeds the sealed set")
         if before.is_sealed:
             require_subset(self.sealed_records, records, "a read after the seal lacks records")
         self.learn(records=self.known.records.union(records))
@@ -106,6 +115,7 @@ class RunChecker:
     def check_document(self, before: Knowledge, encoded: bytes) -> Document:
         document = msgspec.json.decode(encoded, type=Document)
         self.check_records(before, document.records)
+        self._check_loss_notice(before.records, document)
         if document.record_ids is not None:
             expected_ids = [record_id.hex() for record_id in list_record_ids(document.records)]
             require(document.record_ids == expected_ids, "record_ids differs from the records")
@@ -122,7 +132,8 @@ class RunChecker:
         self.check_not_deleted(before)
         require(len(set(records)) == len(records), "a late record was exported twice")
         require_subset(records, self.submitted, "late records that no client sent")
-        require_subset(before.late_records, records, "the export lacks durable late records")
+        kept = before.late_records - self.forfeited_late
+        require_subset(kept, records, "the export lacks durable late records")
         require(self.sealed_records.isdisjoint(records), "a sealed record was exported as late")
         self.learn(late_records=self.known.late_records.union(records))
 
@@ -136,20 +147,34 @@ class RunChecker:
             require(self.stored and self.stored.is_deleted, "410 for a run that is not deleted")
             self.learn(is_deleted=True)
         elif isinstance(error, RunIncompleteError):
-            require(not self.is_complete(before.records), "409 run_incomplete for a complete run")
+            kept = before.records - self.forfeited
+            require(not self.is_complete(kept), "409 run_incomplete for a complete run")
         elif not isinstance(error, UnavailableError | StorageFullError | OverloadedError):
             raise PromiseViolationError(f"a client received {error!r}") from error
 
     def is_complete(self, records: Collection[bytes]) -> bool:
         return count_records(records).worker_count >= (self.expected_workers or 1)
 
+    def is_due_for_seal(self) -> bool:
+        is_unsealed = self.stored.state in ("open", "sealing")
+        return is_unsealed and self.is_complete(self.known.records - self.forfeited)
+
+    def _check_loss_notice(self, expected: frozenset[bytes], document: Document) -> None:
+        if document.lost_disks:
+            require(self.stored.streams[0].accepted_losses, "a loss that no operator accepted")
+        else:
+            require_subset(expected, document.records, "records are lost without a notice")
+
     def _check_seal(self, run: Run, result: bytes) -> None:
-        records = msgspec.json.decode(result, type=Document).records
+        document = msgspec.json.decode(result, type=Document)
+        records = document.records
         self.sealed_result, self.sealed_records = result, frozenset(records)
-        require_subset(self.known.records, records, "the seal lacks acknowledged or read records")
+        kept = self.known.records - self.forfeited
+        require_subset(kept, records, "the seal lacks acknowledged or read records")
+        self._check_loss_notice(self.known.records, document)
         require_subset(records, self.submitted, "the seal holds records that no client sent")
         is_allowed = self.is_complete(records) or (records and self.may_be_incomplete)
-        require(is_allowed, "an incomplete run was sealed without allow_incomplete")
+        require(is_allowed or document.lost_disks, "an incomplete run was sealed unasked")
         digest = count_records(records).record_set_digest
         require(run.streams[0].record_set_digest == digest, "the digest differs from the result's")
 

@@ -1,10 +1,11 @@
 """Client requests. Each runs inside an ingress process, and its reply goes to the checker."""
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
 
-from forkline.errors import ForklineError, RunSealedError
-from forkline.schema import RunConfig
+from forkline.errors import ConflictError, ForklineError, RunSealedError
+from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.runs import RunService
 from tests.simulator.checker import Knowledge, require
 from tests.simulator.cluster import Cluster, Machine
@@ -91,6 +92,14 @@ class RunClient:
             self.checker.learn(is_deleted=True)
 
         return self._start_request(machine, delete_run)
+
+    def accept_loss(self, machine: Machine) -> asyncio.Future[str]:
+        async def accept_loss(runs: RunService, before: Knowledge) -> None:
+            with contextlib.suppress(ConflictError):  # the replicas have yet to report the damage
+                await runs.accept_losses(LossAcceptance(run_ids=[self.run_id]))
+                self._cluster.record_event("accepted_loss", self.run_id)
+
+        return self._start_request(machine, accept_loss)
 
     def _start_request(
         self, machine: Machine, operation: Operation, detail: object = ""

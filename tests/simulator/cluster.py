@@ -10,14 +10,15 @@ from dataclasses import dataclass
 
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
 from forkline.metadata.registry import Registry
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.messages import Ping
 from forkline.replication.messages import GetStatus
-from forkline.replication.reconciler import SupersededError
+from forkline.replication.startup import SUPERSEDED_MARKER_PATH
+from forkline.rpc.connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
 from forkline.service.cluster import ClusterService
@@ -28,6 +29,7 @@ from forkline.storage.log import Log
 from tests.simulator.checker import Checker
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import ProcessLoop, Scheduler
+from tests.simulator.host import SimulatedHost
 from tests.simulator.metadata import METADATA_NAME, MetadataServer, SimulatedStore
 from tests.simulator.network import Network, Server, SimulatedTransport
 from tests.simulator.reducers import SimulatedReducer
@@ -69,6 +71,7 @@ class Cluster:
         self.nodes: dict[str, Machine] = {}  # the newest machine of each node that is not removed
         # Each is called once, with the machine on which the named event next occurs.
         self.triggers: dict[str, Callable[[Machine], None]] = {}
+        self.volume_labels: list[str] = []  # of each replica process, by its ID
         self.event_counts: Counter[str] = Counter()
         self.trace_digest = 0
         self._is_verbose = is_verbose
@@ -83,6 +86,17 @@ class Cluster:
         machine = self.nodes[node_name] = Machine(self, node_name, host)
         self.machines.append(machine)
         return machine
+
+    def reinstate_machine(self, machine: "Machine") -> None:
+        """Give the node's name to `machine` as an operator would: first stop all its processes."""
+        self.record_event("reinstated", machine.host)
+        for other in (machine, *machine.list_other_machines()):
+            other.lose_power()
+        volume = machine.file_system.export_volume()
+        volume.files.pop(SUPERSEDED_MARKER_PATH, None)
+        machine.file_system.mount_volume(volume)
+        self.nodes[machine.node_name] = machine
+        machine.start()
 
     def notify(self, event: str, process_name: str) -> None:
         if trigger := self.triggers.pop(event, None):
@@ -116,6 +130,7 @@ class Machine:
         self.replica_name, self.ingress_name = f"{host}.{REPLICA_ROLE}", f"{host}.ingress"
         self.reducer_name = f"{host}.reducer"
         self.file_system = FileSystem(host, cluster.rng)
+        self.kernel = SimulatedHost(self.file_system, cluster.volume_labels)
         self.ingress: Ingress | None = None
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
@@ -134,9 +149,16 @@ class Machine:
         )
 
     def start(self) -> None:
-        """Start whichever process is not running, unless the node has a newer machine."""
-        if self._cluster.nodes.get(self.node_name) is not self:
-            return
+        """Start whichever process is not running.
+
+        On a replaced machine only a supervisor does that, and only once it has begun an epoch.
+        """
+        if self._cluster.nodes.get(self.node_name) is self or (
+            self.node_name in self._cluster.nodes and self.kernel.commit_memory.get_epoch()
+        ):
+            self.start_processes()
+
+    def start_processes(self) -> None:
         if self.replica_loop is None:
             self._cluster.record_event("start", self.host)
             loop = self.replica_loop = self._create_loop(self.replica_name)
@@ -174,10 +196,16 @@ class Machine:
             loop.kill()
             loop.check_tasks()
 
-    def lose_power(self) -> None:
+    def kill_node(self) -> None:
+        """Kill the supervisor and its children. The kernel and its page cache remain."""
         self.kill_reducer()
         self.kill_ingress()
         self.kill_replica()
+        self.kernel.restart_supervisor()
+
+    def lose_power(self) -> None:
+        self.kill_node()
+        self.kernel.reboot()
         self.file_system.lose_power()
 
     def list_loops(self) -> list[ProcessLoop]:
@@ -207,7 +235,7 @@ class Machine:
         """Whether the replica reports that it has nothing left to recover, copy or compare."""
         status = self.get_status()
         return status is not None and not (
-            status.recovering_run_count or status.missing_archive_count or status.is_scrubbing
+            status.recovering_run_count or status.pending_run_count or status.is_scrubbing
         )
 
     def _create_loop(self, name: str) -> ProcessLoop:
@@ -258,7 +286,9 @@ class Machine:
         context, disk = self._create_devices(loop)
         addresses = {REPLICA_ROLE: (self.replica_name, 0)}
         addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
-        node = Node(name=self.node_name, url=self.host, addresses=addresses)
+        node = Node(
+            name=self.node_name, url=self.host, addresses=addresses, protocol_version=WIRE_VERSION
+        )
         log = Log(disk, context.rng, cluster.options.segment_bytes)
 
         @asynccontextmanager
@@ -270,7 +300,9 @@ class Machine:
                 server.is_listening = False  # established connections stay open
 
         try:
-            await run_replica_node(context, node, log, ReducerClient(context), serve, stop)
+            await run_replica_node(
+                context, self.kernel, node, log, ReducerClient(context), serve, stop
+            )
         except Exception as error:
             if loop.is_alive:
                 cluster.controller.call_soon(self._handle_exit, loop, error)
@@ -280,11 +312,20 @@ class Machine:
     def _handle_exit(self, loop: ProcessLoop, error: Exception | None) -> None:
         if error and not self._is_expected_error(error):
             raise AssertionError(f"the replica of {self.host} crashed: {error!r}") from error
-        if loop is self.replica_loop:
+        if loop is self.replica_loop and isinstance(error, SupersededError):
+            self._cluster.record_event("superseded", self.host)
+            self.kill_node()
+            self._cluster.controller.call_later(0.2, self._reinstate_if_current)
+        elif loop is self.replica_loop:
             self._cluster.record_event("failed_exit" if error else "clean_exit", self.host)
             self.kill_replica()
             if error:
                 self._cluster.controller.call_later(0.02, self.start)
+
+    def _reinstate_if_current(self) -> None:
+        """The start of a copy is refused while its original answers."""
+        if self._cluster.nodes.get(self.node_name) is self and self.replica_loop is None:
+            self._cluster.reinstate_machine(self)
 
     def _is_expected_error(self, error: BaseException) -> bool:
         if isinstance(error, ExceptionGroup):

@@ -1,41 +1,142 @@
-"""The fault model for data loss."""
+"""The fault model for data loss: which damage a seed may do, and which refusals it excuses."""
 
+import msgspec
+
+from forkline.batch_sets import BatchSet, add_batch, subtract_batches
+from forkline.errors import CorruptDataError
+from forkline.metadata.model import Stream, decode_value
+from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.disk_history import Checkpoint, DiskHistory, hash_stream_id
+from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.identity import IDENTITY_PATH, Identity
+from forkline.storage.log import Segment
+from forkline.storage.segment import scan_segment
 from tests.simulator.cluster import Cluster, Machine
-from tests.simulator.disk import File
+from tests.simulator.disk import File, Volume
+from tests.simulator.reducers import decode_archive
 
 
 class DamageBudget:
-    """Keeps damaged nodes to a minority of any group.
+    """Allows any damage that the metadata store can prove, and other damage to a minority only.
 
-    Damage lasts until the replica itself reports that it is settled, and for as long as the node's
-    process on a replaced machine still runs.
+    Damage lasts until the replica itself reports that it is settled. An old process that keeps
+    running beside its replacement is no damage.
     """
 
     def __init__(self, cluster: Cluster) -> None:
+        self.allows_majority = False
         self._cluster = cluster
         # By node name: the flipped files. Such a node stays damaged until it has replaced them.
         self._damaged_nodes: dict[str, list[tuple[str, File]]] = {}
+        self._unprovable_names: set[str] = set()
 
-    def try_damage(self, machine: Machine, flipped_path: str | None = None) -> bool:
+    def try_damage(
+        self, machine: Machine, flipped_path: str | None = None, *, is_provable: bool = False
+    ) -> bool:
         """Count `machine` as damaged, unless that would exceed the fault model."""
-        if self._cluster.nodes.get(machine.node_name) is not machine:
+        name = machine.node_name
+        if self._cluster.nodes.get(name) is not machine:
             return False
-        for name in [name for name in self._damaged_nodes if self._is_repaired(name)]:
-            del self._damaged_nodes[name]
-        if len({*self._damaged_nodes, machine.node_name}) > (
-            self._cluster.options.replication_factor // 2
-        ):
-            return False
-        flipped_files = self._damaged_nodes.setdefault(machine.node_name, [])
+        for repaired_name in list(filter(self._is_repaired, self._damaged_nodes)):
+            del self._damaged_nodes[repaired_name]
+            self._unprovable_names.discard(repaired_name)
+        if len({*self._damaged_nodes, name}) > self._cluster.options.replication_factor // 2:
+            if self._unprovable_names or not (is_provable and self.allows_majority):
+                return False
+            self._cluster.record_event("damaged_majority", machine.host)
+        flipped_files = self._damaged_nodes.setdefault(name, [])
         if flipped_path:
             flipped_files.append((flipped_path, machine.file_system.files[flipped_path]))
+        if not is_provable:
+            self._unprovable_names.add(name)
         return True
+
+    def may_hide_damage(self, machine: Machine) -> bool:
+        """Whether a copy of the machine's disk could carry damage that this budget forgets."""
+        return machine.may_be_corrupt or machine.node_name in self._unprovable_names
 
     def _is_repaired(self, node_name: str) -> bool:
         machine = self._cluster.nodes.get(node_name)
         if machine is None or not machine.is_settled():
             return False
-        if any(m.replica_loop for m in machine.list_other_machines()):
-            return False
         files = machine.file_system.files
         return all(files.get(path) is not file for path, file in self._damaged_nodes[node_name])
+
+
+def is_provable_swap(cluster: Cluster, node_name: str, volume: Volume) -> bool:
+    """Whether `volume` differs from the checkpoint of every other volume that ended in a crash."""
+    last = cluster.metadata.entries.get(CHECKPOINTS_PREFIX + node_name)
+    checkpoints = _read_history(cluster, node_name).list_absent_disks()
+    checkpoints += [decode_value(last.value, Checkpoint)] if last else []
+    return all(
+        checkpoint.is_final
+        or _get_label(cluster, checkpoint) == volume.label
+        or not _reaches_checkpoint(volume, checkpoint)
+        for checkpoint in checkpoints
+    )
+
+
+def has_lost_majority(cluster: Cluster, stream: Stream) -> bool:
+    """Whether a majority runs on other volumes than those that last held the stream."""
+    return sum(_has_lost_copy(cluster, n, stream) for n in stream.replicas) >= stream.majority
+
+
+def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
+    """Whether the replicas' volumes hold neither an archive nor all batches of a final stream."""
+    machines = [cluster.nodes[name] for name in stream.replicas if name in cluster.nodes]
+    volumes = [machine.file_system.files for machine in machines]
+    if any(
+        _is_archive(files.get(ArchiveStore(None).get_path(stream.stream_id))) for files in volumes
+    ):
+        return False
+    batches: BatchSet = {}
+    for path, file in (item for files in volumes for item in files.items()):
+        if path.endswith(".segment"):
+            salt = bytes.fromhex(path.removesuffix(".segment").rpartition("-")[2])
+            for entry in scan_segment(salt, file.cached)[0]:
+                if entry.stream_id == stream.stream_id:
+                    add_batch(batches, entry.origin, entry.sequence)
+    return stream.manifest is None or bool(subtract_batches(stream.manifest, batches))
+
+
+def _is_archive(file: File | None) -> bool:
+    try:
+        return file is not None and decode_archive(file.cached) is not None
+    except CorruptDataError:
+        return False
+
+
+def _has_lost_copy(cluster: Cluster, node_name: str, stream: Stream) -> bool:
+    machine = cluster.nodes.get(node_name)
+    if machine is None or machine.may_be_corrupt:
+        return True
+    history = _read_history(cluster, node_name)
+    epoch = history.recovery_epochs.get(hash_stream_id(stream.stream_id), stream.epochs[node_name])
+    return any(
+        span.first_epoch <= epoch <= span.last_epoch
+        and span.absent_disk is not None
+        and _get_label(cluster, span.absent_disk) != machine.file_system.label
+        for span in history.spans
+    )
+
+
+def _read_history(cluster: Cluster, node_name: str) -> DiskHistory:
+    entry = cluster.metadata.entries.get(HISTORIES_PREFIX + node_name)
+    return decode_value(entry.value, DiskHistory) if entry else DiskHistory()
+
+
+def _get_label(cluster: Cluster, checkpoint: Checkpoint) -> str | None:
+    return checkpoint.process and cluster.volume_labels[checkpoint.process.pid]
+
+
+def _reaches_checkpoint(volume: Volume, checkpoint: Checkpoint) -> bool:
+    identity = volume.files.get(IDENTITY_PATH)
+    if not identity or msgspec.json.decode(identity, type=Identity).directory_id != (
+        checkpoint.directory_id
+    ):
+        return False
+    for position in checkpoint.positions:
+        content = volume.files.get(Segment(position.number, position.salt).get_path(), b"")
+        if sum(map(len, scan_segment(position.salt, content))) < position.entry_count:
+            return False
+    return True

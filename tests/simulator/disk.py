@@ -5,7 +5,7 @@ import errno
 import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from tests.simulator.event_loop import ProcessLoop
 
@@ -31,11 +31,19 @@ class File:
     has_failed_sync: bool = False  # the kernel marked the cached pages clean without writing them
 
 
+class Volume(NamedTuple):
+    """A data directory that is not mounted."""
+
+    files: dict[str, bytes]
+    label: str  # tells it from every copy; the production code never sees it
+    inode: str  # a copy of the block device keeps it
+
+
 class FileSystem:
     """The state that outlives processes. Paths are relative to the data directory."""
 
     def __init__(self, name: str, rng: random.Random) -> None:
-        self.name = name
+        self.name = self.label = self.inode = name
         self.files: dict[str, File] = {}
         self.free_bytes = CAPACITY_BYTES
         self.latency_seconds = 0.001
@@ -77,6 +85,13 @@ class FileSystem:
         self._durable_files = {path: File(content, content) for path, content in snapshot.items()}
         self.files = dict(self._durable_files)
         self._unsynced_links.clear()
+
+    def export_volume(self) -> Volume:
+        return Volume(self.take_snapshot(), self.label, self.inode)
+
+    def mount_volume(self, volume: Volume) -> None:
+        self.restore_snapshot(volume.files)
+        self.label, self.inode = volume.label, volume.inode
 
     def flip_bit(self, path: str) -> None:
         """Flip one bit of a nonzero byte, so that page padding does not absorb most flips."""

@@ -2,13 +2,15 @@
 
 import asyncio
 import errno
+import functools
+import itertools
 from collections.abc import Awaitable, Callable, Iterable
 
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.service.cluster import ClusterService
 from tests.simulator.cluster import RESERVED_DISK_BYTES, Cluster, Machine
-from tests.simulator.damage import DamageBudget
-from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted
+from tests.simulator.damage import DamageBudget, is_provable_swap
+from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
 from tests.simulator.workload import Workload
@@ -26,12 +28,17 @@ class FaultInjector:
         self._rng = cluster.rng
         self._controller = cluster.controller
         self._budget = DamageBudget(cluster)
+        self._budget.allows_majority = self._rng.random() < 0.4
         self._is_active = True
+        self._label_numbers = itertools.count()
+        self._reversals: list[Callable[[], None]] = []  # each brings back a volume or a machine
         self._snapshots: dict[str, list[dict[str, bytes]]] = {}  # by host
 
     def heal(self) -> None:
         """End every fault. Flipped bits remain."""
         cluster, network = self._cluster, self._cluster.network
+        while self._reversals and self._rng.random() < 0.8:
+            self._reversals.pop()()
         cluster.record_event("heal")
         self._is_active = False
         cluster.triggers.clear()
@@ -48,10 +55,11 @@ class FaultInjector:
 
     def take_snapshot(self, machine: Machine) -> None:
         """Remember a state to which `roll_back_disk` may return."""
-        self._snapshots.setdefault(machine.host, []).append(machine.file_system.take_snapshot())
+        if not self._budget.may_hide_damage(machine):
+            self._snapshots.setdefault(machine.host, []).append(machine.file_system.take_snapshot())
 
     def kill_process(self, machine: Machine) -> None:
-        self._rng.choice((machine.kill_ingress, machine.kill_replica, machine.kill_replica))()
+        self._rng.choice((machine.kill_ingress, machine.kill_replica, machine.kill_node))()
         self._restart_later(machine)
 
     def kill_reducer(self, machine: Machine) -> None:
@@ -106,6 +114,18 @@ class FaultInjector:
     def roll_back_disk(self, machine: Machine) -> None:
         self._restore_disk(machine, self._rng.choice(self._snapshots.get(machine.host) or [{}]))
 
+    def remove_segment(self, machine: Machine) -> None:
+        files = machine.file_system.take_snapshot()
+        paths = [path for path in files if path.endswith(".segment")]
+        if paths and not self._budget.may_hide_damage(machine):
+            del files[self._rng.choice(paths)]
+            self._restore_disk(machine, files)
+
+    def revert_damage(self, _: Machine) -> None:
+        """Bring back a volume or a machine that an earlier fault has displaced."""
+        if self._reversals:
+            self._reversals.pop(self._rng.randrange(len(self._reversals)))()
+
     def flip_bit(self, machine: Machine) -> None:
         files = machine.file_system.files
         paths = [path for path, file in files.items() if "/" in path and file.durable]
@@ -116,10 +136,15 @@ class FaultInjector:
 
     def replace_machine(self, machine: Machine) -> None:
         """Start the node on a new machine, although the old one may still be running."""
-        if self._budget.try_damage(machine):
-            self._cluster.record_event("replaced", machine.host)
-            self.block([machine.replica_name], [METADATA_NAME], self.draw_duration(2))
-            self._cluster.add_machine(machine.node_name).start()
+        self._start_successor(machine, self._create_volume({}), is_provable=True)
+
+    def clone_machine(self, machine: Machine) -> None:
+        """Like `replace_machine`, on a copy of the files or of the block device."""
+        if not self._budget.may_hide_damage(machine):
+            file_system = machine.file_system
+            inode = self._rng.choice((None, file_system.inode))
+            volume = self._create_volume(file_system.take_snapshot(), inode)
+            self._start_successor(machine, volume, is_provable=inode is None)
 
     def block_links(self, machine: Machine) -> None:
         """Cut or delay one direction between a process and some others."""
@@ -189,11 +214,52 @@ class FaultInjector:
     def _restart_later(self, machine: Machine) -> None:
         self._controller.call_later(self._rng.random() ** 4, machine.start)
 
+    def _create_volume(self, files: dict[str, bytes], inode: str | None = None) -> Volume:
+        label = f"volume {next(self._label_numbers)}"
+        return Volume(files, label, inode or label)
+
     def _restore_disk(self, machine: Machine, snapshot: dict[str, bytes]) -> None:
-        if self._budget.try_damage(machine):
-            self._cluster.record_event("rolled_back" if snapshot else "wiped", machine.host)
-            self.cut_power(machine)
-            machine.file_system.restore_snapshot(snapshot)
+        inode = self._rng.choice((None, machine.file_system.inode))
+        event = "rolled_back" if snapshot else "wiped"
+        self._swap_volume(machine, self._create_volume(snapshot, inode), event)
+
+    def _swap_volume(self, machine: Machine, volume: Volume, event: str) -> None:
+        is_reversible = not self._budget.may_hide_damage(machine)
+        is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
+        if not self._budget.try_damage(machine, is_provable=is_provable):
+            return
+        self._cluster.record_event(event, machine.host)
+        self._rng.choice((machine.lose_power, machine.kill_node))()
+        self._restart_later(machine)
+        if is_reversible:
+            original = machine.file_system.export_volume()
+            reversal = functools.partial(self._swap_volume, machine, original, "volume_returned")
+            self._reversals.append(reversal)
+        machine.file_system.mount_volume(volume)
+
+    def _start_successor(self, machine: Machine, volume: Volume, *, is_provable: bool) -> None:
+        is_reversible = not self._budget.may_hide_damage(machine)
+        if not self._budget.try_damage(machine, is_provable=is_provable):
+            return
+        self._cluster.record_event("cloned" if volume.files else "replaced", machine.host)
+        if not machine.kernel.commit_memory.get_epoch():  # it could take the name back, once
+            machine.kill_node()
+        successor = self._cluster.add_machine(machine.node_name)
+        successor.file_system.mount_volume(volume)
+        duration_seconds = self.draw_duration(2)
+        self.block([machine.replica_name], [METADATA_NAME], duration_seconds)
+        if self._rng.random() < 0.8:
+            self.block([successor.replica_name], [machine.replica_name], duration_seconds)
+        successor.start()
+        if is_reversible:
+            self._reversals.append(functools.partial(self._return_to_machine, machine))
+
+    def _return_to_machine(self, machine: Machine) -> None:
+        current = self._cluster.nodes.get(machine.node_name)
+        volume = machine.file_system.export_volume()
+        is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
+        if current and self._budget.try_damage(current, is_provable=is_provable):
+            self._cluster.reinstate_machine(machine)
 
     def _set_temporarily(self, target: object, name: str, value: float, normal: float) -> None:
         setattr(target, name, value)

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from forkline.batch_sets import unite_batches
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
-from forkline.replication import reader, repair
+from forkline.replication import checkpoints, disk_history, reader, repair, startup
 from forkline.replication.archiver import Archiver
+from forkline.replication.disk_history import Trust
 from forkline.replication.messages import ListBatches, Listing
 from forkline.replication.quorum import Epochs
 from forkline.replication.reducers import Selection
@@ -22,7 +23,9 @@ from forkline.service import lifecycle
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
 from forkline.storage.log import Log
+from forkline.storage.positions import CommitMemory
 from tests.simulator.disk import SimulatedDisk
+from tests.simulator.host import SimulatedHost
 
 Patch = AbstractContextManager[object]
 
@@ -66,7 +69,7 @@ def skip_directory_fsync() -> Patch:
 @register_bug
 def replay_without_checksums() -> Patch:
     def scan_segment(salt, content):
-        return [entry for table in segment._find_tables(salt, content) for entry in table], 0
+        return [entry for table in segment._find_tables(salt, content) for entry in table], []
 
     return mock.patch("forkline.storage.log.scan_segment", scan_segment)
 
@@ -139,34 +142,131 @@ def count_superseded_epoch() -> Patch:
 
 @register_bug
 def skip_recovery() -> Patch:
-    def initialize(original, table, node, intact_since_epoch, caught_up_ids):
-        original(table, node, 0, caught_up_ids)
-
-    return wrap_method(StreamTable, "__init__", initialize)
+    return mock.patch.object(StreamTable, "get_trust", return_value=Trust.INTACT)
 
 
 @register_bug
 def recover_from_one_peer() -> Patch:
-    return mock.patch.object(repair, "can_recover_from", lambda _, items, peers: bool(items))
+    def find_obstacle(original, stream, items, *arguments):
+        return None if items else original(stream, items, *arguments)
+
+    return wrap_method(repair, "find_obstacle", find_obstacle)
 
 
 @register_bug
-def trust_any_shutdown_marker() -> Patch:
-    return mock.patch.object(Log, "compute_fingerprint", return_value=b"")
+def recover_from_damaged_majority() -> Patch:
+    def find_obstacle(original, stream, items, peers, lost_nodes):
+        return None if peers <= items.keys() else original(stream, items, peers, lost_nodes)
+
+    return wrap_method(repair, "find_obstacle", find_obstacle)
+
+
+@register_bug
+def ignore_checkpoint_positions() -> Patch:
+    return mock.patch.object(startup, "find_lost_entries", return_value=[])
+
+
+@register_bug
+def ignore_lost_batches() -> Patch:
+    def find_lost_entries(original, *arguments):
+        return None if original(*arguments) is None else []
+
+    return wrap_method(startup, "find_lost_entries", find_lost_entries)
+
+
+@register_bug
+def ignore_commit_memory() -> Patch:
+    return mock.patch.object(CommitMemory, "list_positions", return_value=[])
+
+
+@register_bug
+def skip_checkpoints() -> Patch:
+    return mock.patch.object(Log, "_record_position", _record_without_notice)
+
+
+def _record_without_notice(log, position):
+    log.positions[position.number] = position
+
+
+@register_bug
+def recycle_before_checkpoint() -> Patch:
+    async def release_segment(original, log, segment):
+        await original(log, segment)
+        await log.recycle_segments([segment])
+
+    return wrap_method(Log, "release_segment", release_segment)
+
+
+@register_bug
+def trust_a_copy_beside_its_original() -> Patch:
+    def identify_process(original, host):
+        return replace(original(host), directory_inode="")
+
+    return wrap_method(SimulatedHost, "identify_process", identify_process)
+
+
+@register_bug
+def forget_absent_disks() -> Patch:
+    def limit_spans(spans):
+        return [span for span in spans if span.absent_disk is None]
+
+    return mock.patch.object(disk_history, "_limit_spans", limit_spans)
+
+
+@register_bug
+def keep_recoveries_in_memory() -> Patch:
+    def encode_writes(original, node_name, checkpoint, history):
+        return original(node_name, checkpoint, None)
+
+    return wrap_method(checkpoints, "encode_writes", encode_writes)
+
+
+@register_bug
+def compact_a_damaged_log() -> Patch:
+    async def compact(original, store, *, may_copy, first_number):
+        await original(store, may_copy=may_copy)
+
+    return wrap_method(batch_store.BatchStore, "compact", compact)
+
+
+@register_bug
+def hide_accepted_loss() -> Patch:
+    async def build_listing(original, replica, stream):
+        return replace(await original(replica, stream), accepted_losses={})
+
+    return wrap_method(Replica, "_build_listing", build_listing)
+
+
+@register_bug
+def seal_without_reading_epochs() -> Patch:
+    return mock.patch.object(lifecycle.Lifecycle, "_read_epochs", do_nothing)
+
+
+@register_bug
+def count_superseded_survey() -> Patch:
+    async def survey_peers(original, repairer, streams):
+        repairer._replica.epochs.is_current = lambda *_: True
+        return await original(repairer, streams)
+
+    return wrap_method(repair.Repairer, "_survey_peers", survey_peers)
+
+
+@register_bug
+def take_the_name_back() -> Patch:
+    return mock.patch.object(startup._Start, "_require_free_name", do_nothing)
+
+
+@register_bug
+def count_refusal_as_confirmation() -> Patch:
+    async def append(original, replica, request):
+        return replace(await original(replica, request), refusals={})
+
+    return wrap_method(Replica, "append", append)
 
 
 @register_bug
 def confirm_beside_old_process() -> Patch:
     return mock.patch.object(StreamTable, "may_confirm", return_value=True)
-
-
-@register_bug
-def recover_without_fences() -> Patch:
-    async def answer_survey(original, replica, request):
-        items = await original(replica, request)
-        return {stream_id: replace(item, is_fenced=False) for stream_id, item in items.items()}
-
-    return wrap_method(Replica, "answer_survey", answer_survey)
 
 
 @register_bug

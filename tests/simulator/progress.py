@@ -12,6 +12,7 @@ from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.damage import has_lost_majority, is_destroyed
 from tests.simulator.disk import get_directory
 from tests.simulator.reducers import count_records, create_record, decode_archive
 
@@ -44,6 +45,24 @@ async def complete_membership_changes(cluster: Cluster, removed_names: list[str]
     require(False, f"no progress: cannot remove {unremoved}")
 
 
+async def give_up_lost_data(cluster: Cluster, clients: list[RunClient]) -> None:
+    """Act as the operator until cancelled, but only where damage to a majority is still there."""
+    # docs/operations.md requires this before a loss is accepted.
+    for machine in cluster.machines:
+        if cluster.nodes.get(machine.node_name) is not machine:
+            machine.lose_power()
+    while True:
+        await asyncio.sleep(0.3)
+        for client in clients:
+            run, machine = client.checker.stored, cluster.rng.choice(list(cluster.nodes.values()))
+            streams = run.streams if run and not run.is_deleted else ()
+            if any(s.is_final and is_destroyed(cluster, s) for s in streams):
+                cluster.record_event("destroyed_run", client.run_id)
+                await client.delete_run(machine)
+            elif any(not s.is_final and has_lost_majority(cluster, s) for s in streams):
+                await client.accept_loss(machine)
+
+
 async def scrub_flipped_disks(cluster: Cluster) -> None:
     """Only a scrub finds damage in an archive that no client reads."""
     machines = cluster.nodes.values()
@@ -56,10 +75,8 @@ async def finish_run(cluster: Cluster, client: RunClient) -> None:
     """Create and seal the run if the workload did not."""
     checker = client.checker
     await _repeat_request(cluster, client, client.create_run)
-    if client.config.auto_seal and checker.is_complete(checker.known.records):
-        await wait_until_resolved(
-            lambda: "auto_seal" if checker.stored.state in ("open", "sealing") else None
-        )
+    if client.config.auto_seal:
+        await wait_until_resolved(lambda: "auto_seal" if checker.is_due_for_seal() else None)
     record = create_record(client.run_id, 2**32)
     await _repeat_request(cluster, client, lambda machine: client.submit(machine, [record]))
     await _repeat_request(cluster, client, lambda machine: client.seal(machine, True))
@@ -70,7 +87,9 @@ async def read_run(cluster: Cluster, client: RunClient) -> None:
     for request in (
         lambda machine: client.get_result(machine, include_record_ids=True),
         lambda machine: client.export_records(machine, late=True),
-        lambda machine: client.submit(machine, sorted(client.checker.known.records)),
+        lambda machine: client.submit(
+            machine, sorted(client.checker.known.records - client.checker.forfeited)
+        ),
     ):
         was_deleted = client.checker.stored.is_deleted
         outcome = await _repeat_request(cluster, client, request)

@@ -34,6 +34,7 @@ class Document(msgspec.Struct):
     worker_count: int
     record_set_digest: str
     records: list[bytes]  # what the statistics would cover
+    lost_disks: list[str]
     record_ids: list[str] | None = None
 
 
@@ -103,7 +104,10 @@ class SimulatedReducer:
     async def compute_document(self, request: messages.ComputeDocument) -> bytes:
         records = await self._read_records(request.selection)
         counts = msgspec.structs.asdict(count_records(records))
-        return msgspec.json.encode({"state": request.state, **counts, "records": records})
+        lost_disks = sorted(request.selection.stream.accepted_losses)
+        return msgspec.json.encode(
+            {"state": request.state, **counts, "records": records, "lost_disks": lost_disks}
+        )
 
     async def list_record_ids(self, request: messages.ListRecordIds) -> bytes:
         return b"".join(list_record_ids(await self._read_records(request.selection)))

@@ -133,8 +133,35 @@ class FaultSchedule:
     def replace_behind_partition(self, _: Machine) -> None:
         """Replace a machine that is running, and that still reaches some of its peers."""
         _, (replaced, *others) = self._choose_group()
-        self._faults.replace_machine(replaced)
-        old_side = [replaced, *others[: len(others) // 2]]
+        self._replace_and_split([replaced], others[: len(others) // 2])
+
+    def replace_majority(self, _: Machine) -> None:
+        """Replace a majority whose old processes still reach each other."""
+        _, group = self._choose_group()
+        self._replace_and_split(group[: len(group) // 2 + 1], [])
+
+    def damage_majority(self, _: Machine) -> None:
+        """Acknowledge a batch on a bare majority, damage all its holders, and perhaps undo that."""
+        client, group = self._choose_group()
+        faults, writer = self._faults, self._workload.choose_machine()
+        holders, others = group[: len(group) // 2 + 1], group[len(group) // 2 + 1 :]
+        kinds = (faults.wipe_disk, faults.roll_back_disk, faults.roll_back_stopped)
+        kinds += (faults.remove_segment,)
+        self._block_appends(writer, others)
+        self._block_requests(others, "reply Survey", 0.5)
+
+        def damage_holders(_: object) -> None:
+            for holder in holders:
+                faults.inject_later(0.05, self._rng.choice(kinds), holder)
+                if self._rng.random() < 0.5:
+                    self._call_later(0.6, faults.inject, faults.revert_damage, holder)
+
+        self._workload.submit_records(client, writer).add_done_callback(damage_holders)
+
+    def _replace_and_split(self, replaced: list[Machine], uninformed: list[Machine]) -> None:
+        for machine in replaced:
+            self._rng.choice((self._faults.replace_machine, self._faults.clone_machine))(machine)
+        old_side = replaced + uninformed
         new_side = [machine for machine in self._cluster.machines if machine not in old_side]
         self._faults.split(old_side, new_side, 1.0)
 
@@ -145,6 +172,7 @@ class FaultSchedule:
             *(f.stop_cleanly, f.pause),
             *(f.interrupt_write, f.fail_write, f.slow_disk, f.fill_disk),
             *(f.wipe_disk, f.roll_back_disk, f.roll_back_stopped, f.flip_bit, f.replace_machine),
+            *(f.remove_segment, f.clone_machine, f.revert_damage),
             *(f.block_links, f.split_network, f.block_metadata),
             *(f.drain_node, f.remove_node, f.start_scrub),
         ]
@@ -154,6 +182,7 @@ class FaultSchedule:
             *(self.wipe_during_append, self.abandon_append, self.race_seals_unevenly),
             *(self.cut_power_after_acknowledgement, self.damage_after_acknowledgement),
             *(self.restart_after_fence, self.replace_behind_partition),
+            *(self.damage_majority, self.replace_majority),
         ]
 
     def _choose_group(self) -> tuple[RunClient, list[Machine]]:

@@ -58,7 +58,7 @@ class Script:
         return self.block("Survey", sources=list(sources))
 
     async def restart(self, machine: Machine, *, wipe: bool = False) -> None:
-        machine.lose_power()
+        machine.kill_node()
         if wipe:
             machine.file_system.restore_snapshot({})
         machine.start()

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
 from forkline.reduce import client, liveness, local_storage
-from forkline.replication import archiver, reconciler, repair, replica
+from forkline.replication import archiver, checkpoints, reconciler, repair, replica, startup
 from forkline.service import maintenance, replica_node, runs, submissions
 from forkline.storage import batch_store, log
 from tests.simulator import progress
@@ -30,6 +30,7 @@ SHORT_DELAYS = {
     (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
     (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
     (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
+    (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
     (log, "SPARE_LIFETIME_SECONDS"): 1.0,
     (maintenance, "LATE_STREAM_SECONDS"): 0.2,
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,
@@ -38,6 +39,7 @@ SHORT_DELAYS = {
     (repair, "SURVEY_TIMEOUT_SECONDS"): 0.3,
     (replica, "FETCH_TIMEOUT_SECONDS"): 0.4,
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
+    (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
 }
 CLUSTER_SHAPES = ((3, 3), (3, 3), (3, 3), (4, 3), (5, 3), (5, 5), (5, 5), (6, 5))
 
@@ -102,6 +104,8 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     injection.cancel()
     faults.heal()
     await progress.complete_membership_changes(cluster, faults.removed_names)
+    if cluster.event_counts["damaged_majority"]:
+        cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in workload.clients))
     await progress.scrub_flipped_disks(cluster)
     await progress.wait_until_resolved(lambda: progress.find_unfinished_work(cluster))

@@ -237,7 +237,7 @@ def test_wiped_replica_is_silent_until_it_has_heard_from_both_peers(bug_name):
     check_race(steps, bug_name)
 
 
-def test_shutdown_marker_does_not_vouch_for_an_older_disk():
+def test_final_checkpoint_does_not_vouch_for_an_older_disk():
     async def steps(script):
         a, b, c = script.list_replicas()
         snapshot = a.file_system.take_snapshot()
@@ -251,7 +251,7 @@ def test_shutdown_marker_does_not_vouch_for_an_older_disk():
         script.block("ListBatches", targets=[c])
         assert await script.client.get_result(b) == "ok"
 
-    check_race(steps, "trust_any_shutdown_marker")
+    check_race(steps, "ignore_checkpoint_positions")
 
 
 def test_clean_restart_serves_reads_while_a_peer_is_down():
@@ -271,7 +271,8 @@ def test_crashed_replica_acknowledges_while_a_peer_is_down():
     async def steps(script):
         a, b, c = script.list_replicas()
         c.lose_power()
-        await script.restart(a)
+        a.kill_node()
+        a.start()
         assert await script.client.submit(b, [RECORD]) == "ok"
         c.start()
 
@@ -295,7 +296,7 @@ def test_replacement_and_old_process_cannot_form_two_majorities():
     check_race(steps, "confirm_beside_old_process")
 
 
-def test_replacement_inherits_a_fence_that_its_old_process_confirmed():
+def test_seal_does_not_count_the_fence_of_a_superseded_process():
     async def steps(script):
         old, b, c = script.list_replicas()
         new = script.cluster.add_machine(old.node_name)
@@ -309,13 +310,14 @@ def test_replacement_inherits_a_fence_that_its_old_process_confirmed():
         await wait_one_step()
         script.block("reply list", targets=[new])
         script.block(None, sources=[c], targets=[b])
-        assert await script.client.seal(c) == "ok"
+        seal = script.client.seal(c)
+        await asyncio.sleep(0.2)
         script.unblock(recovery)
         await asyncio.sleep(0.5)
         script.unblock(*script.cluster.network.blockages)
-        assert await submission == "run_sealed"
+        await asyncio.gather(seal, submission)
 
-    check_race(steps, "recover_without_fences")
+    check_race(steps, "seal_without_reading_epochs")
 
 
 def test_replica_recovers_after_its_peer_was_removed():

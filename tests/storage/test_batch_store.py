@@ -70,6 +70,8 @@ def test_compaction_copies_an_open_stream_forward_and_frees_the_rest(tmp_path, m
             mixed_paths = set(tmp_path.glob("log/*"))
             store.drop_stream("sealed#0")
             await store.compact(may_copy=True)
+            assert all(path.exists() for path in mixed_paths)
+            await store.log.recycle_segments(store.log.released_segments.copy())
             await store.log.remove_spares(is_urgent=True)
             assert await read_all(store, "open#0") == kept
             assert mixed_paths

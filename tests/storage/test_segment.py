@@ -30,7 +30,7 @@ def test_truncation_at_every_offset_keeps_the_complete_commits():
     content, entries, ends = build_segment([b"first", b"second", b"third"])
     for size in range(len(content) + 1):
         expected = [entry for entry, end in zip(entries, ends, strict=True) if end <= size]
-        assert scan_segment(SALT, content[:size]) == (expected, 0)
+        assert scan_segment(SALT, content[:size]) == (expected, [])
 
 
 def test_a_flipped_bit_at_every_offset_loses_only_its_commit():
@@ -46,7 +46,7 @@ def test_a_flipped_bit_at_every_offset_loses_only_its_commit():
 def test_previous_content_of_a_recycled_file_is_ignored():
     previous, _, _ = build_segment([b"old"] * 5, salt=b"old salt")
     content, entries, _ = build_segment([b"new"])
-    assert scan_segment(SALT, content + previous[len(content) :]) == (entries, 0)
+    assert scan_segment(SALT, content + previous[len(content) :]) == (entries, [])
 
 
 def test_any_damage_invalidates_an_index():
@@ -64,4 +64,4 @@ def test_any_damage_invalidates_an_index():
 @settings(derandomize=True)
 @given(st.lists(st.binary(max_size=40) | st.just(SALT)))
 def test_arbitrary_bytes_hold_no_batch(pieces):
-    assert scan_segment(SALT, b"".join(pieces)) == ([], 0)
+    assert scan_segment(SALT, b"".join(pieces)) == ([], [])

@@ -24,7 +24,7 @@ from forkline.cli import (
 from forkline.cli.exit_codes import ExitCode, get_exit_code
 from forkline.cli.options import expand_option_groups
 from forkline.cli.text import print_notice
-from forkline.errors import ForklineError, UnauthenticatedError, UnreachableError
+from forkline.errors import ForklineError, SupersededError, UnauthenticatedError, UnreachableError
 
 HINTS: dict[type[Exception], str] = {
     UnreachableError: "set --url or FORKLINE_URL, or start nodes with `forkline cluster up`",
@@ -42,7 +42,7 @@ def _build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer
         context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100},
     )
     for name, command in commands.items():
-        group.command(name)(expand_option_groups(command))
+        group.command(name.replace("_", "-"))(expand_option_groups(command))
     return group
 
 
@@ -120,6 +120,9 @@ def main(arguments: list[str] | None = None) -> None:
         if hint := HINTS.get(type(error)):
             print_notice(hint, "hint")
         sys.exit(get_exit_code(error))
+    except SupersededError as error:
+        print_notice(str(error), "error")
+        sys.exit(ExitCode.SUPERSEDED)
     except Exception:
         sys.excepthook(*sys.exc_info())
         sys.exit(ExitCode.UNEXPECTED)

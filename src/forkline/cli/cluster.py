@@ -13,7 +13,7 @@ NodeName = Annotated[str, typer.Argument(metavar="NODE", help="The node's name."
 
 
 def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
-    """Show every node. Exits with 1 unless all nodes and the metadata store are ready."""
+    """Show every node. Exits with 1 unless all are ready and hold all their archives."""
     from forkline.cli.cluster_views import render_cluster
     from forkline.cli.terminal import print_sections
 
@@ -23,7 +23,8 @@ def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
         print_json(status)
     else:
         print_sections(*render_cluster(status))
-    if not (status.is_metadata_available and all(node.state == "ready" for node in status.nodes)):
+    is_ready = status.is_metadata_available and all(node.state == "ready" for node in status.nodes)
+    if status.problems or not is_ready:
         raise typer.Exit(ExitCode.CHECK_FAILED)
 
 

@@ -43,6 +43,7 @@ def render_run(run: RunInfo) -> RenderableType:
         "Created": f"{_format_time(run.created_at)} UTC",
         "Sealed": f"{_format_time(run.sealed_at)} UTC" if run.sealed_at else "",
         "Nodes": ", ".join(run.nodes),
+        "Lost disks": ", ".join(run.lost_disks),
     }
     return build_table(["", ""], [(name, value) for name, value in fields.items() if value])
 
@@ -56,7 +57,8 @@ def render_cluster(status: ClusterStatus) -> list[RenderableType]:
         f"{status.replication_factor}, metadata store "
         f"{'available' if status.is_metadata_available else 'UNAVAILABLE'}"
     )
-    return [build_table(headers, map(_build_node_row, status.nodes)), summary]
+    problems = [build_text(problem, "bold red") for problem in status.problems]
+    return [build_table(headers, map(_build_node_row, status.nodes)), summary, *problems]
 
 
 def _build_node_row(node: NodeStatus) -> list[Cell]:
@@ -73,7 +75,7 @@ def _build_node_row(node: NodeStatus) -> list[Cell]:
         notes += ["scrubbing"] if replica.is_scrubbing else []
         counts = {
             "runs recovering": replica.recovering_run_count,
-            "archives pending": replica.missing_archive_count,
+            "archives missing": replica.missing_archive_count,
             "checksum failures": replica.corruption_count,
         }
         notes += [f"{name}: {count:,}" for name, count in counts.items() if count]

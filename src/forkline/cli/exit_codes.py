@@ -13,6 +13,7 @@ class ExitCode(IntEnum):
     WRONG_STATE = 4
     ACCESS_DENIED = 5
     UNAVAILABLE = 6
+    SUPERSEDED = 69  # of `forkline node`; deploy/forkline.service does not restart after it
     UNEXPECTED = 70  # not Python's 1, which a CI job would read as a failed check
 
 

@@ -14,7 +14,7 @@ T = TypeVar("T")
 
 
 class ShutdownMarker(msgspec.Struct, frozen=True):
-    """Proof that a node stopped cleanly, valid only for a log with this fingerprint."""
+    """Proof that a node of 0.1.0 stopped cleanly, valid only for a log with this fingerprint."""
 
     log_fingerprint: bytes
     intact_since_epoch: int
@@ -28,8 +28,9 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     addresses: dict[str, tuple[str, int]] = {}  # by role: replica, archiver, reducer-0, ...
     epoch: int = 0  # increases at every start of the replica
     directory_id: str = ""
-    # The first epoch with this `url` and `directory_id`. An earlier epoch's process may still run.
-    moved_in_epoch: int = 0
+    # Other disks ran the epochs before this one. 0 once the node has recovered their streams.
+    damaged_before_epoch: int = 0
+    protocol_version: int = 1  # the `WIRE_VERSION` of its processes
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"
     shutdown_marker: ShutdownMarker | None = None
@@ -49,6 +50,8 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     state: Literal["open", "fenced", "closed", "archived"] = "open"
     manifest: BatchSet | None = None
     record_set_digest: str | None = None
+    # The nodes whose earlier disks an operator gave up, with their epochs at that time.
+    accepted_losses: dict[str, int] = {}
     # A store revision at which the stream existed in this state. Set on read, not stored.
     revision: int = 0
 
@@ -122,7 +125,7 @@ def get_run_id(stream_id: str) -> str:
     return stream_id.partition("#")[0]
 
 
-def encode_value(value: Node | Run) -> bytes:
+def encode_value(value: msgspec.Struct) -> bytes:
     return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
 
 

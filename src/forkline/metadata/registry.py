@@ -6,12 +6,13 @@ Keys, under one prefix:
     placement             empty; its revision changes whenever a run is created
     membership            empty; its revision changes whenever a node is drained or removed
     nodes/NAME
+    checkpoints/NAME      and disks/NAME: see `forkline.replication.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs
     notices/NAME/RUN_ID   the run became inactive, and node NAME has yet to act on it
 """
 
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Mapping
 
 from msgspec.structs import replace
 
@@ -47,14 +48,25 @@ class Registry:
         snapshot = await self.store.list_prefix(NODES_PREFIX)
         return [decode_value(entry.value, Node) for entry in snapshot.entries]
 
+    async def read_node(self, name: str) -> tuple[Node | None, int]:
+        """Return the node and the revision of its entry."""
+        entry = await self.store.get(NODES_PREFIX + name)
+        return (decode_value(entry.value, Node), entry.revision) if entry else (None, 0)
+
+    async def commit_node(
+        self, node: Node, revision: int, conditions: Mapping[str, int], writes: Mapping[str, bytes]
+    ) -> bool:
+        """Store `node` and `writes`, if its entry has `revision` and `conditions` hold."""
+        key = NODES_PREFIX + node.name
+        expected = {key: revision, **conditions}
+        return bool(await self.store.commit(expected, {key: encode_value(node), **writes}))
+
     async def modify_node(self, name: str, change: Callable[[Node | None], Node]) -> Node:
         """Apply `change` atomically. It may be called, and take effect, more than once."""
-        key = NODES_PREFIX + name
         while True:
-            entry = await self.store.get(key)
-            node = change(decode_value(entry.value, Node) if entry else None)
-            expected = {key: entry.revision if entry else 0}
-            if await self.store.commit(expected, {key: encode_value(node)}):
+            previous, revision = await self.read_node(name)
+            node = change(previous)
+            if await self.commit_node(node, revision, {}, {}):
                 return node
 
     async def modify_membership(self, change: Callable[[dict[str, Node]], Node]) -> None:

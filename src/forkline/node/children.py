@@ -8,13 +8,14 @@ import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from forkline.errors import ConfigurationError
+from forkline.errors import ConfigurationError, SupersededError
 from forkline.node.linux import exit_with_parent, set_process_name
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 # Children block the termination signals and stop on this one. A SIGTERM or Ctrl-C sent to the
 # whole process group therefore still stops them in order.
 STOP_SIGNAL = signal.SIGUSR1
+SUPERSEDED_EXIT_CODE = os.EX_NOPERM
 MIN_RESTART_DELAY_SECONDS = 0.05
 MAX_RESTART_DELAY_SECONDS = 5.0
 STABLE_UPTIME_SECONDS = 10.0  # a child that ran this long restarts with the minimum delay
@@ -108,6 +109,9 @@ class ChildGroup:
                     sibling.listener.close()
             child.run()
             exit_code = 0
+        except SupersededError as error:
+            logger.error("%s", error)
+            exit_code = SUPERSEDED_EXIT_CODE
         except ConfigurationError as error:
             logger.error("%s", error)
             exit_code = os.EX_CONFIG
@@ -124,6 +128,8 @@ def _wait_for_signal(signals: set[signal.Signals], deadline: float) -> bool:
 
 
 def _schedule_restart(child: Child, exit_code: int) -> None:
+    if exit_code == SUPERSEDED_EXIT_CODE:
+        raise SupersededError("another process has this node's name; see the error above")
     if exit_code == os.EX_CONFIG:
         raise ConfigurationError(f"the {child.role} process cannot start; see the error above")
     now = time.monotonic()

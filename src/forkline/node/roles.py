@@ -15,6 +15,7 @@ from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging
 from forkline.node.children import STOP_SIGNAL, Child
+from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.reduce.process import run_archiver, run_reducer
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
@@ -54,7 +55,9 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     def create_child(role: str, listener: socket.socket, main: Main) -> Child:
         return Child(role, listener, partial(_run_role, settings, role, listener, main))
 
-    replica_main = partial(run_replica, addresses=addresses)
+    replica_main = partial(
+        run_replica, addresses=addresses, host=LinuxHost(settings.data_directory)
+    )
     return [
         [create_child(REPLICA_ROLE, peer_listeners[REPLICA_ROLE], replica_main)],
         [create_child(role, peer_listeners[role], main) for role, main in background_mains.items()],

@@ -38,6 +38,7 @@ def run_node(settings: NodeSettings) -> None:
     Raises:
         ConfigurationError: A setting is invalid, a port is in use, or the data directory is in
             use or belongs to another node.
+        SupersededError: Another process has the node's name.
     """
     validate_settings(settings)
     _prepare_process(settings)

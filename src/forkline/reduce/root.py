@@ -133,6 +133,7 @@ class Root:
             run_id=selection.run_id,
             state=request.state,
             expected_workers=selection.config.expected_workers,
+            lost_disks=tuple(sorted(selection.stream.accepted_losses)),
             is_incomplete=bool(progress.count_missing_workers(selection.config)),
             missing_worker_count=missing_count,
         )

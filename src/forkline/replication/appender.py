@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -134,38 +134,77 @@ class Appender:
         self, queue: _GroupQueue, grouped: dict[StreamWriter, list[Submission]]
     ) -> None:
         try:
-            fenced_ids = await self._replicate(grouped)
+            batches = {writer: self._build_batch(writer, grouped[writer]) for writer in grouped}
+            replies = await self._replicate(batches, grouped.values())
         except Exception as error:
             for submissions in grouped.values():
                 self._on_done(submissions, error)
         else:
             for writer, submissions in grouped.items():
-                if writer.stream.stream_id in fenced_ids:
-                    self._on_fenced(writer.stream, submissions)
+                if any(writer.stream.stream_id in reply.refusals for reply in replies.values()):
+                    self._tasks.start(
+                        self._send_alone(writer, batches[writer], submissions, replies)
+                    )
                 else:
-                    self._on_done(submissions, None)
+                    self._report_outcome(writer.stream, submissions, replies)
         queue.in_flight_count -= 1
         if not queue.is_scheduled:
             self._schedule(queue)
 
-    async def _replicate(self, grouped: dict[StreamWriter, list[Submission]]) -> set[str]:
-        """Return the IDs of the streams that a replica in the quorum has fenced."""
-        batches = []
+    async def _send_alone(
+        self,
+        writer: StreamWriter,
+        batch: Batch,
+        submissions: list[Submission],
+        replies: dict[str, AppendReply],
+    ) -> None:
+        """Complete the quorum of a stream that a replica refused, without delaying the others."""
+
+        def get_refusal(reply: AppendReply) -> str | None:
+            return reply.refusals.get(batch.stream_id)
+
+        known_replies = {node: reply for node, reply in replies.items() if not get_refusal(reply)}
+        try:
+            replies = await self._replicate(
+                {writer: batch}, [submissions], known_replies, get_refusal
+            )
+        except Exception as error:
+            self._on_done(submissions, error)
+        else:
+            self._report_outcome(writer.stream, submissions, replies)
+
+    async def _replicate(
+        self,
+        batches: dict[StreamWriter, Batch],
+        groups: Iterable[list[Submission]],
+        known_replies: dict[str, AppendReply] | None = None,
+        get_refusal: Callable[[AppendReply], str | None] = lambda _: None,
+    ) -> dict[str, AppendReply]:
         revisions = {}
         opened_epochs = {}
-        for writer, submissions in grouped.items():
+        for writer in batches:
             stream = writer.stream
             self._quorums.epochs.observe(stream.epochs)
             revisions[stream.stream_id] = stream.revision
             opened_epochs[stream.stream_id] = stream.epochs
-            batches.append(self._build_batch(writer, submissions))
         # A rerouted submission is older than its neighbors, and must not shorten their time.
-        deadline = max(s.deadline for submissions in grouped.values() for s in submissions)
-        request = Append(stream.replicas, revisions, opened_epochs, batches)
-        replies = await self._quorums.gather(
-            stream, request, AppendReply, deadline - self._loop.time()
+        deadline = max(s.deadline for submissions in groups for s in submissions)
+        return await self._quorums.gather(
+            stream,
+            Append(stream.replicas, revisions, opened_epochs, list(batches.values())),
+            AppendReply,
+            deadline - self._loop.time(),
+            known_replies=known_replies,
+            get_refusal=get_refusal,
         )
-        return {stream_id for reply in replies.values() for stream_id in reply.fenced_stream_ids}
+
+    def _report_outcome(
+        self, stream: Stream, submissions: list[Submission], replies: dict[str, AppendReply]
+    ) -> None:
+        if any(stream.stream_id in reply.fenced_stream_ids for reply in replies.values()):
+            self._on_fenced(stream, submissions)
+        else:
+            self._on_done(submissions, None)
 
     def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> Batch:
         records = [record for submission in submissions for record in submission.records]

@@ -26,7 +26,10 @@ class Append(Request, frozen=True):
 
 
 class AppendReply(QuorumReply, frozen=True):
-    fenced_stream_ids: list[str]  # their batches were not stored
+    """The batches of the streams in either field were not stored."""
+
+    fenced_stream_ids: list[str]
+    refusals: dict[str, str]  # by stream ID: why the replica cannot confirm it yet
 
 
 class ListBatches(Request, frozen=True):
@@ -48,22 +51,35 @@ class Listing(QuorumReply, frozen=True):
 
     batches: BatchSet | None  # None: the stream was archived or deleted
     is_fenced: bool
+    accepted_losses: dict[str, int]  # as in `Stream`; the sender's may be newer than the request's
 
 
 class Survey(Request, frozen=True):
-    """List streams for a peer that repairs itself, after adopting that peer's epoch."""
+    """List streams for a peer that repairs itself, after adopting the peer's `epochs`."""
 
-    node: str
-    epoch: int
+    epochs: dict[str, int]
     streams: list[Stream]
 
 
 class SurveyItem(msgspec.Struct, frozen=True, array_like=True):
-    """The reply to `Survey` is a dict of these by stream ID, without retired streams."""
-
     batches: BatchSet
     is_caught_up: bool
-    is_fenced: bool
+    is_damaged: bool
+
+
+class SurveyReply(QuorumReply, frozen=True):
+    items: dict[str, SurveyItem]  # by stream ID, without retired streams
+
+
+class Obstacle(msgspec.Struct, frozen=True):
+    """Why a replica cannot recover a stream. Exactly one field is not empty."""
+
+    damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
+    awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
+
+
+class ListObstacles(Request, frozen=True):
+    """Reply: a dict of `Obstacle` by stream ID."""
 
 
 class FetchBatches(Request, frozen=True):

@@ -7,13 +7,14 @@ may have served the recovery before it received the data.
 
 import asyncio
 import functools
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Generic, TypeVar
 
 from forkline.concurrency import RETRY_DELAY_SECONDS
-from forkline.errors import StorageFullError, UnavailableError
+from forkline.errors import ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.replication.messages import QuorumReply
+from forkline.replication.obstacles import advise_start
 from forkline.rpc.transport import Endpoint, Request, Transport
 
 Q = TypeVar("Q", bound=QuorumReply)
@@ -44,17 +45,19 @@ class Quorums:
         timeout_seconds: float,
         *,
         known_replies: Mapping[str, Q] | None = None,
+        get_refusal: Callable[[Q], str | None] = lambda _: None,
     ) -> dict[str, Q]:
         """Send `request` to the replicas until a majority has replied from a current epoch.
 
-        `known_replies` count as replies, and their senders are not asked.
+        `known_replies` count as replies, and their senders are not asked. A reply for which
+        `get_refusal` returns a reason counts as an error.
 
         Raises:
             StorageFullError: so many replicas are full that no majority is left.
             UnavailableError: no majority replied within `timeout_seconds`.
         """
         self.epochs.observe(stream.epochs)
-        gathering = _Gathering(self, stream, request, reply_type, timeout_seconds)
+        gathering = _Gathering(self, stream, request, reply_type, timeout_seconds, get_refusal)
         return await gathering.run(known_replies or {})
 
 
@@ -66,7 +69,9 @@ class _Gathering(Generic[Q]):
         request: Request,
         reply_type: type[Q],
         timeout_seconds: float,
+        get_refusal: Callable[[Q], str | None],
     ) -> None:
+        self._get_refusal = get_refusal
         self._quorums = quorums
         self._stream = stream
         self._request = request
@@ -99,8 +104,13 @@ class _Gathering(Generic[Q]):
     def _receive(self, node: str, call: asyncio.Future[Q]) -> None:
         if self._outcome.done() or call.cancelled():
             return
-        if error := call.exception():
-            self._errors[node] = error
+        error = call.exception()
+        if error is None and (refusal := self._get_refusal(call.result())):
+            error = build_recovery_error(refusal)
+        if error:
+            # The last attempt has almost no time, and its timeout would hide the cause.
+            if node not in self._errors or self._loop.time() < self._deadline - RETRY_DELAY_SECONDS:
+                self._errors[node] = error
             self._check_errors()
             self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
             return
@@ -124,10 +134,23 @@ class _Gathering(Generic[Q]):
             self._outcome.set_exception(StorageFullError(message))
 
     def _expire(self) -> None:
-        if not self._outcome.done():
-            causes = "; ".join(
-                str(self._errors.get(node, f"{node} did not reply"))
-                for node in self._stream.replicas
-                if node not in self._replies
-            )
-            self._outcome.set_exception(UnavailableError(f"no quorum of replicas: {causes}"))
+        if self._outcome.done():
+            return
+        errors = {
+            node: self._errors.get(node, UnavailableError(f"{node} did not reply"))
+            for node in self._stream.replicas
+            if node not in self._replies
+        }
+        causes = list(dict.fromkeys(map(str, errors.values())))
+        if not any(map(_is_recovery_error, errors.values())):  # which names its own remedy
+            causes.append(f"if down, start {advise_start(list(errors))}")
+        self._outcome.set_exception(UnavailableError(f"no quorum of replicas: {'; '.join(causes)}"))
+
+
+def build_recovery_error(reason: str) -> UnavailableError:
+    """Return the error of a replica that is running, but has yet to recover the stream."""
+    return UnavailableError(reason, is_recovering=True)
+
+
+def _is_recovery_error(error: BaseException) -> bool:
+    return isinstance(error, ForklineError) and "is_recovering" in error.details

@@ -1,10 +1,12 @@
 """Agreeing on a stream's content: the quorum read, and the fence that ends a stream."""
 
+from msgspec.structs import replace
+
 from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.messages import ListBatches, Listing, StoreBatches
-from forkline.replication.quorum import Quorums
+from forkline.replication.quorum import Epochs, Quorums
 from forkline.replication.reducers import Selection, get_roster
 
 
@@ -40,6 +42,11 @@ async def select_by_quorum(
     }
     request = StoreBatches(stream, union, sources=(*holders, *listings))
     holders = await quorums.gather(stream, request, Listing, timeout_seconds, known_replies=holders)
+    # Every majority after an accepted loss has a replica that knows of it. `stream` may be older.
+    losses = Epochs(stream.accepted_losses)
+    for listing in listings.values():
+        losses.observe(listing.accepted_losses)
+    stream = replace(stream, accepted_losses=dict(losses))
     holder_names = tuple(_get_batch_sets(stream, holders))
     return Selection(run.run_id, run.config, stream, union, holder_names, get_roster(run))
 

@@ -6,14 +6,18 @@ import itertools
 import logging
 from typing import NamedTuple, NoReturn
 
+from msgspec.structs import replace
+
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata.model import Run, Stream, get_run_id
+from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archiver import Archiver
 from forkline.replication.messages import (
     ApplyRun,
     GetStatus,
+    ListObstacles,
     ListOpenStreams,
+    Obstacle,
     OpenStream,
     ReportCorruption,
     StartScrub,
@@ -33,10 +37,6 @@ VERSIONS_PER_EPOCH = 2**40
 logger = logging.getLogger(__name__)
 
 
-class SupersededError(Exception):
-    """Another process has started under this node's name."""
-
-
 class _Sweep(NamedTuple):
     """A comparison of every run with the disk."""
 
@@ -54,6 +54,9 @@ class Reconciler:
         self._verify_jobs: Jobs[str] = Jobs(group)
         # Runs for which this node has work, with the revision of their notice if they have one.
         self._unsettled: dict[str, int | None] = {}
+        self._missing_archives: set[str] = set()  # those of `_unsettled` that lack stored records
+        self._reported_runs: set[str] = set()  # those of `_missing_archives` that were logged
+        self._has_swept = False
         self._notice_cursor = ""
         # The damage may have interrupted a scrub, and is a reason for one in any case.
         self._requested_sweeps = [_Sweep(is_scrub=replica.store.log.has_stopped_for_damage)]
@@ -64,6 +67,7 @@ class Reconciler:
         return {
             ApplyRun: self.apply_run,
             GetStatus: self.get_status,
+            ListObstacles: self.list_obstacles,
             ListOpenStreams: self.list_open_streams,
             ReportCorruption: self.report_corruption,
             StartScrub: self.start_scrub,
@@ -81,8 +85,7 @@ class Reconciler:
         replica = self._replica
         nodes = await replica.context.directory.refresh()
         replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
-        if replica.epochs[replica.name] > replica.epoch:
-            raise SupersededError(f"node {replica.name!r} was started again elsewhere")
+        replica.require_current_epoch()
         member_names = {name for name, node in nodes.items() if node.membership == "member"}
         if self._member_names not in (None, member_names):  # archives may have to move
             self._request_sweep(_Sweep(is_scrub=False))
@@ -104,6 +107,7 @@ class Reconciler:
         self._unsettled.update(notices)
         for run_id in list(itertools.islice(self._unsettled, MAX_JOB_COUNT)):
             self._start_settling(run_id)
+        await self._report_repaired_disk()
 
     async def apply_run(self, request: ApplyRun) -> None:
         run = await self._registry.get_run(request.run_id)
@@ -117,7 +121,10 @@ class Reconciler:
         return ReplicaStatus(
             open_run_count=sum(not run.streams[0].is_final for run in self.active_runs),
             recovering_run_count=len(self._list_recovering_streams()),
-            missing_archive_count=len(self._unsettled),
+            missing_archive_count=len(self._missing_archives),
+            pending_run_count=len(self._unsettled),
+            has_checked_archives=self._has_swept,
+            blocked_run_count=len(replica.obstacles),
             archive_count=len(replica.archives.sizes),
             archive_bytes=sum(replica.archives.sizes.values()),
             log_bytes=sum(segment.size for segment in log.segments.values()),
@@ -125,6 +132,9 @@ class Reconciler:
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps),
         )
+
+    async def list_obstacles(self, request: ListObstacles) -> dict[str, Obstacle]:
+        return self._replica.obstacles
 
     async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
         store = self._replica.store
@@ -175,9 +185,24 @@ class Reconciler:
         is_caught_up = self._replica.streams.is_caught_up
         return [stream for stream in self._list_growing_streams() if not is_caught_up(stream)]
 
+    def _has_damaged_streams(self) -> bool:
+        return any(map(self._replica.streams.is_damaged, self._list_growing_streams()))
+
+    async def _report_repaired_disk(self) -> None:
+        replica = self._replica
+
+        def clear_damage(node: Node | None) -> Node:
+            assert node is not None
+            return replace(node, damaged_before_epoch=0) if node.epoch == replica.epoch else node
+
+        node = replica.context.directory.nodes[replica.name]
+        if node.damaged_before_epoch and not self._has_damaged_streams():
+            await self._registry.modify_node(replica.name, clear_damage)
+
     async def _repair_forever(self) -> NoReturn:
         while True:
             await self._repairer.repair_streams(self._list_growing_streams())
+            self._replica.require_current_epoch()
             is_recovering = self._list_recovering_streams()
             await asyncio.sleep(
                 RECOVERY_INTERVAL_SECONDS if is_recovering else REPAIR_INTERVAL_SECONDS
@@ -186,12 +211,34 @@ class Reconciler:
     def _mark_if_unsettled(self, run: Run) -> None:
         if any(self._archiver.needs_work(run, stream) for stream in run.streams):
             self._unsettled.setdefault(run.run_id)
+            self._note_missing_archives(run, has_failed=False)
+
+    def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
+        """Count the run if this node holds a final stream neither as an archive nor in its log.
+
+        An archived stream has no manifest, so its batches stand in only until a copy has failed.
+        """
+        replica, store = self._replica, self._replica.store
+        for stream in () if run.is_deleted else run.streams:
+            stream_id = stream.stream_id
+            if (
+                stream.is_final
+                and replica.name in stream.replicas
+                and not replica.archives.has_intact_archive(stream_id)
+                and (
+                    has_failed or stream_id not in store.streams
+                    if stream.manifest is None
+                    else store.find_missing(stream_id, stream.manifest)
+                )
+            ):
+                self._missing_archives.add(run.run_id)
 
     def _start_settling(self, run_id: str) -> None:
         self._settle_jobs.start(run_id, functools.partial(self._settle_run, run_id))
 
     async def _settle_run(self, run_id: str) -> None:
         notice_revision = self._unsettled[run_id]
+        run = None
         try:
             run = await self._registry.get_run(run_id)
             for stream in run.streams:
@@ -202,8 +249,15 @@ class Reconciler:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
             logger.log(level, "run %s is not settled: %s", run_id, error)
             self._unsettled[run_id] = self._unsettled.pop(run_id)  # the others go first
+            if run is not None:
+                self._note_missing_archives(run, has_failed=True)
+            if run_id in self._missing_archives and run_id not in self._reported_runs:
+                self._reported_runs.add(run_id)
+                logger.warning("the archive of run %s is missing: %s", run_id, error)
         else:
             del self._unsettled[run_id]
+            self._missing_archives.discard(run_id)
+            self._reported_runs.discard(run_id)
             self._mark_if_unsettled(run)
 
     async def _sweep(self) -> None:
@@ -219,6 +273,7 @@ class Reconciler:
                     await self._scrub_run(run)
                 self._mark_if_unsettled(run)
             del self._requested_sweeps[0]
+            self._has_swept = True
 
     async def _scrub_run(self, run: Run) -> None:
         for stream in () if run.is_deleted else run.streams:
@@ -231,5 +286,8 @@ class Reconciler:
         store = self._replica.store
         reserved_bytes = self._replica.context.settings.reserved_disk_bytes
         free_bytes = store.log.disk.get_free_bytes()
-        await store.compact(may_copy=free_bytes > reserved_bytes * REPAIR_RESERVE_FRACTION)
+        # Files that are missing may return, and then match the old checkpoint with the others.
+        first_number = store.log.first_new_number if self._has_damaged_streams() else 0
+        may_copy = free_bytes > reserved_bytes * REPAIR_RESERVE_FRACTION
+        await store.compact(may_copy=may_copy, first_number=first_number)
         await store.log.remove_spares(is_urgent=free_bytes < 2 * reserved_bytes)

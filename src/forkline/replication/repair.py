@@ -2,29 +2,39 @@
 
 import asyncio
 import functools
-
-from msgspec.structs import replace
+import logging
 
 from forkline.batch_sets import BatchSet, unite_batches
 from forkline.concurrency import Jobs
 from forkline.metadata.model import Stream
-from forkline.replication.messages import Survey, SurveyItem
+from forkline.replication.messages import Obstacle, Survey, SurveyItem, SurveyReply
+from forkline.replication.obstacles import describe_obstacle, group_obstacles
 from forkline.replication.replica import Replica
 from forkline.rpc.broadcast import call_replicas
 
 SURVEY_TIMEOUT_SECONDS = 2.0
 MAX_CONCURRENT_PULLS = 4
 
+logger = logging.getLogger(__name__)
 
-def can_recover_from(stream: Stream, items: dict[str, SurveyItem], peers: set[str]) -> bool:
-    """Whether the peers' listings contain every batch that a quorum with this node confirmed.
+
+def find_obstacle(
+    stream: Stream, items: dict[str, SurveyItem], peers: set[str], lost_nodes: set[str]
+) -> Obstacle | None:
+    """Return None if the peers' `items` contain every batch that a quorum with this node confirmed.
 
     Such a quorum has majority - 1 other members, so R - majority + 1 caught-up peers include one.
-    So do all `peers` together, even if they all restarted, unless a majority lost its disks.
-    `peers` omits removed nodes: their disks count as lost, and they will never answer.
+    So do all `peers` together, even if they all restarted, unless a majority is damaged.
+    `peers` omits removed nodes. `lost_nodes` holds those, and this node if it is damaged.
     """
-    caught_up_count = sum(item.is_caught_up for item in items.values())
-    return peers <= items.keys() or caught_up_count > len(stream.replicas) - stream.majority
+    if sum(item.is_caught_up for item in items.values()) > len(stream.replicas) - stream.majority:
+        return None
+    damaged_nodes = {peer for peer, item in items.items() if item.is_damaged}
+    damaged_nodes |= lost_nodes - items.keys()
+    if len(damaged_nodes) >= stream.majority:
+        return Obstacle(damaged_nodes=tuple(sorted(damaged_nodes)))
+    awaited_nodes = peers - items.keys()
+    return Obstacle(awaited_nodes=tuple(sorted(awaited_nodes))) if awaited_nodes else None
 
 
 class Repairer:
@@ -39,19 +49,19 @@ class Repairer:
         streams = [stream for stream in streams if stream.stream_id not in self._jobs]
         surveys = await self._survey_peers(streams)
         previously_missing, self._previously_missing = self._previously_missing, {}
+        obstacles: dict[str, Obstacle] = {}
         for stream in streams:
             stream_id = stream.stream_id
             items = {
                 peer: survey[stream_id] for peer, survey in surveys.items() if stream_id in survey
             }
-            if any(item.is_fenced for item in items.values()):
-                # This node's old process may have been part of the fenced majority.
-                self._replica.streams.observe(replace(stream, state="fenced"))
             missing = unite_batches(
                 self._replica.store.find_missing(stream_id, item.batches) for item in items.values()
             )
             is_caught_up = self._replica.streams.is_caught_up(stream)
-            if not is_caught_up and can_recover_from(stream, items, self._list_peers(stream)):
+            if not is_caught_up and (obstacle := self._find_obstacle(stream, items)):
+                obstacles[stream_id] = obstacle
+            if not is_caught_up and stream_id not in obstacles:
                 self._jobs.start(
                     stream_id, functools.partial(self._recover, stream, missing, items)
                 )
@@ -61,6 +71,25 @@ class Repairer:
                 overdue = previously_missing.get(stream_id, {})
                 self._jobs.start(stream_id, functools.partial(self._pull, stream, overdue, items))
                 await asyncio.sleep(0)
+        self._publish_obstacles(obstacles, streams)
+
+    def _find_obstacle(self, stream: Stream, items: dict[str, SurveyItem]) -> Obstacle | None:
+        replica, peers = self._replica, self._list_peers(stream)
+        lost_nodes = set(stream.replicas) - peers
+        if not replica.streams.is_damaged(stream):
+            lost_nodes.discard(replica.name)
+        return find_obstacle(stream, items, peers, lost_nodes)
+
+    def _publish_obstacles(self, obstacles: dict[str, Obstacle], surveyed: list[Stream]) -> None:
+        previous = self._replica.obstacles
+        changed = {key: value for key, value in obstacles.items() if previous.get(key) != value}
+        for obstacle, stream_ids in group_obstacles(changed.items()).items():
+            level = logging.ERROR if obstacle.damaged_nodes else logging.INFO
+            logger.log(level, "%s", describe_obstacle(obstacle, stream_ids))
+        # A stream with a running job was not surveyed, so its obstacle stands.
+        pulling_ids = {stream_id for stream_id in previous if stream_id in self._jobs}
+        pulling_ids -= {stream.stream_id for stream in surveyed}
+        self._replica.obstacles = {key: previous[key] for key in sorted(pulling_ids)} | obstacles
 
     def _list_peers(self, stream: Stream) -> set[str]:
         removed_names = self._replica.context.directory.list_removed_names()
@@ -74,19 +103,25 @@ class Repairer:
                 if peer != replica.name:
                     streams_by_peer.setdefault(peer, []).append(stream)
         requests = {
-            peer: Survey(replica.name, replica.epoch, shared_streams)
+            peer: Survey(replica.epochs, shared_streams)
             for peer, shared_streams in streams_by_peer.items()
         }
-        return await call_replicas(
-            replica.context.transport, requests, dict[str, SurveyItem], SURVEY_TIMEOUT_SECONDS
-        )
+        transport = replica.context.transport
+        replies = await call_replicas(transport, requests, SurveyReply, SURVEY_TIMEOUT_SECONDS)
+        for reply in replies.values():
+            replica.epochs.observe(reply.epochs)
+        return {
+            peer: reply.items
+            for peer, reply in replies.items()
+            if replica.epochs.is_current(peer, reply)
+        }
 
     async def _recover(
         self, stream: Stream, missing: BatchSet, items: dict[str, SurveyItem]
     ) -> None:
         await self._pull(stream, missing, items)
         await self._replica.store.log.flush()
-        self._replica.streams.caught_up_ids.add(stream.stream_id)
+        self._replica.streams.add_recovery(stream.stream_id)
 
     async def _pull(self, stream: Stream, batches: BatchSet, items: dict[str, SurveyItem]) -> None:
         if self._replica.store.find_missing(stream.stream_id, batches):

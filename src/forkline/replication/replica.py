@@ -12,7 +12,13 @@ from weakref import WeakValueDictionary
 
 from forkline.batch_sets import BatchSet
 from forkline.context import NodeContext
-from forkline.errors import CorruptDataError, OverloadedError, StorageFullError, UnavailableError
+from forkline.errors import (
+    CorruptDataError,
+    OverloadedError,
+    StorageFullError,
+    SupersededError,
+    UnavailableError,
+)
 from forkline.metadata.model import Stream
 from forkline.replication.messages import (
     Append,
@@ -24,13 +30,16 @@ from forkline.replication.messages import (
     Listing,
     Locate,
     Location,
+    Obstacle,
     QuorumReply,
     ReadArchive,
     StoreBatches,
     Survey,
     SurveyItem,
+    SurveyReply,
 )
-from forkline.replication.quorum import Epochs
+from forkline.replication.obstacles import describe_obstacle
+from forkline.replication.quorum import Epochs, build_recovery_error
 from forkline.replication.streams import StreamTable
 from forkline.rpc.transport import Endpoint, Handlers
 from forkline.storage.archive_store import ArchiveStore
@@ -57,7 +66,8 @@ class Replica:
         self.context = context
         self.name = context.settings.name
         self.epoch = epoch
-        self.epochs = Epochs()
+        self.epochs = Epochs({self.name: epoch})
+        self.obstacles: dict[str, Obstacle] = {}  # by stream ID, as of the last survey
         self.streams = streams
         self.store = store
         self.archives = archives
@@ -84,40 +94,45 @@ class Replica:
             for stream_id, revision in request.revisions.items()
             if (state := self.streams.get_state(stream_id, revision)) is None or state.is_fenced
         ]
-        for stream_id, opened_epochs in request.opened_epochs.items():
-            if stream_id not in fenced_ids:
-                self._require_may_confirm(stream_id, opened_epochs)
-        if len(fenced_ids) < len(request.revisions):
+        refusals = {
+            stream_id: self._describe_recovery(stream_id)
+            for stream_id, epochs in request.opened_epochs.items()
+            if stream_id not in fenced_ids and not self.streams.may_confirm(stream_id, epochs)
+        }
+        skipped_ids = {*fenced_ids, *refusals}
+        if len(skipped_ids) < len(request.revisions):
             self.require_disk_space(1.0)
-            self._add_batches(b for b in request.batches if b.stream_id not in fenced_ids)
+            self._add_batches(b for b in request.batches if b.stream_id not in skipped_ids)
         await self.store.log.flush()
-        return AppendReply(self._get_epochs(request.replicas), fenced_ids)
+        return AppendReply(self._get_epochs(request.replicas), fenced_ids, refusals)
 
     async def list_batches(self, request: ListBatches) -> Listing:
         stream = request.stream
         if self.streams.observe(stream) and not self.streams.is_caught_up(stream):
-            raise UnavailableError(f"{self.name} has restarted and is still recovering")
+            raise build_recovery_error(self._describe_recovery(stream.stream_id))
         return await self._build_listing(stream)
 
     async def store_batches(self, request: StoreBatches) -> Listing:
-        if self.streams.observe(request.stream):
-            self._require_may_confirm(request.stream.stream_id, request.stream.epochs)
-            await self.pull_batches(request.stream, request.batches, request.sources)
-        return await self._build_listing(request.stream)
+        stream = request.stream
+        if self.streams.observe(stream):
+            if not self.streams.may_confirm(stream.stream_id, stream.epochs):
+                raise build_recovery_error(self._describe_recovery(stream.stream_id))
+            await self.pull_batches(stream, request.batches, request.sources)
+        return await self._build_listing(stream)
 
-    async def answer_survey(self, request: Survey) -> dict[str, SurveyItem]:
-        self.epochs.observe({request.node: request.epoch})
+    async def answer_survey(self, request: Survey) -> SurveyReply:
+        self.epochs.observe(request.epochs)
         items = {
             stream.stream_id: SurveyItem(
                 self.store.list_batches(stream.stream_id),
                 self.streams.is_caught_up(stream),
-                state.is_fenced,
+                self.streams.is_damaged(stream),
             )
             for stream in request.streams
-            if (state := self.streams.observe(stream))
+            if self.streams.observe(stream)
         }
         await self.store.log.flush()
-        return items
+        return SurveyReply(self._get_epochs(self.epochs), items)
 
     async def fetch_batches(self, request: FetchBatches) -> list[Batch]:
         async with aclosing(self.store.read_batches(request.stream_id, request.batches)) as groups:
@@ -166,9 +181,18 @@ class Replica:
                 f"{self.name} has {max(free_bytes, 0)} bytes free and reserves {reserved_bytes}"
             )
 
-    def _require_may_confirm(self, stream_id: str, opened_epochs: dict[str, int]) -> None:
-        if not self.streams.may_confirm(stream_id, opened_epochs):
-            raise UnavailableError(f"{self.name} has a new disk or URL and is still recovering")
+    def require_current_epoch(self) -> None:
+        """Raise `SupersededError` if the store or a peer reported a later epoch of this node."""
+        if (epoch := self.epochs[self.name]) > self.epoch:
+            raise SupersededError(
+                f"node {self.name!r} was started again elsewhere, in epoch {epoch}; "
+                f"this process of epoch {self.epoch} stops"
+            )
+
+    def _describe_recovery(self, stream_id: str) -> str:
+        if obstacle := self.obstacles.get(stream_id):
+            return describe_obstacle(obstacle, [stream_id])
+        return f"{self.name} has restarted and is still recovering"
 
     async def _pull_from(self, source: str, stream: Stream, batches: BatchSet) -> None:
         async with self._pull_locks.setdefault((stream.stream_id, source), asyncio.Lock()):
@@ -193,10 +217,13 @@ class Replica:
         state = self.streams.observe(stream)
         batches = self.store.list_batches(stream.stream_id) if state else None
         is_fenced = state is None or state.is_fenced
+        accepted_losses = state.accepted_losses if state else {}
         await self.store.log.flush()
-        return Listing(self._get_epochs(stream.replicas), batches, is_fenced)
+        return Listing(self._get_epochs(stream.replicas), batches, is_fenced, accepted_losses)
 
-    def _get_epochs(self, replicas: tuple[str, ...]) -> dict[str, int]:
-        epochs = {node: self.epochs.get(node, 0) for node in replicas}
+    def _get_epochs(self, node_names: Iterable[str]) -> dict[str, int]:
+        if self.store.log.is_closed:  # a successor trusts the final checkpoint at once
+            raise UnavailableError(f"{self.name} is stopping")
+        epochs = {node: self.epochs.get(node, 0) for node in node_names}
         epochs[self.name] = self.epoch
         return epochs

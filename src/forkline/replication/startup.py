@@ -1,22 +1,42 @@
-"""A replica's start and clean stop.
+"""A replica's start: take the node's name under a new epoch, and judge the disk."""
 
-An old or emptied disk cannot be told from a current one. Every start therefore counts as a possible
-loss, unless the metadata store holds a shutdown marker that matches the log.
-"""
-
+import contextlib
 import functools
 import logging
 
 from msgspec.structs import replace
 
 from forkline.context import NodeContext
-from forkline.metadata.model import Node, ShutdownMarker
+from forkline.errors import SupersededError
+from forkline.metadata.model import Node
+from forkline.replication.checkpoints import (
+    CHECKPOINTS_PREFIX,
+    encode_writes,
+    read_checkpoint,
+    read_history,
+)
+from forkline.replication.disk_history import (
+    Checkpoint,
+    DiskHistory,
+    Trust,
+    advance_history,
+    derive_history,
+)
+from forkline.replication.hosts import Host
+from forkline.replication.messages import GetStatus
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
+from forkline.rpc.broadcast import call_replicas
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
+from forkline.storage.disk import Disk
 from forkline.storage.identity import claim_directory
 from forkline.storage.log import Log
+from forkline.storage.positions import find_lost_entries
+from forkline.storage.segment import TableEntry
+
+SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
+PROBE_TIMEOUT_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -34,44 +54,155 @@ async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore,
 
 
 async def begin_epoch(
-    context: NodeContext, node: Node, store: BatchStore, archives: ArchiveStore
-) -> Replica:
-    """Register `node` under a new epoch, which also consumes its shutdown marker."""
-    marker: ShutdownMarker | None = None
+    context: NodeContext, host: Host, node: Node, store: BatchStore, archives: ArchiveStore
+) -> tuple[Replica, Checkpoint]:
+    """Register `node` under a new epoch. Returns the replica and the epoch's first checkpoint.
 
-    def advance_epoch(previous: Node | None) -> Node:
-        nonlocal marker
-        previous = previous or Node(name=node.name, url="")
-        marker = previous.shutdown_marker
-        has_moved = (previous.url, previous.directory_id) != (node.url, node.directory_id)
-        return replace(
-            node,
-            epoch=previous.epoch + 1,
-            moved_in_epoch=previous.epoch + 1 if has_moved else previous.moved_in_epoch,
+    Raises:
+        SupersededError: another process has the node's name, and this one must leave it there.
+    """
+    start = _Start(context, host, node, store.log)
+    while (committed := await start.try_commit()) is None:
+        pass
+    checkpoint, history = committed
+    host.commit_memory.set_epoch(checkpoint.epoch)
+    store.log.begin_epoch(
+        host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
+    )
+    streams = StreamTable(node.name, checkpoint.epoch, history, store)
+    return Replica(context, checkpoint.epoch, streams, store, archives), checkpoint
+
+
+async def mark_superseded(disk: Disk) -> None:
+    """Keep a restart on this directory from taking the node's name back."""
+
+    def write_marker() -> None:
+        disk.write(SUPERSEDED_MARKER_PATH, 0, [])
+        disk.sync(".")
+
+    with contextlib.suppress(OSError):  # the restart also asks whether the successor runs
+        await disk.run(write_marker)
+
+
+class _Start:
+    def __init__(self, context: NodeContext, host: Host, node: Node, log: Log) -> None:
+        self._context = context
+        self._host = host
+        self._node = node
+        self._log = log
+        self._process = host.identify_process()
+
+    async def try_commit(self) -> tuple[Checkpoint, DiskHistory] | None:
+        """Store the next epoch. Returns None if the store has changed meanwhile."""
+        registry, name = self._context.registry, self._node.name
+        previous, node_revision = await registry.read_node(name)
+        previous = previous or Node(name=name, url="")
+        last, checkpoint_revision = await read_checkpoint(registry.store, name)
+        if last is not None and last.epoch == previous.epoch:
+            history = await read_history(registry.store, name)
+        else:
+            history, last = derive_history(previous)
+        if last.process and last.process.supervisor_id == self._process.supervisor_id:
+            exact_positions = self._host.commit_memory.list_positions(last.epoch)
+            last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
+        elif last.process:
+            await self._require_free_name(previous, last, history)
+        history = advance_history(history, last, self._judge_disk)
+        checkpoint = Checkpoint(
+            epoch=last.epoch + 1,
+            directory_id=self._node.directory_id,
+            process=self._process,
+            positions=list(self._log.positions.values()),
+        )
+        node = replace(
+            self._node,
+            epoch=checkpoint.epoch,
+            damaged_before_epoch=_find_first_continuous_epoch(history),
             membership="draining" if previous.membership == "draining" else "member",
         )
+        conditions = {CHECKPOINTS_PREFIX + name: checkpoint_revision}
+        writes = encode_writes(name, checkpoint, history)
+        if not await registry.commit_node(node, node_revision, conditions, writes):
+            return None
+        self._log_verdict(last)
+        return checkpoint, history
 
-    node = await context.registry.modify_node(node.name, advance_epoch)
-    epoch = node.epoch
-    if marker is not None and marker.log_fingerprint == store.log.compute_fingerprint():
-        streams = StreamTable(node, marker.intact_since_epoch, {*marker.caught_up_stream_ids})
-    else:
-        streams = StreamTable(node, epoch, set())
-    logger.info("began epoch %d; intact since epoch %d", epoch, streams.intact_since_epoch)
-    return Replica(context, epoch, streams, store, archives)
+    def _judge_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
+        lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
+        if (
+            lost_entries is None
+            or checkpoint.directory_id != self._node.directory_id
+            or checkpoint.log_fingerprint not in (None, self._log.compute_fingerprint())
+        ):
+            return Trust.DAMAGED, []
+        process = checkpoint.process
+        if checkpoint.is_final:
+            return Trust.INTACT, lost_entries
+        if process and self._host.has_exited(process):
+            return Trust.UNVERIFIED, lost_entries
+        if process is None or process.directory_inode == self._process.directory_inode:
+            return Trust.CONTESTED, lost_entries
+        return Trust.DAMAGED, []  # a copy, whose original may still be confirming batches
+
+    async def _require_free_name(
+        self, holder: Node, last: Checkpoint, history: DiskHistory
+    ) -> None:
+        """Only a new directory takes the name from a process that is known to be running.
+
+        This keeps two processes from taking it in turn. Safety does not depend on it.
+        """
+        assert last.process is not None
+        disk, name = self._log.disk, self._node.name
+        problem = f"node {name!r} was started again at {holder.url}, in epoch {holder.epoch}"
+        if 0 < self._host.commit_memory.get_epoch() < last.epoch:
+            raise SupersededError(problem)
+        is_marked = SUPERSEDED_MARKER_PATH in await disk.run(lambda: disk.list_files("."))
+        if not (last.is_final or self._host.has_exited(last.process)):
+            if is_marked:
+                raise SupersededError(
+                    f"{problem}. To return to this data directory, stop that process with SIGTERM; "
+                    f"if it is gone, delete {disk.get_absolute_path(SUPERSEDED_MARKER_PATH)}"
+                )
+            used_ids = {
+                checkpoint.directory_id for checkpoint in (last, *history.list_absent_disks())
+            }
+            if self._node.directory_id in used_ids and await self._is_answering(holder):
+                raise SupersededError(
+                    f"node {name!r} is running at {holder.url}; stop it before you start the "
+                    "node on an earlier data directory or a copy"
+                )
+        if is_marked:
+            await disk.run(functools.partial(disk.remove, SUPERSEDED_MARKER_PATH))
+            await disk.run(functools.partial(disk.sync, "."))
+
+    async def _is_answering(self, holder: Node) -> bool:
+        if holder.addresses == self._node.addresses:  # the request would reach this process
+            return False
+        requests = {holder.name: GetStatus()}
+        transport = self._context.transport
+        return bool(await call_replicas(transport, requests, object, PROBE_TIMEOUT_SECONDS))
+
+    def _log_verdict(self, last: Checkpoint) -> None:
+        trust, _ = self._judge_disk(last)
+        if last.epoch == 0:
+            logger.info("began epoch 1")
+        elif trust > Trust.DAMAGED:
+            logger.info("began epoch %d; the disk is %s", last.epoch + 1, trust.name.lower())
+        else:
+            logger.warning(
+                "began epoch %d on %s, which is empty, older than or a copy of the data directory "
+                "of epoch %d; the node serves a run of that epoch only after recovering it",
+                last.epoch + 1,
+                self._context.settings.data_directory,
+                last.epoch,
+            )
 
 
-async def end_epoch(replica: Replica) -> None:
-    """Close the log and write the shutdown marker."""
-    await replica.store.log.close()
-    marker = ShutdownMarker(
-        replica.store.log.compute_fingerprint(),
-        replica.streams.intact_since_epoch,
-        sorted(replica.streams.caught_up_ids & replica.streams.states.keys()),
-    )
-
-    def set_marker(node: Node | None) -> Node:
-        assert node is not None
-        return replace(node, shutdown_marker=marker) if node.epoch == replica.epoch else node
-
-    await replica.context.registry.modify_node(replica.name, set_marker)
+def _find_first_continuous_epoch(history: DiskHistory) -> int:
+    """Return the epoch since which the present disk has run every epoch."""
+    first_epoch = history.spans[-1].first_epoch
+    for span in reversed(history.spans[:-1]):
+        if span.absent_disk or span.last_epoch + 1 < first_epoch:
+            break
+        first_epoch = span.first_epoch
+    return first_epoch

@@ -1,12 +1,17 @@
-"""Which streams a replica serves, which of them are fenced, and which it has caught up on.
+"""Which streams a replica serves, which of them are fenced, and how far its disk is trusted.
 
 None of this is on the replica's disk. A stream is fenced in the metadata store before any replica
 hears of it, and a replica reads the store at every start, so no disk fault can lose a fence.
 """
 
-from dataclasses import dataclass
+import asyncio
+from dataclasses import dataclass, field
 
-from forkline.metadata.model import Node, Stream
+from msgspec.structs import replace
+
+from forkline.metadata.model import Stream
+from forkline.replication.disk_history import DiskHistory, Trust, hash_stream_id
+from forkline.storage.batch_store import BatchStore
 
 
 @dataclass
@@ -14,6 +19,7 @@ class StreamState:
     revision: int  # the newest store revision at which the stream is known to exist
     is_fenced: bool = False
     is_retired: bool = False  # archived here, or deleted
+    accepted_losses: dict[str, int] = field(default_factory=dict)  # as in `Stream`
 
 
 class StreamTable:
@@ -23,12 +29,15 @@ class StreamTable:
     or before it, and is not in the table, has been retired.
     """
 
-    def __init__(self, node: Node, intact_since_epoch: int, caught_up_ids: set[str]) -> None:
+    def __init__(self, node_name: str, epoch: int, history: DiskHistory, store: BatchStore) -> None:
         self.states: dict[str, StreamState] = {}
         self.horizon = 0
-        self.intact_since_epoch = intact_since_epoch
-        self.caught_up_ids = caught_up_ids
-        self._node = node
+        self.has_recoveries = asyncio.Event()  # set while `_recovered_ids` is not empty
+        self._node_name = node_name
+        self._epoch = epoch
+        self._history = history  # as stored
+        self._recovered_ids: set[str] = set()  # not yet in `_history`
+        self._store = store
 
     def get_state(self, stream_id: str, revision: int) -> StreamState | None:
         """Return the state of a stream that was active at `revision`, or None if it is retired."""
@@ -43,6 +52,8 @@ class StreamTable:
         if state is not None:
             state.revision = max(state.revision, stream.revision)
             state.is_fenced |= stream.state != "open"
+            for name, epoch in stream.accepted_losses.items():
+                state.accepted_losses[name] = max(epoch, state.accepted_losses.get(name, 0))
         return state
 
     def apply_active_streams(self, streams: list[Stream], revision: int) -> None:
@@ -55,7 +66,6 @@ class StreamTable:
         for stream_id, state in list(self.states.items()):
             if stream_id not in active_ids and state.revision <= revision:
                 del self.states[stream_id]
-                self.caught_up_ids.discard(stream_id)
         self.horizon = revision
 
     def retire(self, stream: Stream) -> None:
@@ -63,22 +73,75 @@ class StreamTable:
         if state := self.observe(stream):
             state.is_retired = True
 
+    def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
+        """`opened_epochs` is the stream's `Stream.epochs`."""
+        base_epoch = self._get_base_epoch(stream_id, opened_epochs)
+        trust = self._history.get_trust(base_epoch)
+        lost_batches = self._history.lost_batches.get(stream_id)
+        if trust == Trust.DAMAGED or (
+            lost_batches and self._store.find_missing(stream_id, lost_batches)
+        ):
+            is_accepted = self._is_loss_accepted(stream_id, base_epoch)
+            return Trust.CONTESTED if is_accepted else Trust.DAMAGED
+        return Trust.INTACT if stream_id in self._recovered_ids else trust
+
     def is_caught_up(self, stream: Stream) -> bool:
-        """Whether this replica holds every batch of `stream` that it ever confirmed."""
-        return (
-            stream.epochs[self._node.name] >= self.intact_since_epoch
-            or stream.stream_id in self.caught_up_ids
-        )
+        """Whether this replica holds every batch of `stream` that its node ever confirmed."""
+        return self.get_trust(stream.stream_id, stream.epochs) == Trust.INTACT
+
+    def is_damaged(self, stream: Stream) -> bool:
+        return self.get_trust(stream.stream_id, stream.epochs) == Trust.DAMAGED
 
     def may_confirm(self, stream_id: str, opened_epochs: dict[str, int]) -> bool:
-        """Whether no quorum can still count a process of this node on another machine.
+        """Whether no quorum can still count another process or another disk of this node.
 
         Such a process, and peers that have not heard of the new epoch, would form a majority that
-        shares no process with this one's. Catching up tells the epoch to enough peers to prevent
-        that. A restart in place needs no such wait: the directory lock excludes its predecessor.
+        shares no process with this one's. Recovery tells the epoch to enough peers to prevent that.
         """
-        opened_epoch = opened_epochs[self._node.name]
-        return (
-            opened_epoch >= min(self._node.moved_in_epoch, self.intact_since_epoch)
-            or stream_id in self.caught_up_ids
+        return self.get_trust(stream_id, opened_epochs) >= Trust.UNVERIFIED
+
+    def add_recovery(self, stream_id: str) -> None:
+        """The disk now holds the stream durably. A damaged one counts once that is stored."""
+        self._recovered_ids.add(stream_id)
+        self.has_recoveries.set()
+        self._store.log.has_changed.set()
+
+    def plan_history(self) -> DiskHistory | None:
+        """Return the history with the new recoveries and without retired streams, if any is new."""
+        if not self._recovered_ids:
+            return None
+        history = self._history
+        epochs = history.recovery_epochs | dict.fromkeys(
+            map(hash_stream_id, self._recovered_ids), self._epoch
         )
+        keys = sorted(epochs.keys() & map(hash_stream_id, self.states))
+        return replace(
+            history,
+            recovery_epochs={key: epochs[key] for key in keys},
+            lost_batches={
+                stream_id: batches
+                for stream_id, batches in history.lost_batches.items()
+                if stream_id in self.states and stream_id not in self._recovered_ids
+            },
+        )
+
+    def adopt_history(self, history: DiskHistory) -> None:
+        """The result of `plan_history` is stored."""
+        self._history = history
+        self._recovered_ids = {
+            stream_id
+            for stream_id in self._recovered_ids & self.states.keys()
+            if history.recovery_epochs.get(hash_stream_id(stream_id)) != self._epoch
+        }
+        if not self._recovered_ids:
+            self.has_recoveries.clear()
+
+    def _get_base_epoch(self, stream_id: str, opened_epochs: dict[str, int]) -> int:
+        opened_epoch = opened_epochs[self._node_name]
+        return self._history.recovery_epochs.get(hash_stream_id(stream_id), opened_epoch)
+
+    def _is_loss_accepted(self, stream_id: str, base_epoch: int) -> bool:
+        """An acceptance covers the disk that the node had then, and no later damage."""
+        state = self.states.get(stream_id)
+        epoch = state.accepted_losses.get(self._node_name, 0) if state else 0
+        return epoch > base_epoch and self._history.get_trust(epoch) > Trust.DAMAGED

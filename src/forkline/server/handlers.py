@@ -14,7 +14,7 @@ from forkline.documents import decode_document
 from forkline.errors import ForklineError, InvalidRequestError, OverloadedError, UnavailableError
 from forkline.records.roster import encode_roster
 from forkline.replication.reducers import Selection
-from forkline.schema import NDJSON_TYPE, RunConfig, RunRequest, RunState
+from forkline.schema import NDJSON_TYPE, LossAcceptance, RunConfig, RunRequest, RunState
 from forkline.server.limits import MAX_CONCURRENT_EXPORTS, SMALL_BODY_BYTES
 from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.responses import (
@@ -172,6 +172,12 @@ async def start_scrub(backend: Backend, request: Request, body: bytes) -> Respon
     """Make every node verify its stored data in the background, and repair it from peers."""
     await backend.cluster.start_scrub()
     return NO_CONTENT
+
+
+async def accept_losses(backend: Backend, request: Request, body: bytes) -> Response:
+    """Continue runs without their damaged disks. Their results then name those disks forever."""
+    acceptance = decode_document(body, LossAcceptance)
+    return build_json_response(await backend.runs.accept_losses(acceptance))
 
 
 async def check_health(backend: Backend, request: Request, body: bytes) -> Response:

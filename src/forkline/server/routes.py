@@ -5,8 +5,10 @@ from forkline.records.limits import MAX_BODY_SIZE
 from forkline.results import Explanation, Result
 from forkline.schema import (
     NDJSON_TYPE,
+    AcceptedLosses,
     Acknowledgement,
     ClusterStatus,
+    LossAcceptance,
     MissingWorkers,
     Roster,
     RunInfo,
@@ -65,6 +67,9 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("DELETE", _NODE, handlers.remove_node, "admin",
           statuses=(204,), errors=(errors.NotFoundError, errors.ConflictError)),
     Route("POST", "/v1/cluster/scrub", handlers.start_scrub, "admin", statuses=(204,)),
+    Route("POST", "/v1/cluster/accept_loss", handlers.accept_losses, "admin",
+          body_type=LossAcceptance, response_type=AcceptedLosses,
+          errors=(*_MISSING_RUN, errors.ConflictError)),
     Route("GET", "/metrics", handlers.get_metrics, "read", media_type=METRICS_TYPE),
     Route("GET", "/openapi.json", handlers.get_openapi, "read", response_type=dict),
     Route("GET", "/healthz", handlers.check_health, None, response_type=handlers.Status),

@@ -5,11 +5,13 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from forkline.context import NodeContext
+from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.model import Node
-from forkline.replication.messages import GetStatus, StartScrub
+from forkline.replication.messages import GetStatus, ListObstacles, Obstacle, StartScrub
+from forkline.replication.obstacles import advise_start, describe_obstacle, group_obstacles
 from forkline.rpc.broadcast import call_replicas
+from forkline.rpc.connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, R, Request
 from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
 from forkline.service.placement import get_replication_factor
@@ -26,6 +28,14 @@ async def broadcast(
     return await call_replicas(context.transport, requests, reply_type, STATUS_TIMEOUT_SECONDS)
 
 
+async def collect_obstacles(
+    context: NodeContext, node_names: list[str]
+) -> list[tuple[str, Obstacle]]:
+    """Return each stream ID that one of the nodes cannot recover, with that node's reason."""
+    replies = await broadcast(context, node_names, ListObstacles(), dict[str, Obstacle])
+    return [item for obstacles in replies.values() for item in obstacles.items()]
+
+
 class ClusterService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
@@ -40,8 +50,12 @@ class ClusterService:
         replicas = await broadcast(
             self._context, [node.name for node in nodes], GetStatus(), ReplicaStatus
         )
+        statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
+        problems = await self._describe_obstacles(replicas)
+        problems += filter(None, map(_describe_problem, nodes, statuses))
         return ClusterStatus(
-            nodes=[self._describe_node(node, replicas.get(node.name)) for node in nodes],
+            nodes=statuses,
+            problems=problems,
             replication_factor=get_replication_factor(self._context.settings, nodes),
             is_metadata_available=is_metadata_available,
         )
@@ -55,8 +69,13 @@ class ClusterService:
 
     async def check_ready(self) -> None:
         """Raise `UnavailableError` unless this node's replica counts toward every quorum."""
-        if count := (await self.get_local_status()).recovering_run_count:
-            raise UnavailableError(f"the node is still recovering {count} runs")
+        status = await self.get_local_status()
+        if count := status.recovering_run_count:
+            message = f"the node is still recovering {count} runs"
+            # The message is served without a token, so it names no run.
+            raise UnavailableError(
+                message + "; see `forkline cluster status`" * bool(status.blocked_run_count)
+            )
 
     async def set_draining(self, name: str, is_draining: bool) -> None:
         """Stop or resume placing runs on the node. A draining node hands over its archives."""
@@ -75,6 +94,11 @@ class ClusterService:
         await self._context.directory.refresh()
         names = [node.name for node in self._list_nodes()]
         await broadcast(self._context, names, StartScrub(), object)
+
+    async def _describe_obstacles(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
+        names = [name for name, replica in replicas.items() if replica.blocked_run_count]
+        groups = group_obstacles(await collect_obstacles(self._context, names))
+        return [describe_obstacle(obstacle, stream_ids) for obstacle, stream_ids in groups.items()]
 
     def _list_nodes(self) -> list[Node]:
         nodes = self._context.directory.nodes.values()
@@ -120,3 +144,22 @@ class ClusterService:
             is_draining=node.membership == "draining",
             replica=replica,
         )
+
+
+def _describe_problem(node: Node, status: NodeStatus) -> str | None:
+    if (replica := status.replica) is None:
+        if node.protocol_version != WIRE_VERSION:
+            return describe_other_protocol(node)
+        return f"no reply from {advise_start([node.name])}"
+    if status.state == "storage_full":
+        return f"node {node.name} is short of disk space: enlarge it, or run `forkline runs delete`"
+    if replica.recovering_run_count > replica.blocked_run_count:
+        return f"node {node.name} is recovering {replica.recovering_run_count} runs from its peers"
+    if replica.missing_archive_count:
+        return (
+            f"node {node.name} lacks the archives of {replica.missing_archive_count} runs, and "
+            "copies them while a peer that holds them is up; its log names a run that none holds"
+        )
+    if not replica.has_checked_archives:
+        return f"node {node.name} has restarted and is still checking its archives"
+    return None

@@ -166,6 +166,7 @@ class Lifecycle:
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
+        await self._read_epochs()
         selection = await self._select_by_quorum(run, stream)
         if stream is run.streams[0]:
             result = await self.reducers.compute_result(selection, "sealed")
@@ -177,6 +178,11 @@ class Lifecycle:
             endpoint = Endpoint(name)
             self.context.transport.call(endpoint, ApplyRun(run_id), object, STATUS_TIMEOUT_SECONDS)
         return run
+
+    async def _read_epochs(self) -> None:
+        """Exclude superseded processes from the seal. One that starts later reads the fence."""
+        nodes = await self.context.directory.refresh()
+        self.quorums.epochs.observe({name: node.epoch for name, node in nodes.items()})
 
     async def _commit_closed(
         self, selection: Selection, counts: RecordCounts, result: bytes | None
@@ -195,6 +201,7 @@ class Lifecycle:
                 state="closed",
                 manifest=selection.batches,
                 record_set_digest=counts.record_set_digest,
+                accepted_losses=selection.stream.accepted_losses,
             )
 
         return require_live(await self._registry.modify_run(selection.run_id, close))

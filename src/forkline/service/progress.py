@@ -7,7 +7,7 @@ import msgspec
 from forkline.batch_sets import unite_batches
 from forkline.context import NodeContext
 from forkline.metadata.model import Run
-from forkline.replication.messages import Survey, SurveyItem
+from forkline.replication.messages import Survey, SurveyItem, SurveyReply
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunInfo
@@ -45,6 +45,7 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         worker_count=progress.worker_count if progress else None,
         missing_worker_count=progress.count_missing_workers(run.config) if progress else None,
         has_late_records=bool(run.late_streams),
+        lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
     )
 
 
@@ -61,6 +62,8 @@ async def _count_progress(
             for node, survey in surveys.items()
             if stream.stream_id in survey
         }
+        if any(item.is_damaged for item in items.values()):
+            continue
         if batches := unite_batches(item.batches for item in items.values()):
             # The configuration is left out, because the labels of 1,000 runs can be large.
             selections.append(
@@ -77,17 +80,17 @@ async def _survey_majority(
 ) -> dict[str, dict[str, SurveyItem]]:
     """List the batches of the first majority that answers, which has all acknowledged ones."""
     streams = [run.streams[0] for run in runs]
-    request = Survey(context.settings.name, 0, streams)  # epoch 0 supersedes no process
+    request = Survey({}, streams)
     calls = {
-        context.transport.call(
-            Endpoint(name), request, dict[str, SurveyItem], STATUS_TIMEOUT_SECONDS
-        ): name
+        context.transport.call(Endpoint(name), request, SurveyReply, STATUS_TIMEOUT_SECONDS): name
         for name in streams[0].replicas
     }
     pending, surveys = set(calls), dict[str, dict[str, SurveyItem]]()
     while pending and len(surveys) < streams[0].majority:
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         surveys |= {
-            calls[call]: call.result() for call in calls if call in done and not call.exception()
+            calls[call]: call.result().items
+            for call in calls
+            if call in done and not call.exception()
         }
     return surveys

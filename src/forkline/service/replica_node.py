@@ -9,13 +9,15 @@ from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, limit_duration, retry_until_available
 from forkline.context import NodeContext
-from forkline.errors import UnavailableError
+from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node
 from forkline.replication.archiver import Archiver
+from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.hosts import Host
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
-from forkline.replication.startup import begin_epoch, end_epoch, load_storage
+from forkline.replication.startup import begin_epoch, load_storage, mark_superseded
 from forkline.rpc.transport import Handlers
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.maintenance import Maintenance
@@ -28,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 async def run_replica_node(
     context: NodeContext,
+    host: Host,
     node: Node,
     log: Log,
     reducers: Reducers,
@@ -37,22 +40,45 @@ async def run_replica_node(
     """Recover, then answer peers inside `serve` until `stop` is set.
 
     Any exception means that the process must exit: its memory may no longer match its disk.
+
+    Raises:
+        SupersededError: another process has the node's name. This one must not be restarted.
     """
     directory_id, store, archives = await load_storage(context, log)
     node = replace(node, directory_id=directory_id)
-    replica = await retry_until_available(lambda: begin_epoch(context, node, store, archives))
-    async with asyncio.TaskGroup() as group:
-        writer = group.create_task(log.run_writer())
-        worker = group.create_task(_serve_and_maintain(replica, reducers, serve))
-        await stop.wait()
-        worker.cancel()
-        await asyncio.wait([worker])
+    replica, checkpoint = await retry_until_available(
+        lambda: begin_epoch(context, host, node, store, archives)
+    )
+    checkpointer = Checkpointer(context, log, replica.streams, checkpoint)
+    try:
+        async with asyncio.TaskGroup() as group:
+            writer = group.create_task(log.run_writer())
+            workers = [
+                group.create_task(checkpointer.run()),
+                group.create_task(_serve_and_maintain(replica, reducers, serve)),
+            ]
+            await stop.wait()
+            for worker in workers:
+                worker.cancel()
+            await asyncio.wait(workers)
+            await _end_epoch(log, checkpointer)
+            writer.cancel()
+    except ExceptionGroup:
         try:
-            async with limit_duration(SHUTDOWN_TIMEOUT_SECONDS, "writing the shutdown marker"):
-                await end_epoch(replica)
-        except UnavailableError as error:
-            logger.warning("the next start will recover from peers: %s", error)
-        writer.cancel()
+            replica.require_current_epoch()
+        except SupersededError:
+            await mark_superseded(log.disk)
+            raise
+        raise
+
+
+async def _end_epoch(log: Log, checkpointer: Checkpointer) -> None:
+    try:
+        async with limit_duration(SHUTDOWN_TIMEOUT_SECONDS, "writing the final checkpoint"):
+            await log.close()
+            await checkpointer.write_checkpoint(is_final=True)
+    except UnavailableError as error:
+        logger.warning("the next start will recover from peers: %s", error)
 
 
 async def _serve_and_maintain(

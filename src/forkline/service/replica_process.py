@@ -9,6 +9,8 @@ from contextlib import asynccontextmanager, closing
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node
 from forkline.reduce.client import ReducerClient
+from forkline.replication.hosts import Host
+from forkline.rpc.connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Handlers
 from forkline.service.replica_node import run_replica_node
 from forkline.storage.disk import LocalDisk
@@ -22,15 +24,22 @@ async def run_replica(
     context: NodeContext,
     listener: socket.socket,
     addresses: dict[str, tuple[str, int]],
+    host: Host,
     stop: asyncio.Event,
 ) -> None:
     """Register this node with `addresses`, and serve its log until `stop` is set."""
     settings = context.settings
     sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
-    host = settings.advertised_host
-    authority = f"[{host}]:{settings.port}" if ":" in host else f"{host}:{settings.port}"
+    address = settings.advertised_host
+    authority = f"[{address}]:{settings.port}" if ":" in address else f"{address}:{settings.port}"
     url = f"{'https' if settings.tls else 'http'}://{authority}"
-    node = Node(name=settings.name, url=url, zone=settings.zone, addresses=addresses)
+    node = Node(
+        name=settings.name,
+        url=url,
+        zone=settings.zone,
+        addresses=addresses,
+        protocol_version=WIRE_VERSION,
+    )
 
     @asynccontextmanager
     async def serve(handlers: Handlers) -> AsyncIterator[None]:
@@ -38,4 +47,4 @@ async def run_replica(
             yield
 
     log = Log(LocalDisk(settings.data_directory), context.rng)
-    await run_replica_node(context, node, log, ReducerClient(context), serve, stop)
+    await run_replica_node(context, host, node, log, ReducerClient(context), serve, stop)

@@ -15,8 +15,9 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Reducers, Selection
-from forkline.schema import RunConfig, RunInfo, RunPage, RunState
+from forkline.schema import AcceptedLosses, LossAcceptance, RunConfig, RunInfo, RunPage, RunState
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_runs
 from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.submissions import Submissions, build_score_policy
@@ -113,6 +114,9 @@ class RunService:
     async def delete_run(self, run_id: str) -> None:
         await self._retry(lambda: self._lifecycle.delete_run(run_id))
         self._submissions.forget_run(run_id)
+
+    async def accept_losses(self, request: LossAcceptance) -> AcceptedLosses:
+        return await self._retry(lambda: accept_losses(self._lifecycle, request))
 
     async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
         settings = self._context.settings

@@ -110,10 +110,13 @@ class BatchStore:
         async for _ in self.read_batches(stream_id, self.list_batches(stream_id)):
             pass
 
-    async def compact(self, *, may_copy: bool) -> None:
-        """Free segments without live batches. With `may_copy`, first empty the sparse ones."""
+    async def compact(self, *, may_copy: bool, first_number: int = 0) -> None:
+        """Release segments without live batches. With `may_copy`, first empty the sparse ones.
+
+        Segments before `first_number` stay as they are.
+        """
         now = asyncio.get_running_loop().time()
-        for segment in list(self.log.segments.values()):
+        for segment in [s for s in self.log.segments.values() if s.number >= first_number]:
             live_bytes = self._live_bytes[segment.number]
             delay_seconds = COMPACTION_DELAY_SECONDS if live_bytes else 0
             if segment is self.log.active_segment:

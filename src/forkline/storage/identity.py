@@ -7,7 +7,9 @@ import msgspec
 
 from forkline.storage.disk import Disk
 
-FORMAT_VERSION = 1
+# Version 2 adds to version 1, and keeps 0.1.0 from opening records that it cannot read.
+FORMAT_VERSION = 2
+READABLE_VERSIONS = (1, 2)
 IDENTITY_PATH = "identity.json"
 
 logger = logging.getLogger(__name__)
@@ -37,14 +39,23 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
         found = msgspec.json.decode(content, type=Identity)
     except (msgspec.DecodeError, UnicodeDecodeError):
         logger.info("writing %s", disk.get_absolute_path(IDENTITY_PATH))
-        disk.remove(IDENTITY_PATH)
-        disk.write(IDENTITY_PATH, 0, [msgspec.json.encode(expected)])
-        disk.sync(".")
+        _write_identity(disk, expected)
         return expected.directory_id
     expected.directory_id = found.directory_id
-    if found != expected:
+    is_readable = found.format_version in READABLE_VERSIONS
+    if not is_readable or (found.cluster_id, found.node) != (expected.cluster_id, expected.node):
         raise IdentityError(
             f"{disk.get_absolute_path(IDENTITY_PATH)} holds {found}, expected {expected}; "
             "check the node's name, data directory and metadata URLs"
         )
+    if found != expected:
+        _write_identity(disk, expected)
     return found.directory_id
+
+
+def _write_identity(disk: Disk, identity: Identity) -> None:
+    temporary_path = f"{IDENTITY_PATH}.partial"
+    disk.remove(temporary_path)
+    disk.write(temporary_path, 0, [msgspec.json.encode(identity)])
+    disk.rename(temporary_path, IDENTITY_PATH)
+    disk.sync(".")

@@ -5,13 +5,15 @@ import functools
 import hashlib
 import logging
 import random
+from array import array
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.storage.disk import Disk
+from forkline.storage.positions import CommitMemory, ReplayedSegment, SegmentPosition
 from forkline.storage.segment import (
     PAGE_SIZE,
     SALT_SIZE,
@@ -43,6 +45,10 @@ class Segment:
     def get_path(self, suffix: str = "segment") -> str:
         return f"{LOG_DIRECTORY}/{self.number:010d}-{self.salt.hex()}.{suffix}"
 
+    def get_position(self, damaged_count: int = 0) -> SegmentPosition:
+        entry_count = self.batch_count + damaged_count
+        return SegmentPosition(self.number, self.salt, self.size, entry_count, self.batch_count)
+
 
 @dataclass
 class _Commit:
@@ -53,24 +59,34 @@ class _Commit:
 
 
 class Log:
-    """Appends take their position at once, and are durable when a later `flush` returns."""
+    """Appends take their offset at once, and are durable when a later `flush` returns.
+
+    `positions` describes durable commits only, and always covers every live batch among them.
+    """
 
     def __init__(self, disk: Disk, rng: random.Random, segment_bytes: int = SEGMENT_BYTES) -> None:
         self.disk = disk
         self.segments: dict[int, Segment] = {}
         self.active_segment: Segment | None = None
+        self.positions: dict[int, SegmentPosition] = {}  # by segment number
+        self.replayed_segments: dict[bytes, ReplayedSegment] = {}  # by salt; until `begin_epoch`
+        self.released_segments: list[Segment] = []  # unused, but possibly in the last checkpoint
+        self.has_changed = asyncio.Event()  # set when a new checkpoint is due
+        self.first_new_number = 1  # earlier segments were written by earlier processes
+        self.is_closed = False
         self.unsynced_bytes = 0
         self.damaged_batch_count = 0
         self.has_stopped_for_damage = False  # in the previous process
         self._rng = rng
         self._segment_bytes = segment_bytes
         self._next_number = 1
-        self._is_closed = False
+        self._commit_memory: CommitMemory | None = None
         self._open_commit: _Commit | None = None
         self._active_tables: list[bytes] = []
         self._spares: deque[tuple[float, str]] = deque()  # (time of release, path)
         self._damaged_segments: list[Segment] = []
         self._queued_operations: list[Callable[[], None]] = []
+        self._queued_positions: list[SegmentPosition] = []
         self._queued_waiters: list[asyncio.Future[None]] = []
         self._running_waiters: list[asyncio.Future[None]] | None = None
         self._has_work = asyncio.Event()
@@ -84,15 +100,25 @@ class Log:
             if suffix == "segment":
                 number, _, salt = stem.partition("-")
                 segment = Segment(int(number), bytes.fromhex(salt), size)
-                entries = self._load_entries(segment, sizes.get(f"{stem}.index", 0))
+                entries, damaged = self._load_entries(segment, sizes.get(f"{stem}.index", 0))
                 segment.batch_count = len(entries)
                 self.segments[segment.number] = segment
+                self.positions[segment.number] = segment.get_position(len(damaged))
+                offsets = array("I", [entry.offset for entry in entries])
+                self.replayed_segments[segment.salt] = ReplayedSegment(offsets, damaged)
                 self._next_number = segment.number + 1
                 visit(segment.number, entries)
             elif suffix in ("spare", "marker") or (
                 suffix == "index" and f"{stem}.segment" not in sizes
             ):
                 self.disk.remove(f"{LOG_DIRECTORY}/{name}")
+
+    def begin_epoch(self, memory: CommitMemory, absent: Iterable[SegmentPosition]) -> None:
+        """Record each later commit in `memory`. `absent` segments keep their numbers."""
+        self._commit_memory = memory
+        self._next_number = max([self._next_number, *(position.number + 1 for position in absent)])
+        self.first_new_number = self._next_number
+        self.replayed_segments.clear()
 
     def append(self, batch: Batch) -> tuple[int, int]:
         """Return the segment number and offset at which `batch.data` will be."""
@@ -133,9 +159,12 @@ class Log:
             self._finish_commit()
             operations, self._queued_operations = self._queued_operations, []
             self._running_waiters, self._queued_waiters = self._queued_waiters, []
+            positions, self._queued_positions = self._queued_positions, []
             size = self.unsynced_bytes
             await self.disk.run_commit(functools.partial(_run_operations, operations))
             self.unsynced_bytes -= size
+            for position in positions:
+                self._record_position(position)
             for waiter in self._running_waiters:
                 if not waiter.cancelled():
                     waiter.set_result(None)
@@ -153,11 +182,20 @@ class Log:
             self._active_tables = []
 
     async def release_segment(self, segment: Segment) -> None:
-        """Recycle a full segment. Copies of its live batches must have been appended."""
+        """Stop using a full segment. Copies of its live batches must have been appended."""
         await self.flush()
-        del self.segments[segment.number]
-        await self.disk.run(functools.partial(self._convert_to_spare, segment))
-        self._spares.append((asyncio.get_running_loop().time(), segment.get_path("spare")))
+        del self.segments[segment.number], self.positions[segment.number]
+        if self._commit_memory:
+            self._commit_memory.forget_segment(segment.number)
+        self.released_segments.append(segment)
+        self.has_changed.set()
+
+    async def recycle_segments(self, segments: Iterable[Segment]) -> None:
+        """Reuse the files of released `segments`, once the stored checkpoint omits them."""
+        for segment in segments:
+            self.released_segments.remove(segment)
+            await self.disk.run(functools.partial(self._convert_to_spare, segment))
+            self._spares.append((asyncio.get_running_loop().time(), segment.get_path("spare")))
 
     async def remove_spares(self, *, is_urgent: bool) -> None:
         """Remove the recycled files that have stayed unused, or all of them if `is_urgent`."""
@@ -173,32 +211,41 @@ class Log:
 
     async def close(self) -> None:
         """Refuse further appends, and make the earlier ones durable."""
-        self._is_closed = True
+        self.is_closed = True
         self.rotate_segment()
         await self.flush()
 
     def compute_fingerprint(self) -> bytes:
-        """Identify the log's content. Random salts distinguish it from any other copy's."""
+        """Identify the log's content as the shutdown marker of 0.1.0 does."""
         summary = [(segment.get_path(), segment.batch_count) for segment in self.segments.values()]
         return hashlib.sha256(repr(summary).encode()).digest()
 
-    def _load_entries(self, segment: Segment, index_size: int) -> list[TableEntry]:
+    def _record_position(self, position: SegmentPosition) -> None:
+        self.positions[position.number] = position
+        if self._commit_memory:
+            self._commit_memory.record_position(position)
+        self.has_changed.set()
+
+    def _load_entries(
+        self, segment: Segment, index_size: int
+    ) -> tuple[list[TableEntry], list[TableEntry]]:
+        """Return the entries with intact data, and those with damaged data."""
         index_path = segment.get_path("index")
         [index] = self.disk.read_ranges(index_path, [(0, index_size)])
         entries = decode_index(segment.salt, index)
         if entries and entries[-1].offset + entries[-1].size <= segment.size:
-            return entries
+            return entries, []
         self.disk.remove(index_path)
         self.disk.sync(segment.get_path())
         [content] = self.disk.read_ranges(segment.get_path(), [(0, segment.size)])
-        entries, damaged_count = scan_segment(segment.salt, content)
-        if damaged_count:
-            logger.warning("skipped %d damaged batches in %s", damaged_count, segment.get_path())
-            self.damaged_batch_count += damaged_count
-        return entries
+        entries, damaged = scan_segment(segment.salt, content)
+        if damaged:
+            logger.warning("skipped %d damaged batches in %s", len(damaged), segment.get_path())
+            self.damaged_batch_count += len(damaged)
+        return entries, damaged
 
     def _start_commit(self) -> _Commit:
-        if self._is_closed:
+        if self.is_closed:
             raise UnavailableError("the replica is stopping")
         segment = self.active_segment
         if segment is None:
@@ -222,6 +269,7 @@ class Log:
         segment.size += len(table) + len(padding)
         segment.batch_count += len(commit.entries)
         self._active_tables.append(table)
+        self._queued_positions.append(segment.get_position())
         buffers = [*commit.buffers, table, padding]
         self._queued_operations.append(
             functools.partial(self.disk.write, segment.get_path(), commit.offset, buffers)

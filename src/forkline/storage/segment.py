@@ -53,16 +53,16 @@ def encode_table(salt: bytes, entries: list[TableEntry]) -> bytes:
     return TABLE_HEADER.pack(salt, len(table), compute_checksum(table)) + table
 
 
-def scan_segment(salt: bytes, content: bytes) -> tuple[list[TableEntry], int]:
-    """Return the entries whose table and data are intact, and how many have damaged data."""
+def scan_segment(salt: bytes, content: bytes) -> tuple[list[TableEntry], list[TableEntry]]:
+    """Return the entries of the intact tables: those with intact data, and those with damaged."""
     view = memoryview(content)
-    entries = [entry for table in _find_tables(salt, content) for entry in table]
-    intact_entries = [
-        entry
-        for entry in entries
-        if compute_checksum(view[entry.offset : entry.offset + entry.size]) == entry.checksum
-    ]
-    return intact_entries, len(entries) - len(intact_entries)
+    intact_entries: list[TableEntry] = []
+    damaged_entries: list[TableEntry] = []
+    for table in _find_tables(salt, content):
+        for entry in table:
+            checksum = compute_checksum(view[entry.offset : entry.offset + entry.size])
+            (intact_entries if checksum == entry.checksum else damaged_entries).append(entry)
+    return intact_entries, damaged_entries
 
 
 def encode_index(tables: list[bytes]) -> bytes:

@@ -1,0 +1,42 @@
+"""Why a run cannot be served, in the words that errors, logs and the cluster status share."""
+
+from collections.abc import Iterable, Sequence
+
+from forkline.metadata.model import get_run_id
+from forkline.replication.messages import Obstacle
+
+MAX_NAMED_RUNS = 5
+
+
+def group_obstacles(obstacles: Iterable[tuple[str, Obstacle]]) -> dict[Obstacle, list[str]]:
+    """Return the stream IDs of each distinct obstacle."""
+    groups: dict[Obstacle, list[str]] = {}
+    for stream_id, obstacle in obstacles:
+        groups.setdefault(obstacle, []).append(stream_id)
+    return groups
+
+
+def describe_obstacle(obstacle: Obstacle, stream_ids: Sequence[str]) -> str:
+    """Name the runs, the nodes that they wait for, and the commands that end the wait."""
+    run_ids = sorted(set(map(get_run_id, stream_ids)))
+    runs = ("run " if len(run_ids) == 1 else "runs ") + ", ".join(run_ids[:MAX_NAMED_RUNS])
+    if len(run_ids) > MAX_NAMED_RUNS:
+        runs += f" and {len(run_ids) - MAX_NAMED_RUNS} more"
+    if obstacle.damaged_nodes:
+        argument = run_ids[0] if len(run_ids) == 1 else "--all"
+        return (
+            f"{runs} may lack acknowledged records: the disks of "
+            f"{format_nodes(obstacle.damaged_nodes)} are empty, old or damaged. Restart them "
+            f"on their original data directories, or run `forkline cluster accept-loss {argument}`"
+        )
+    return f"the recovery of {runs} waits for {advise_start(obstacle.awaited_nodes)}"
+
+
+def advise_start(node_names: Sequence[str]) -> str:
+    """Name nodes that do not answer, and the command that brings them back."""
+    commands = ", ".join(f"`forkline node --name {name}`" for name in node_names)
+    return f"{format_nodes(node_names)}: run {commands}, on an empty directory if the disk is lost"
+
+
+def format_nodes(node_names: Sequence[str]) -> str:
+    return ("node " if len(node_names) == 1 else "nodes ") + ", ".join(node_names)

@@ -1,0 +1,51 @@
+"""The operator's decision to continue runs that have lost a majority of their disks."""
+
+from forkline.context import NodeContext
+from forkline.errors import ConflictError
+from forkline.metadata.model import Run, get_run_id
+from forkline.schema import AcceptedLosses, LossAcceptance
+from forkline.service.cluster import collect_obstacles
+from forkline.service.lifecycle import Lifecycle
+
+
+async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> AcceptedLosses:
+    """Let the replicas recover the runs from what is left. A repeated call is harmless.
+
+    Raises:
+        ConflictError: a run of `request.run_ids` does not wait for damaged disks.
+    """
+    damage_by_run = await _find_damage(lifecycle.context)
+    run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
+    for run_id in sorted(set(run_ids) - damage_by_run.keys()):
+        run = await lifecycle.read_run(run_id)
+        if not any(stream.accepted_losses for stream in run.streams):
+            raise ConflictError(
+                f"no replica reports a damaged majority for run {run_id!r}, so no loss was "
+                "accepted; `forkline cluster status` shows what the run waits for"
+            )
+    for run_id in run_ids:
+        for stream_id, epochs in damage_by_run.get(run_id, {}).items():
+            await _accept_stream_loss(lifecycle, stream_id, epochs)
+    return AcceptedLosses(run_ids)
+
+
+async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, int]]]:
+    """Return the epoch of each damaged node, by run ID and stream ID."""
+    # Read first, so that the acceptance cannot cover a disk that is lost after the reports.
+    nodes = await context.directory.refresh()
+    damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
+    for stream_id, obstacle in await collect_obstacles(context, list(nodes)):
+        for name in obstacle.damaged_nodes:
+            streams = damage_by_run.setdefault(get_run_id(stream_id), {})
+            streams.setdefault(stream_id, {})[name] = nodes[name].epoch
+    return damage_by_run
+
+
+async def _accept_stream_loss(lifecycle: Lifecycle, stream_id: str, epochs: dict[str, int]) -> None:
+    def add_losses(run: Run) -> Run:
+        stream = run.get_stream(stream_id)
+        if stream.is_final:
+            return run
+        return run.replace_stream(stream_id, accepted_losses=stream.accepted_losses | epochs)
+
+    await lifecycle.context.registry.modify_run(get_run_id(stream_id), add_losses)
