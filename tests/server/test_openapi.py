@@ -61,7 +61,7 @@ CALLS = [
     ("post", "/v1/cluster/scrub", 204, {}),
     ("post", "/v1/cluster/accept_loss", 200, {"json": {"all_runs": True}}),
     ("post", "/v1/cluster/accept_loss", 404, {"json": {"run_ids": ["unknown"]}}),
-    ("post", "/v1/cluster/accept_loss", 422, {"json": {}}),
+    ("post", "/v1/cluster/accept_loss", 422, {"json": {"all_runs": "yes"}}),
     *(("get", path, 200, {}) for path in ("/healthz", "/readyz", "/metrics", "/openapi.json", "/")),
     ("get", "/static/{file_name}", 200, {}),
 ]
