@@ -10,9 +10,10 @@ from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 
 from forkline.concurrency import retry_until_available
-from forkline.errors import UnavailableError
+from forkline.errors import ConfigurationError, UnavailableError
 from forkline.metadata import open_store
 from forkline.metadata.directory import NodeDirectory
+from forkline.metadata.endpoints import MetadataAccessError
 from forkline.metadata.model import Node
 from forkline.metadata.registry import Registry
 from forkline.rpc.connection import WIRE_VERSION, derive_key
@@ -39,12 +40,17 @@ class NodeContext:
 @asynccontextmanager
 async def open_context(settings: NodeSettings) -> AsyncIterator[NodeContext]:
     """Connect to the metadata store, waiting for as long as it is unavailable."""
-    store = open_store(settings.metadata_urls, settings.metadata_tls, settings.secret)
+    store = open_store(
+        settings.metadata_urls,
+        settings.metadata_tls,
+        settings.secret,
+        login=settings.metadata_login,
+    )
     try:
         rng = random.SystemRandom()
         registry = Registry(store)
         directory = NodeDirectory(registry)
-        cluster_id = await retry_until_available(lambda: registry.get_cluster_id(rng.randbytes(16)))
+        cluster_id = await retry_until_available(lambda: _get_cluster_id(registry, rng))
         peers = Peers(
             functools.partial(_resolve_address, directory),
             functools.partial(derive_key, settings.secret, cluster_id),
@@ -70,6 +76,13 @@ def describe_other_protocol(node: Node) -> str:
         f"node {node.name} was last started with peer protocol version {node.protocol_version}, "
         f"and this node speaks version {WIRE_VERSION}: start all nodes with the same release"
     )
+
+
+async def _get_cluster_id(registry: Registry, rng: random.Random) -> bytes:
+    try:
+        return await registry.get_cluster_id(rng.randbytes(16))
+    except MetadataAccessError as error:
+        raise ConfigurationError(str(error)) from error
 
 
 async def _resolve_address(directory: NodeDirectory, endpoint: Endpoint) -> tuple[str, int]:

@@ -81,6 +81,7 @@ class LocalCluster:
             secret=secret,
             tls=tls,
             etcd_arguments=etcd_arguments,
+            requires_login=True,
         )
         self._stack = ExitStack()
 

@@ -1,0 +1,107 @@
+"""The metadata client against a real etcd with authentication enabled, or without its gateway."""
+
+import asyncio
+import base64
+import subprocess
+import sys
+from pathlib import Path
+
+import httpx
+import pytest
+import trustme
+
+from forkline.metadata import open_store
+from forkline.metadata.endpoints import MetadataAccessError
+from forkline.node.etcd_login import enable_authentication
+from forkline.node.listeners import reserve_port
+from forkline.node.local_metadata import run_metadata
+from forkline.node.local_process import wait_until_ready
+from forkline.settings import MetadataLogin, TlsSettings
+
+ROOT = MetadataLogin("root", "root's password")
+
+
+async def write_key(urls, tls=None, login=None, key="forkline/key"):
+    store = open_store(urls, tls, login=login)
+    try:
+        await store.commit({}, {key: b"value"})
+        return (await store.list_prefix("forkline/")).entries[0].value
+    finally:
+        await store.close()
+
+
+def test_user_confined_to_the_prefix_works_across_enabling_and_a_restart(tmp_path: Path) -> None:
+    login = MetadataLogin("forkline", "pässword with spaces")
+    key, range_end = (base64.b64encode(key).decode() for key in (b"forkline/", b"forkline0"))
+    permission = {"permType": "READWRITE", "key": key, "range_end": range_end}
+
+    async def scenario(member) -> None:
+        store = open_store([member.url], login=login, timeout_seconds=30)
+        await store.commit({}, {"forkline/key": b"before"})
+        enable_authentication([member.url], None, ROOT)
+        await store.commit({}, {"forkline/key": b"after"})
+        member.kill()
+        member.start()
+        wait_until_ready([member])
+        entries = await asyncio.gather(*(store.get("forkline/key") for _ in range(20)))
+        assert {entry.value for entry in entries} == {b"after"}
+        await store.compact()
+        await store.close()
+
+    with run_metadata(tmp_path, "etcd") as metadata:
+        for path, body in {
+            "user/add": {"name": login.user, "password": login.password},
+            "role/add": {"name": "forkline"},
+            "role/grant": {"name": "forkline", "perm": permission},
+            "user/grant": {"user": login.user, "role": "forkline"},
+        }.items():
+            httpx.post(f"{metadata.urls[0]}/v3/auth/{path}", json=body).raise_for_status()
+        asyncio.run(scenario(metadata.etcd_members[0]))
+
+        for other_login, key, advice in [
+            (None, "forkline/key", "set --metadata-user"),
+            (MetadataLogin(login.user, "wrong"), "forkline/key", "rejects --metadata-user"),
+            (login, "other", "grant it readwrite"),
+        ]:
+            with pytest.raises(MetadataAccessError, match=advice):
+                asyncio.run(write_key(metadata.urls, login=other_login, key=key))
+
+
+def test_client_certificate_must_have_no_common_name(tmp_path: Path) -> None:
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+
+    def issue_certificate(common_name: str | None) -> TlsSettings:
+        path = tmp_path / f"{common_name}.pem"
+        certificate = authority.issue_cert("127.0.0.1", common_name=common_name)
+        certificate.private_key_and_cert_chain_pem.write_to_path(path)
+        return TlsSettings(certificate_file=str(path), ca_file=str(tmp_path / "ca.pem"))
+
+    named, unnamed = issue_certificate("node-1"), issue_certificate(None)
+    with run_metadata(tmp_path, "etcd", tls=named) as metadata:
+        enable_authentication(metadata.urls, unnamed, ROOT)
+        assert asyncio.run(write_key(metadata.urls, unnamed, ROOT)) == b"value"
+        with pytest.raises(MetadataAccessError, match="common name"):
+            asyncio.run(write_key(metadata.urls, named, ROOT))
+
+
+def test_local_etcd_keeps_its_login_across_starts(tmp_path: Path) -> None:
+    for _ in range(2):
+        with run_metadata(tmp_path, "etcd", member_count=3, requires_login=True) as metadata:
+            assert asyncio.run(write_key(metadata.urls, login=metadata.login)) == b"value"
+            with pytest.raises(MetadataAccessError):
+                asyncio.run(write_key(metadata.urls))
+
+
+def test_node_exits_if_etcd_has_no_gateway(tmp_path: Path) -> None:
+    with (
+        run_metadata(tmp_path, "etcd", etcd_arguments=["--enable-grpc-gateway=false"]) as metadata,
+        reserve_port("127.0.0.1", 0) as reservation,
+    ):
+        command = [sys.executable, "-m", "forkline", "node", "--name=a", "--processes=1"]
+        command += [f"--data-dir={tmp_path / 'a'}", f"--metadata-urls={metadata.urls[0]}"]
+        command += [f"--port={reservation.getsockname()[1]}"]
+        node = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert node.returncode != 0
+    assert "enable-grpc-gateway" in node.stderr
+    assert "Traceback" not in node.stderr
