@@ -1,0 +1,91 @@
+"""A data directory that release 0.1.0 wrote, with fixtures/write_data_directory.py, opens whole."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+import forkline
+from forkline.node.local_cluster import LocalCluster
+from tests.cluster.helpers import (
+    assert_pools,
+    generate_records,
+    get_statistics,
+    send_request,
+    wait_until,
+)
+
+FIXTURE_PATH = Path(__file__).parent / "fixtures" / "release-0.1.0.tar.xz"
+OPTIONS = {"confidence": 0.9, "fixed_kinds": ["base_model"]}
+SEALED_RUN_IDS = ("archived", "just-sealed")
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("release-0.1.0")
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(directory, filter="data")
+    with LocalCluster(directory, processes=1) as upgraded_cluster:
+        yield upgraded_cluster
+
+
+@pytest.fixture(scope="module")
+def runs(cluster):
+    """By run ID: `records` and `late_records` by record ID, and the sealed `result`."""
+    return json.loads((cluster.data_directory / "runs.json").read_text())
+
+
+@pytest.fixture
+def client(cluster):
+    with forkline.Client(cluster.urls) as client:
+        yield client
+
+
+def export_by_id(client, run_id, **options):
+    return {item.record_id: item.to_dict() for item in client.export_records(run_id, **options)}
+
+
+def normalize_records(records_by_id):
+    return {key: forkline.Record.from_dict(item).to_dict() for key, item in records_by_id.items()}
+
+
+@pytest.mark.parametrize("sealed_id", SEALED_RUN_IDS)
+def test_a_sealed_run_keeps_its_result_and_records(cluster, client, runs, sealed_id):
+    run = runs[sealed_id]
+    assert export_by_id(client, sealed_id) == normalize_records(run["records"])
+    assert export_by_id(client, sealed_id, late=True) == normalize_records(run["late_records"])
+    assert client.submit_many(sealed_id, run["records"].values()) == list(run["records"])
+    assert client.get_result(sealed_id, include_record_ids=True).record_ids == sorted(run["records"])
+    assert client.get_run(sealed_id).worker_count == len(run["records"])
+    for node in cluster.nodes:
+        for method, route in ("GET", "result"), ("POST", "seal"):
+            assert send_request(node, method, f"/v1/runs/{sealed_id}/{route}").text == run["result"]
+
+
+def test_recomputed_documents_name_the_current_method(client, runs):
+    a, b = (list(runs[sealed_id]["records"].values()) for sealed_id in SEALED_RUN_IDS)
+    assert_pools(client.get_explanation("archived").result, a, **OPTIONS)
+    assert_pools(client.get_result("archived", confidence=0.5), a, **OPTIONS | {"confidence": 0.5})
+    comparison, expected = client.compare(*SEALED_RUN_IDS), forkline.compare(a, b, **OPTIONS)
+    assert (comparison.difference, comparison.interval) == (expected.difference, expected.interval)
+    assert get_statistics(comparison.a) == get_statistics(expected.a)
+    assert client.get_result("archived").method == "forkline/1"
+
+
+def test_an_open_run_continues(client, runs):
+    old_records = runs["open"]["records"]
+    run = client.create_run(
+        "open", expected_workers=16, auto_seal=True, labels={"model": "m"}, **OPTIONS
+    )
+    assert (run.state, client.get_run("open").missing_worker_count) == ("open", 4)
+    assert client.submit_many("open", old_records.values()) == list(old_records)
+    new_records = generate_records(4)
+    client.submit_many("open", new_records)
+    wait_until(lambda: client.get_run("open").state == "sealed")
+    assert_pools(client.get_result("open"), [*old_records.values(), *new_records], **OPTIONS)
+
+
+def test_a_deleted_run_stays_deleted(client):
+    with pytest.raises(forkline.RunDeletedError):
+        client.create_run("deleted")
