@@ -4,13 +4,13 @@ import json
 import numbers
 import re
 import reprlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.schema import PoolingOptions
+from forkline.schema import MethodOptions, PoolingOptions, RunConfig, RunInfo
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
@@ -71,6 +71,29 @@ def build_pooling_options(**fields: object) -> PoolingOptions:
     if isinstance(fixed_kinds := fields.get("fixed_kinds"), str):
         fields["fixed_kinds"] = [fixed_kinds]
     return convert_document(fields, PoolingOptions)
+
+
+def resolve_pooling_options(
+    runs: Sequence[RunConfig | RunInfo], overrides: Mapping[str, object]
+) -> PoolingOptions:
+    """Return `overrides`, with the value that `runs` declare for each option that is None in it.
+
+    Raises:
+        InvalidRequestError: An override is invalid, or the runs differ in an option without one.
+    """
+    fields = dict(overrides)
+    for name in MethodOptions.__struct_fields__:
+        values = [value for run in runs if (value := getattr(run, name)) is not None]
+        if fields.get(name) is not None or not values:
+            continue
+        if values.count(values[0]) < len(values):
+            raise InvalidRequestError(
+                f"the runs were created with {name}={' and '.join(map(repr, values))}; "
+                f"choose a value for {name}",
+                field=name,
+            )
+        fields[name] = values[0]
+    return build_pooling_options(**fields)
 
 
 def _convert_value(value: object, depth: int = 0) -> object:

@@ -132,6 +132,12 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     metric: str | None = None
     require_scores: bool = False
 
+    def count_reported_workers(self) -> int | None:
+        """Return how many of `expected_workers` have a record; without it, `worker_count`."""
+        if self.expected_workers is None or self.missing_worker_count is None:
+            return self.worker_count
+        return self.expected_workers - self.missing_worker_count
+
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):
     """Runs in run ID order. Pass `next_cursor` as `cursor` to continue."""

@@ -56,7 +56,9 @@ def test_a_sealed_run_keeps_its_result_and_records(cluster, client, runs, sealed
     assert export_by_id(client, sealed_id) == normalize_records(run["records"])
     assert export_by_id(client, sealed_id, late=True) == normalize_records(run["late_records"])
     assert client.submit_many(sealed_id, run["records"].values()) == list(run["records"])
-    assert client.get_result(sealed_id, include_record_ids=True).record_ids == sorted(run["records"])
+    assert client.get_result(sealed_id, include_record_ids=True).record_ids == sorted(
+        run["records"]
+    )
     assert client.get_run(sealed_id).worker_count == len(run["records"])
     for node in cluster.nodes:
         for method, route in ("GET", "result"), ("POST", "seal"):

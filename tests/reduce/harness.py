@@ -14,11 +14,13 @@ from types import SimpleNamespace
 
 import msgspec
 
+import forkline
 from forkline.batch_sets import iterate_batches
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node, Stream
-from forkline.pooling.pool import encode_records, explain_stored, pool_stored
+from forkline.pooling.pool import encode_records
 from forkline.records.batch import pack_batch
+from forkline.records.encoding import decode_record
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.placement import list_candidate_nodes
 from forkline.reduce.process import run_archiver, run_reducer
@@ -126,11 +128,20 @@ class ReduceCluster:
     def list_records(self, selection: Selection) -> list[bytes]:
         return [item for key in iterate_batches(selection.batches) for item in self.batches[key]]
 
-    def pool_offline(self, selection: Selection, *, is_explained: bool = False) -> bytes:
+    def pool_offline(self, selection: Selection, *, is_explained: bool = False, **options) -> bytes:
         """Return the JSON that the reducers must return for `selection` in a provisional read."""
-        config, records = selection.config, self.list_records(selection)
-        pool = explain_stored if is_explained else pool_stored
-        document = msgspec.json.encode(pool(records, config.confidence, config.fixed_kinds))
+        return self._run_offline(
+            forkline.explain if is_explained else forkline.pool, [selection], options
+        )
+
+    def compare_offline(self, a: Selection, b: Selection, **options) -> bytes:
+        """Return the JSON that the reducers must return for two open selections."""
+        return self._run_offline(forkline.compare, [a, b], options)
+
+    def _run_offline(self, function, selections: list[Selection], options: dict) -> bytes:
+        record_sets = [list(map(decode_record, self.list_records(item))) for item in selections]
+        run_options = msgspec.to_builtins(selections[0].config.get_pooling_options())
+        document = msgspec.json.encode(function(*record_sets, **run_options | options))
         return document.replace(b'"run_id":null', b'"run_id":"run"')
 
     def send_signal(self, node: str, role: str, signal_number: int) -> None:

@@ -13,6 +13,7 @@ import pytest
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.reduce import index_cache, tailer
 from forkline.reduce.messages import PartitionAnswer, PartitionSums, RoundTag
+from forkline.reduce.query_codec import encode_value
 from forkline.reduce.tree import TreeNode, merge_sums
 from forkline.replication.messages import OpenStream
 from forkline.rpc.transport import Endpoint
@@ -228,8 +229,8 @@ def test_next_replica_indexes_the_open_runs_of_a_dead_reducer(tmp_path, records)
 
 def test_partition_sums_merge_by_union_and_only_under_one_tag():
     tag = RoundTag("digest", "method", 1)
-    left = PartitionSums(tag, {0: PartitionAnswer([b"0"], [])})
-    right = PartitionSums(tag, {1: PartitionAnswer([b"1"], [])})
+    left = PartitionSums(tag, {0: PartitionAnswer(encode_value([0]), [])})
+    right = PartitionSums(tag, {1: PartitionAnswer(encode_value([1]), [])})
     union = merge_sums([left, right])
     assert union.answers == left.answers | right.answers
     assert merge_sums([right, union, left, left]) == union

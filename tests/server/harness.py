@@ -90,7 +90,7 @@ class ScriptedServices:
         for future in futures:
             future.get_loop().call_soon_threadsafe(future.set_result, None)
 
-    async def get_result(self, run_id, include_record_ids):
+    async def get_result(self, run_id, include_record_ids, overrides):
         return self.result
 
     async def get_score_policy(self, run_id):

@@ -17,6 +17,7 @@ READ_RUN = {
     "get_missing_workers",
     "get_result",
     "get_explanation",
+    "compare_runs",
     "export_records",
     "export_late_records",
 }
@@ -63,6 +64,14 @@ def test_role_permits_exactly_its_routes(secured_server, role, run_id, expected_
     )
     assert 401 not in statuses.values()
     assert {name for name, status in statuses.items() if status != 403} == expected_routes | PUBLIC
+
+
+@pytest.mark.parametrize("path", [b"/v1/runs/r1/comparison/r2", b"/v1/runs/r2/comparison/r1"])
+def test_a_comparison_needs_access_to_both_runs(secured_server, path):
+    client = secured_server.connect()
+    for run_id, expected_status in ("r1", 403), (None, 404):
+        client.send(encode_get(path, format_authorization(create_token(SECRET, "read", run_id))))
+        assert client.read_response()[0] == expected_status
 
 
 @pytest.mark.parametrize(

@@ -46,6 +46,7 @@ CALLS = [
     ("post", f"{RUN}/records", 409, {"json": RECORDS}),
     ("get", RUN, 200, {}),
     ("get", f"{RUN}/roster", 200, {}),
+    ("get", RUN + "/comparison/{other_run_id}", 200, {"params": {"confidence": 0.9}}),
     ("get", f"{RUN}/missing_workers", 200, {"params": {"limit": 2}}),
     ("get", "/v1/runs", 200, {"params": {"state": "sealed", "limit": 1}}),
     ("get", f"{RUN}/result", 200, {"params": {"include": "record_ids"}}),
@@ -87,7 +88,9 @@ def test_document_is_valid_and_every_operation_is_called(document):
 def test_requests_and_responses_match_their_schemas(cluster, document, run_id):
     with httpx.Client(base_url=cluster.urls[0], timeout=120) as client:
         for method, path, expected_status, options in CALLS:
-            url = path.format(run_id=run_id, node_name="node-0", file_name="app.js")
+            url = path.format(
+                run_id=run_id, other_run_id=run_id, node_name="node-0", file_name="app.js"
+            )
             response = client.request(method, url, **options)
             assert response.status_code == expected_status, (method, path, response.text)
             operation = document["paths"][path][method]

@@ -62,6 +62,7 @@ app.add_typer(
         list=runs.list_runs,
         show=runs.show_run,
         watch=runs.watch_run,
+        missing=runs.list_missing_workers,
         submit=transfer.submit_files,
         seal=runs.seal_run,
         explain=runs.explain_run,

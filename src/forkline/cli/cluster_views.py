@@ -1,5 +1,6 @@
 """Runs and nodes as tables."""
 
+import json
 from collections.abc import Iterable
 from datetime import UTC, datetime
 
@@ -11,9 +12,10 @@ from forkline.schema import ClusterStatus, NodeStatus, RunInfo
 
 
 def format_progress(run: RunInfo) -> str:
-    """Return the record count, which includes copies until the seal, and the expected workers."""
-    received = "?" if run.received_count is None else f"{run.received_count:,}"
-    return received if run.expected_workers is None else f"{received} / {run.expected_workers:,}"
+    """Return the distinct workers that have reported, out of the expected ones."""
+    count = run.count_reported_workers()
+    reported = "?" if count is None else f"{count:,}"
+    return reported if run.expected_workers is None else f"{reported} / {run.expected_workers:,}"
 
 
 def render_runs(runs: Iterable[RunInfo]) -> RenderableType:
@@ -28,17 +30,23 @@ def render_runs(runs: Iterable[RunInfo]) -> RenderableType:
         )
         for run in runs
     ]
-    return build_table(["Run", "State", "Received>", "Created (UTC)", "Labels"], rows)
+    return build_table(["Run", "State", "Workers>", "Created (UTC)", "Labels"], rows)
 
 
 def render_run(run: RunInfo) -> RenderableType:
     """Return a run's configuration and progress, without the fields that are unset."""
     fields = {
         "Run": f"{run.run_id} ({_describe_state(run)})",
-        "Received": format_progress(run) if run.state != "sealed" else "",
+        "Workers": format_progress(run) if run.state != "sealed" else "",
         "Confidence": str(run.confidence),
         "Auto seal": "yes" if run.auto_seal else "",
+        "Roster": "yes" if run.roster_digest else "",
         "Fixed kinds": ", ".join(run.fixed_kinds),
+        "Metric": run.metric,
+        "Score range": run.score_range and json.dumps(run.score_range, ensure_ascii=False),
+        "Cluster by": run.cluster_by,
+        "Branch depth": "" if run.branch_depth is None else str(run.branch_depth),
+        "Require scores": "yes" if run.require_scores else "",
         "Labels": _format_labels(run),
         "Created": f"{_format_time(run.created_at)} UTC",
         "Sealed": f"{_format_time(run.sealed_at)} UTC" if run.sealed_at else "",

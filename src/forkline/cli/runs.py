@@ -1,8 +1,10 @@
 """`forkline runs`: the life cycle of a run."""
 
+import sys
 import time
 from enum import StrEnum
 from itertools import islice
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -14,16 +16,18 @@ from forkline.cli.options import (
     JsonFlag,
     MethodSelection,
     RunId,
+    Where,
     YesFlag,
     check_finite,
     parse_assignments,
     require_confirmation,
 )
 from forkline.cli.output import print_explanation, print_outcome, print_result
-from forkline.cli.text import print_json, print_notice
-from forkline.errors import ConflictError
+from forkline.cli.text import format_count, print_json, print_notice
+from forkline.errors import ConflictError, InvalidRequestError
 
 MAX_TABLE_ROWS = 1000
+MAX_NAMED_WORKERS = 5
 
 
 class State(StrEnum):
@@ -38,12 +42,30 @@ Labels = Annotated[
 ]
 
 
+def _read_roster(path: Path) -> list[str]:
+    data = sys.stdin.buffer.read() if str(path) == "-" else path.read_bytes()
+    try:
+        text = data.decode("utf-8-sig")
+        if path.suffix.lower() == ".json" or text.lstrip().startswith("["):
+            return msgspec.json.decode(text, type=list[str])
+    except ValueError as error:
+        raise InvalidRequestError(f"--roster {str(path)!r} is invalid: {error}") from None
+    return [name for line in text.split("\n") if (name := line.strip())]
+
+
 def create_run(
     run_id: RunId,
     connection: Connection,
     method: MethodSelection,
     expected_workers: Annotated[
         int | None, typer.Option(min=1, help="Refuse to seal with fewer workers.")
+    ] = None,
+    roster: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE",
+            help="The expected worker IDs, one on each line or as a JSON array; - for stdin.",
+        ),
     ] = None,
     auto_seal: Annotated[
         bool, typer.Option("--auto-seal", help="Seal once all expected workers have reported.")
@@ -64,6 +86,7 @@ def create_run(
             **method.build_arguments(),
             require_scores=require_scores,
             expected_workers=expected_workers,
+            roster=None if roster is None else _read_roster(roster),
             auto_seal=auto_seal,
             labels=parse_assignments("--label", labels),
         )
@@ -99,7 +122,13 @@ def list_runs(
         print_sections(render_runs(runs) if runs else "No runs.")
 
 
-def show_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+def show_run(
+    run_id: RunId,
+    connection: Connection,
+    method: MethodSelection,
+    where: Where = None,
+    as_json: JsonFlag = False,
+) -> None:
     """Show a run's configuration and its sealed or provisional result."""
     from forkline.cli.cluster_views import render_run
     from forkline.cli.result_views import render_result
@@ -108,13 +137,35 @@ def show_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -
     with connection.open_client() as client:
         # In this order, a provisional result is never shown under the heading "sealed".
         run = client.get_run(run_id)
-        result = client.get_result(run_id)
+        result = client.get_result(run_id, **method.build_arguments(where))
     if as_json:
         print_json({"run": run, "result": result})
     else:
         print_sections(
             render_run(run), *render_result(msgspec.structs.replace(result, run_id=None))
         )
+
+
+def list_missing_workers(
+    run_id: RunId,
+    connection: Connection,
+    limit: Annotated[int | None, typer.Option(min=0, help="Default: all.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Print the IDs on a run's roster that have no record, one on each line."""
+    with connection.open_client() as client:
+        workers = client.get_missing_workers(run_id, limit=limit)
+    if as_json:
+        print_json(workers)
+        return
+    names = workers.missing_worker_ids
+    sys.stdout.writelines(f"{name if name.isprintable() else ascii(name)}\n" for name in names)
+    counts = f"{workers.missing_worker_count:,} of {workers.expected_workers:,}"
+    print_notice(f"{counts} workers on the roster have not reported")
+    if workers.unexpected_worker_count:
+        examples = ", ".join(map(repr, workers.unexpected_worker_ids[:MAX_NAMED_WORKERS]))
+        workers_text = format_count(workers.unexpected_worker_count, "worker")
+        print_notice(f"{workers_text} not on the roster reported{examples and f': {examples}'}")
 
 
 def watch_run(
@@ -141,7 +192,7 @@ def watch_run(
         run = client.get_run(run_id)
         with show_progress(run_id, run.expected_workers) as set_progress:
             while run.state != "sealed":
-                set_progress(run.received_count or 0)
+                set_progress(run.count_reported_workers() or 0)
                 result = client.get_result(run_id) if estimates else None
                 if result and result.state != "sealed" and result.record_set_digest != digest:
                     digest = result.record_set_digest
@@ -172,10 +223,17 @@ def seal_run(
         print_result(client.seal(run_id, allow_incomplete=allow_incomplete), as_json)
 
 
-def explain_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+def explain_run(
+    run_id: RunId,
+    connection: Connection,
+    method: MethodSelection,
+    where: Where = None,
+    as_json: JsonFlag = False,
+) -> None:
     """Say what sets the width of a run's interval, and what would narrow it."""
     with connection.open_client() as client:
-        print_explanation(client.get_explanation(run_id), as_json)
+        explanation = client.get_explanation(run_id, **method.build_arguments(where))
+    print_explanation(explanation, as_json)
 
 
 def delete_run(

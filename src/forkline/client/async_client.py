@@ -10,7 +10,7 @@ import msgspec
 
 from forkline.client.batches import Batch, RecordLike, encode_batches, encode_json
 from forkline.client.options import ClientArguments, ClientOptions, parse_urls
-from forkline.client.request import Request, build_query, build_run_path
+from forkline.client.request import Request, build_options_query, build_query, build_run_path
 from forkline.client.retries import Session
 from forkline.client.submission import DEFAULT_CONCURRENCY, Submission
 from forkline.documents import convert_document
@@ -20,7 +20,7 @@ from forkline.errors import (
     RunDeletedError,
 )
 from forkline.records import Record
-from forkline.results import Explanation, Result
+from forkline.results import Comparison, Explanation, Result
 from forkline.schema import (
     Acknowledgement,
     ClusterStatus,
@@ -46,6 +46,12 @@ class MethodArguments(TypedDict, total=False):
     cluster_by: str | None
     branch_depth: int | None
     metric: str | None
+
+
+class PoolingArguments(MethodArguments, total=False):
+    """The keyword arguments of a read, as those of `forkline.pool`."""
+
+    where: Mapping[str, str] | None
 
 
 class RunArguments(MethodArguments, total=False):
@@ -203,10 +209,15 @@ class AsyncClient:
 
         return Submission(run_id, send, concurrency)
 
-    async def get_result(self, run_id: str, *, include_record_ids: bool = False) -> Result:
-        """Return the sealed result, or a provisional one with every record acknowledged so far."""
+    async def get_result(
+        self, run_id: str, *, include_record_ids: bool = False, **options: Unpack[PoolingArguments]
+    ) -> Result:
+        """Return the sealed result, or a provisional one with every record acknowledged so far.
+
+        With `options` other than the run's own, the same records are pooled again.
+        """
         path = build_run_path(run_id, "/result")
-        path += build_query(include="record_ids" if include_record_ids else None)
+        path += build_options_query(options, include="record_ids" if include_record_ids else None)
         return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), Result)
 
     async def seal(self, run_id: str, *, allow_incomplete: bool = False) -> Result:
@@ -221,12 +232,27 @@ class AsyncClient:
         )
         return await self._fetch(request, Result)
 
-    async def get_explanation(self, run_id: str) -> Explanation:
+    async def get_explanation(
+        self, run_id: str, **options: Unpack[PoolingArguments]
+    ) -> Explanation:
         """Return the causes of the interval's width."""
-        request = Request(
-            "GET", build_run_path(run_id, "/explanation"), run_id=run_id, is_long=True
-        )
-        return await self._fetch(request, Explanation)
+        path = build_run_path(run_id, "/explanation") + build_options_query(options)
+        return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), Explanation)
+
+    async def compare(
+        self, run_id_a: str, run_id_b: str, **options: Unpack[PoolingArguments]
+    ) -> Comparison:
+        """Return `forkline.compare` of two runs' records, computed in the cluster.
+
+        An option that is not given has the value that the runs declare.
+
+        Raises:
+            InvalidRequestError: The runs declare different values of an option that is not given.
+            RunIncompleteError: A run has no records.
+        """
+        build_run_path(run_id_b)
+        path = build_run_path(run_id_a, f"/comparison/{run_id_b}") + build_options_query(options)
+        return await self._fetch(Request("GET", path, run_id=run_id_a, is_long=True), Comparison)
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False

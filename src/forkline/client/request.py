@@ -1,9 +1,13 @@
 """Requests of the HTTP API as values. All are idempotent, so they can be repeated and hedged."""
 
 import re
+from collections.abc import Mapping
 from dataclasses import dataclass
 from urllib.parse import urlencode
 
+import msgspec
+
+from forkline.documents import build_pooling_options
 from forkline.errors import InvalidRequestError
 from forkline.schema import RUN_ID_PATTERN
 
@@ -29,6 +33,17 @@ def build_run_path(run_id: str, suffix: str = "") -> str:
             f"or digit, got {run_id!r}"
         )
     return f"/v1/runs/{run_id}{suffix}"
+
+
+def build_options_query(options: Mapping[str, object], **parameters: str | None) -> str:
+    """Return the query string of `parameters` and of those `PoolingOptions` that are not None."""
+    validated = build_pooling_options(**options)
+    values = {name: getattr(validated, name) for name in options if options[name] is not None}
+    texts = {
+        name: value if isinstance(value, str) else msgspec.json.encode(value).decode()
+        for name, value in values.items()
+    }
+    return build_query(**texts, **parameters)
 
 
 def build_query(**parameters: str | int | None) -> str:

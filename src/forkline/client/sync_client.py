@@ -81,6 +81,7 @@ class Client:
     get_result = _wrap_method(AsyncClient.get_result)
     seal = _wrap_method(AsyncClient.seal)
     get_explanation = _wrap_method(AsyncClient.get_explanation)
+    compare = _wrap_method(AsyncClient.compare)
     export_ndjson = _wrap_generator(AsyncClient.export_ndjson)
     get_cluster_status = _wrap_method(AsyncClient.get_cluster_status)
     drain_node = _wrap_method(AsyncClient.drain_node)

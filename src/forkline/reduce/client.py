@@ -4,14 +4,15 @@ import asyncio
 import contextlib
 import itertools
 from collections.abc import AsyncIterator
-from typing import Any, Literal
+from typing import Any
 
-from forkline.concurrency import limit_duration
+from forkline.concurrency import retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.messages import (
     BuildArchive,
+    CompareSelections,
     ComputeDocument,
     CountProgress,
     CountSelection,
@@ -24,12 +25,14 @@ from forkline.reduce.messages import (
     ReadRoster,
     VerifyArchive,
 )
-from forkline.replication.reducers import Progress, RecordCounts, Selection
+from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, R, Request
+from forkline.schema import PoolingOptions
 
 ARCHIVE_TIMEOUT_SECONDS = 3600
 # An archiver has the lowest priority, so it may miss pings on a busy node.
 MAX_EXPORT_SILENCE_SECONDS = 2
+PROGRESS_RETRY_SECONDS = 1.5  # after a restart, the addresses of a node are briefly outdated
 PROGRESS_TIMEOUT_SECONDS = 6
 _OPTIONAL_PAGE: Any = ExportPage | None
 
@@ -54,9 +57,11 @@ class ReducerClient:
 
         async def count_group(group: list[Selection]) -> None:
             with contextlib.suppress(ForklineError):
-                async with limit_duration(PROGRESS_TIMEOUT_SECONDS, "counting the records"):
-                    request = CountProgress(group)
-                    reply = await self._call_root(group[0], request, list[Progress | None])
+                reply = await retry_while_unavailable(
+                    lambda: self._call_root(group[0], CountProgress(group), list[Progress | None]),
+                    PROGRESS_RETRY_SECONDS,
+                    timeout_seconds=PROGRESS_TIMEOUT_SECONDS,
+                )
                 progress_by_id.update(zip((item.run_id for item in group), reply, strict=True))
 
         await asyncio.gather(*map(count_group, groups.values()))
@@ -69,15 +74,21 @@ class ReducerClient:
         return await self._call_root(selection, FindMissingWorkers(selection, limit), bytes)
 
     async def compute_result(
-        self, selection: Selection, state: Literal["provisional", "sealed"]
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        return await self._call_root(selection, ComputeDocument(selection, "result", state), bytes)
+        request = ComputeDocument(selection, "result", state, options)
+        return await self._call_root(selection, request, bytes)
 
     async def compute_explanation(
-        self, selection: Selection, state: Literal["provisional", "sealed"]
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        request = ComputeDocument(selection, "explanation", state)
+        request = ComputeDocument(selection, "explanation", state, options)
         return await self._call_root(selection, request, bytes)
+
+    async def compute_comparison(
+        self, a: Selection, b: Selection, options: PoolingOptions
+    ) -> bytes:
+        return await self._call_root(a, CompareSelections(a, b, options), bytes)
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         return await self._call_root(selection, ListRecordIds(selection), bytes)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable, Iterable
 
 from forkline.context import NodeContext
-from forkline.errors import ForklineError, UnavailableError
+from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.liveness import PING_INTERVAL_SECONDS, LivenessMonitor
 from forkline.reduce.placement import choose_slot, list_candidate_nodes
@@ -85,6 +85,8 @@ class Dispatcher:
                 endpoint = calls.pop(call)
                 try:
                     return endpoint, call.result()
+                except (InvalidRequestError, InvalidRecordError):
+                    raise  # every node would refuse the request
                 except ForklineError as error:
                     failures.append(str(error))
             for endpoint in calls.values():

@@ -1,11 +1,13 @@
 """The indexes of one reducer process, within a memory budget. All of them can be rebuilt."""
 
 import asyncio
+import itertools
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from forkline.pooling.run_index import RecordOrder, RunIndex
+from forkline.reduce.messages import Reduction
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
@@ -23,7 +25,8 @@ MAX_EAGER_BUDGET_FRACTION = 0.75
 
 
 class IndexKey(NamedTuple):
-    stream_id: str
+    stream_ids: tuple[str, ...]
+    fixed_kinds: tuple[str, ...]
     partition: int
     partition_count: int
 
@@ -32,42 +35,57 @@ class IndexCache:
     def __init__(self, reader: StreamReader, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
         self.indexes: dict[IndexKey, StreamIndex] = {}
-        self.evicted_at: dict[str, float] = {}  # by stream ID, for lack of memory
+        self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
 
     @property
     def size_bytes(self) -> int:
         return sum(entry.size_bytes for entry in self.indexes.values())
 
-    async def read_index(
-        self, key: IndexKey, selection: Selection, read: Callable[[RunIndex, RecordOrder], T]
-    ) -> T:
-        """Bring the index up to `selection`, and run `read` in a thread under its lock."""
-        entry = self._get_entry(key, selection)
-        async with entry.lock:
-            await entry.add_missing_batches(self._reader, selection)
-            return await asyncio.to_thread(lambda: read(entry.index, entry.sort_records(selection)))
+    async def read_indexes(
+        self, reduction: Reduction, partition: int, read: Callable[[RunIndex, RecordOrder], T]
+    ) -> list[T]:
+        """Return `read` of each selection, and then of their union if the reduction is joint.
 
-    async def extend_index(self, key: IndexKey, selection: Selection) -> None:
-        """Index the batches of `selection` ahead of a reduce, if the index is likely to be kept."""
+        `read` runs in a thread, under the lock of an index that has all of the selection.
+        """
+
+        async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
+            entry = self._get_entry(key)
+            async with entry.lock:
+                for selection in selections:
+                    await entry.add_missing_batches(self._reader, selection)
+                return await asyncio.to_thread(
+                    lambda: [read(entry.index, order) for order in entry.sort_records(selections)]
+                )
+
+        parts = await asyncio.gather(
+            *itertools.starmap(read_index, _list_keys(reduction, partition))
+        )
+        return [value for part in parts for value in part]
+
+    async def extend_index(self, reduction: Reduction, partition: int) -> None:
+        """Index a run's batches ahead of a reduce, if the index is likely to be kept."""
+        [(key, [selection])] = _list_keys(reduction, partition)
         if key not in self.indexes and (
-            key.stream_id in self.evicted_at
+            key.stream_ids in self.evicted_at
             or self.size_bytes > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
         ):
             return
-        entry = self._get_entry(key, selection)
+        entry = self._get_entry(key)
         async with entry.lock:
             await entry.add_missing_batches(self._reader, selection)
 
     def set_open_streams(self, stream_ids: set[str]) -> None:
-        """Let the indexes of all other streams expire soon."""
+        """Let all indexes expire soon, except those of one of `stream_ids` alone."""
         for key, entry in self.indexes.items():
-            entry.is_stream_open = key.stream_id in stream_ids
+            entry.is_stream_open = len(key.stream_ids) == 1 and key.stream_ids[0] in stream_ids
 
-    def mark_used(self, key: IndexKey) -> None:
-        """Postpone the expiry of an index, if it exists."""
-        if key in self.indexes:
-            self.indexes[key].used_at = time.monotonic()
+    def mark_used(self, reduction: Reduction, partition: int) -> None:
+        """Postpone the expiry of the reduction's indexes that exist."""
+        for key, _ in _list_keys(reduction, partition):
+            if key in self.indexes:
+                self.indexes[key].used_at = time.monotonic()
 
     def evict_indexes(self) -> None:
         """Drop expired indexes, and then others until the rest fit the budget."""
@@ -90,23 +108,35 @@ class IndexCache:
             elif excess_bytes > 0 or is_expired(entry):
                 excess_bytes -= self.indexes.pop(key).size_bytes
                 if not is_expired(entry):
-                    self.evicted_at[key.stream_id] = now
+                    self.evicted_at[key.stream_ids] = now
         self.evicted_at = {
-            stream_id: evicted_at
-            for stream_id, evicted_at in self.evicted_at.items()
+            stream_ids: evicted_at
+            for stream_ids, evicted_at in self.evicted_at.items()
             if now - evicted_at < IDLE_SECONDS
         }
 
-    def _get_entry(self, key: IndexKey, selection: Selection) -> StreamIndex:
+    def _get_entry(self, key: IndexKey) -> StreamIndex:
         entry = self.indexes.get(key)
         if entry is None or not (entry.lock.locked() or entry.index.is_consistent):
-            for other_key in [other for other in self.indexes if other.stream_id == key.stream_id]:
+            for other_key in [other for other in self.indexes if other[:2] == key[:2]]:
                 if other_key.partition_count < key.partition_count:  # the run has outgrown it
                     del self.indexes[other_key]
-            entry = StreamIndex(selection.config, key.partition, key.partition_count)
+            entry = StreamIndex(key.fixed_kinds, key.partition, key.partition_count)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
+
+
+def _list_keys(
+    reduction: Reduction, partition: int
+) -> list[tuple[IndexKey, tuple[Selection, ...]]]:
+    """Return the key of each index that `reduction` reads, and its selections."""
+    selections, keys = reduction.selections, []
+    for group in [selections] if reduction.is_joint else [(item,) for item in selections]:
+        stream_ids = tuple(selection.stream.stream_id for selection in group)
+        key = IndexKey(stream_ids, reduction.fixed_kinds, partition, reduction.partition_count)
+        keys.append((key, group))
+    return keys
 
 
 def _get_expiry_seconds(entry: StreamIndex) -> float:

@@ -1,12 +1,14 @@
 """Requests to a reducer or the archiver, and their replies."""
 
+from collections.abc import Hashable
 from typing import Literal
 
 import msgspec
 
-from forkline.replication.reducers import Selection
+from forkline.replication.reducers import ResultState, Selection
 from forkline.results import SharedEvidence
 from forkline.rpc.transport import Request
+from forkline.schema import EvidenceKind, PoolingOptions
 
 
 class Ping(Request, frozen=True):
@@ -27,7 +29,16 @@ class ComputeDocument(Request, frozen=True):
 
     selection: Selection
     document: Literal["result", "explanation"]
-    state: Literal["provisional", "sealed"]
+    state: ResultState
+    options: PoolingOptions | None = None  # None: those of the run
+
+
+class CompareSelections(Request, frozen=True):
+    """Reply: the comparison as JSON."""
+
+    a: Selection
+    b: Selection
+    options: PoolingOptions
 
 
 class ListRecordIds(Request, frozen=True):
@@ -94,38 +105,54 @@ class RoundTag(msgspec.Struct, frozen=True):
     round_index: int
 
 
-class EncodedQuery(msgspec.Struct, frozen=True, array_like=True):
-    """A query of pooling/queries.py. Arrays are little-endian int64."""
+class Reduction(msgspec.Struct, frozen=True):
+    """The whole input of a reduce. The replicas of the first selection compute it."""
 
-    view: int | None  # None for a `DistinctQuery`
+    selections: tuple[Selection, ...]  # two for a comparison
+    fixed_kinds: tuple[EvidenceKind, ...]
+    partition_count: int
+    is_joint: bool = False  # both selections share one index, which also reduces their union
+
+    def compute_key(self) -> Hashable:
+        """Return a cache key. Reductions with equal keys give equal answers to a query."""
+        keys = tuple(selection.compute_key() for selection in self.selections)
+        return keys, self.fixed_kinds, self.partition_count, self.is_joint
+
+
+class EncodedArray(msgspec.Struct, frozen=True, array_like=True):
+    dtype: str
     shape: tuple[int, ...]
-    values: bytearray
-    groups: bytearray | None
+    data: bytearray
+
+
+class EncodedValue(msgspec.Struct, frozen=True, array_like=True):
+    """See query_codec.py."""
+
+    structure: bytes
+    arrays: list[EncodedArray]
 
 
 class AnswerRound(Request, frozen=True):
     """Answer for `partitions[0]` and delegate the rest to subtrees. Reply: `PartitionSums`."""
 
-    selection: Selection
-    partition_count: int
+    reduction: Reduction
     partitions: list[int]
     fan_in: int
     round_index: int
-    queries: list[EncodedQuery]
-    # The last round of an explanation. Its few keys are the only IDs that go up the tree.
+    queries: EncodedValue  # a list
+    # The last round of an explanation. It sends the few most shared IDs up the tree.
     lists_shared_evidence: bool = False
 
 
 class ReleaseSnapshot(Request, frozen=True):
     """A hint that no further round follows for `partition`. Reply: None."""
 
-    selection: Selection
-    partition_count: int
+    reduction: Reduction
     partition: int
 
 
 class PartitionAnswer(msgspec.Struct, frozen=True, array_like=True):
-    sums: list[bytes]  # one int64 array for each query
+    answers: EncodedValue  # a list with one element for each query
     shared_evidence: list[SharedEvidence]
 
 

@@ -57,6 +57,8 @@ class ProgressCounter:
         for task in tasks:
             task.add_done_callback(discard_outcome)
         await asyncio.wait(tasks, timeout=MAX_WAIT_SECONDS)
+        if all(task.done() and task.exception() for task in tasks):
+            await tasks[0]  # its error makes the caller ask another node
         return [task.result() if task.done() and not task.exception() else None for task in tasks]
 
     async def _count_stream(self, selection: Selection) -> Progress:

@@ -4,24 +4,29 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Callable
-from typing import TypeVar
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from forkline.pooling.method import compute_explanation, compute_statistics
+from forkline.pooling import methods
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.archive import read_record_ids
+from forkline.records.canonical import split_sections
+from forkline.records.encoding import split_records
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.roster import iterate_paths
-from forkline.reduce.index_cache import IndexCache, IndexKey
+from forkline.reduce.index_cache import IndexCache
+from forkline.reduce.local_storage import StreamFiles, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import (
     AnswerRound,
+    CompareSelections,
     ComputeDocument,
     CountSelection,
     FindMissing,
@@ -29,28 +34,33 @@ from forkline.reduce.messages import (
     ListRecordIds,
     PartitionSums,
     ReadRoster,
+    Reduction,
 )
 from forkline.reduce.placement import choose_partition_count
+from forkline.reduce.query_codec import encode_value
 from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.tree import TreeNode, add_sums, encode_query
-from forkline.replication.reducers import Progress, RecordCounts, Selection
-from forkline.results import Explanation, Result
-from forkline.schema import MissingWorkers, Roster
+from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
+from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
+from forkline.results import Comparison, Explanation, Result
+from forkline.schema import MethodOptions, MissingWorkers, PoolingOptions, Roster
 
 T = TypeVar("T")
+Purpose = Literal["poll", "seal", "comparison"]
 
 # Each operation in progress pins its index in memory and occupies a thread. Polls, the steps of a
-# seal, and partitioned runs have separate queues, so that none waits behind another.
-MAX_CONCURRENCY = {  # by (is_poll, is_partitioned)
-    (True, False): 2,
-    (True, True): 1,
-    (False, False): 3,
-    (False, True): 2,
+# seal, comparisons and partitioned runs have separate queues, so that none waits behind another.
+MAX_CONCURRENCY: dict[tuple[Purpose, bool], int] = {  # by (purpose, is_partitioned)
+    ("poll", False): 2,
+    ("poll", True): 1,
+    ("seal", False): 3,
+    ("seal", True): 2,
+    ("comparison", False): 1,
+    ("comparison", True): 1,
 }
 
 
 class Root:
-    """Answers the requests of `ReducerClient`. Equal selections share one computation."""
+    """Answers the requests of `ReducerClient`. Equal requests share one computation."""
 
     def __init__(
         self, reader: StreamReader, cache: IndexCache, tree: TreeNode, fan_in: int
@@ -62,6 +72,7 @@ class Root:
         self._counts: Memo[RecordCounts] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
+        self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._queues = {kind: asyncio.Semaphore(limit) for kind, limit in MAX_CONCURRENCY.items()}
@@ -72,14 +83,33 @@ class Root:
         return await self._counts.get(selection.compute_key(), count)
 
     async def compute_document(self, request: ComputeDocument) -> bytes:
-        selection, key = request.selection, request.selection.compute_key()
+        selection, state = request.selection, request.state
+        run_options = selection.config.get_pooling_options()
+        options = request.options or run_options
+        key = _compute_key(options, selection)
+        explanation = None
         if request.document == "result":
-            result = await self._results.get(key, functools.partial(self._compute_result, request))
-            return msgspec.json.encode(await self._set_run_fields(result, request))
-        explain = functools.partial(self._compute_explanation, selection)
-        explanation = await self._explanations.get(key, explain)
-        result = await self._set_run_fields(explanation.result, request)
-        return msgspec.json.encode(msgspec.structs.replace(explanation, result=result))
+            purpose: Purpose = "seal" if state == "sealed" and not request.options else "poll"
+            compute = functools.partial(self._compute_result, selection, options, purpose)
+            result = await self._results.get(key, compute)
+        else:
+            explain = functools.partial(self._compute_explanation, selection, options)
+            explanation = await self._explanations.get(key, explain)
+            result = explanation.result
+        if options != run_options:  # the run's own metric may have yet to be reported
+            methods.check_metric(result, options)
+        result = await self._set_run_fields(result, selection, state)
+        return msgspec.json.encode(replace(explanation, result=result) if explanation else result)
+
+    async def compare_selections(self, request: CompareSelections) -> bytes:
+        a, b, options = request.a, request.b, request.options
+        compute = functools.partial(self._compute_comparison, a, b, options)
+        comparison = await self._comparisons.get(_compute_key(options, a, b), compute)
+        result_a, result_b = await asyncio.gather(
+            self._set_run_fields(comparison.a, a, _get_state(a)),
+            self._set_run_fields(comparison.b, b, _get_state(b)),
+        )
+        return msgspec.json.encode(replace(comparison, a=result_a, b=result_b))
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)
@@ -118,26 +148,6 @@ class Root:
             )
         return await self._read_index(selection, _get_worker_ids)
 
-    async def _set_run_fields(self, result: Result, request: ComputeDocument) -> Result:
-        selection, missing_count = request.selection, None
-
-        async def count_missing_workers() -> int:
-            return (await self._compare_with_roster(selection, 0)).missing_worker_count
-
-        if selection.roster is not None:
-            key = selection.compute_key()
-            missing_count = await self._missing_counts.get(key, count_missing_workers)
-        progress = Progress(result.record_count, result.worker_count, missing_count)
-        return msgspec.structs.replace(
-            result,
-            run_id=selection.run_id,
-            state=request.state,
-            expected_workers=selection.config.expected_workers,
-            lost_disks=tuple(sorted(selection.stream.accepted_losses)),
-            is_incomplete=bool(progress.count_missing_workers(selection.config)),
-            missing_worker_count=missing_count,
-        )
-
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if selection.stream.state == "archived":
             return await self._reader.read_stream(
@@ -145,91 +155,158 @@ class Root:
             )
         return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
 
-    async def _compute_result(self, request: ComputeDocument) -> Result:
-        selection = request.selection
-        async with self._admit_operation(selection, is_poll=request.state == "provisional") as key:
-            return await self._run_method(key, selection, compute_statistics)
+    async def _set_run_fields(
+        self, result: Result, selection: Selection, state: ResultState
+    ) -> Result:
+        async def count_missing_workers() -> int:
+            return (await self._compare_with_roster(selection, 0)).missing_worker_count
 
-    async def _compute_explanation(self, selection: Selection) -> Explanation:
-        async with self._admit_operation(selection, is_poll=True) as key:
-            explanation = await self._run_method(key, selection, compute_explanation)
-            sums = await self._run_round(key, selection, -1, [], lists_shared_evidence=True)
+        missing_count = selection.sealed_missing_count
+        if selection.roster is not None and missing_count is None:
+            key = selection.compute_key()
+            missing_count = await self._missing_counts.get(key, count_missing_workers)
+        progress = Progress(result.record_count, result.worker_count, missing_count)
+        return replace(
+            result,
+            run_id=selection.run_id,
+            state=state,
+            expected_workers=selection.config.expected_workers,
+            is_incomplete=bool(progress.count_missing_workers(selection.config)),
+            lost_disks=tuple(sorted(selection.stream.accepted_losses)),
+            missing_worker_count=missing_count,
+        )
+
+    async def _compute_result(
+        self, selection: Selection, options: PoolingOptions, purpose: Purpose
+    ) -> Result:
+        async with self._admit_reduction(purpose, options, selection) as reduction:
+            return await self._run_method(
+                reduction, lambda columns: methods.compute_result(columns[0], options)
+            )
+
+    async def _compute_explanation(
+        self, selection: Selection, options: PoolingOptions
+    ) -> Explanation:
+        async with self._admit_reduction("poll", options, selection) as reduction:
+            explanation = await self._run_method(
+                reduction, lambda columns: methods.compute_explanation(columns[0], options)
+            )
+            sums = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
             candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
             most_shared = await self._reader.read_stream(
                 selection,
                 selection.batches,
                 lambda files: merge_shared_evidence(candidates, files.iterate_buffers()),
             )
-        return msgspec.structs.replace(explanation, most_shared_evidence=most_shared)
+        return replace(explanation, most_shared_evidence=most_shared)
+
+    async def _compute_comparison(
+        self, a: Selection, b: Selection, options: PoolingOptions
+    ) -> Comparison:
+        """Index the runs side by side if both have scores, and otherwise into one index."""
+
+        def compare(columns: list[RecordColumns]) -> Rounds[Comparison | None]:
+            columns_a, columns_b, *union = columns
+            if not union and methods.needs_union(columns_a, columns_b):
+                return None
+            union_columns = union[0] if union else None
+            return (
+                yield from methods.compute_comparison(columns_a, columns_b, union_columns, options)
+            )
+
+        async with self._admit_reduction("comparison", options, a, b) as reduction:
+            comparison = None
+            first_batch = next(split_batches(a.batches, 1))
+            if await self._reader.read_stream(a, first_batch, _starts_with_scores):
+                comparison = await self._run_method(reduction, compare)
+            comparison = comparison or await self._run_method(
+                replace(reduction, is_joint=True), compare
+            )
+        assert comparison is not None
+        return comparison
 
     @contextlib.asynccontextmanager
-    async def _admit_operation(
-        self, selection: Selection, *, is_poll: bool
-    ) -> AsyncIterator[IndexKey]:
+    async def _admit_reduction(
+        self, purpose: Purpose, options: MethodOptions, *selections: Selection
+    ) -> AsyncIterator[Reduction]:
         """Choose the partition count, and wait in the operation's queue."""
-        stream = selection.stream
-        record_count = await self._reader.count_records(selection)
-        partition_count = choose_partition_count(selection.config, stream, record_count)
-        async with self._queues[is_poll, partition_count > 1]:
-            yield IndexKey(stream.stream_id, 0, partition_count)
+        stream = selections[0].stream
+        partition_count = 1
+        for selection in selections:
+            record_count = await self._reader.count_records(selection)
+            chosen_count = choose_partition_count(selection.config, stream, record_count)
+            partition_count = max(partition_count, chosen_count)
+        async with self._queues[purpose, partition_count > 1]:
+            yield Reduction(selections, options.fixed_kinds, partition_count)
 
     async def _run_method(
-        self,
-        key: IndexKey,
-        selection: Selection,
-        method: Callable[[RecordColumns, float], Rounds[T]],
+        self, reduction: Reduction, method: Callable[[list[RecordColumns]], Rounds[T]]
     ) -> T:
-        confidence = selection.config.confidence
-        if key.partition_count == 1:  # one thread for all rounds: each handoff waits for a core
-            columns, snapshot = await self._cache.read_index(
-                key,
-                selection,
+        if reduction.partition_count == 1:  # one thread for all rounds: a handoff waits for a core
+            parts = await self._cache.read_indexes(
+                reduction,
+                0,
                 lambda index, order: (index.build_columns(order), index.take_snapshot(order)),
             )
-            return await asyncio.to_thread(run_rounds, method(columns, confidence), [snapshot])
+            snapshot = combine_snapshots([part[1] for part in parts])
+            rounds = method([part[0] for part in parts])
+            return await asyncio.to_thread(run_rounds, rounds, [snapshot])
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.
             columns, _ = await asyncio.gather(
-                self._cache.read_index(key, selection, RunIndex.build_columns),
-                self._run_round(key, selection, 0, []),
+                self._cache.read_indexes(reduction, 0, RunIndex.build_columns),
+                self._run_round(reduction, 0, []),
             )
-            return await self._run_tree_rounds(key, selection, method(columns, confidence))
+            return await self._run_tree_rounds(reduction, method(columns))
         finally:
-            await self._tree.release_snapshots(selection, key.partition_count)
+            await self._tree.release_snapshots(reduction)
 
-    async def _run_tree_rounds(self, key: IndexKey, selection: Selection, rounds: Rounds[T]) -> T:
+    async def _run_tree_rounds(self, reduction: Reduction, rounds: Rounds[T]) -> T:
         step = await asyncio.to_thread(_advance_rounds, rounds, [], None)
         round_indexes = itertools.count(1)
         while isinstance(step, list):
-            sums = await self._run_round(key, selection, next(round_indexes), step)
+            sums = await self._run_round(reduction, next(round_indexes), step)
             step = await asyncio.to_thread(_advance_rounds, rounds, step, sums)
         return step
 
-    async def _run_round(
+    def _run_round(
         self,
-        key: IndexKey,
-        selection: Selection,
+        reduction: Reduction,
         round_index: int,
         queries: list[Query],
         *,
         lists_shared_evidence: bool = False,
-    ) -> PartitionSums:
+    ) -> Awaitable[PartitionSums]:
         request = AnswerRound(
-            selection,
-            key.partition_count,
-            list(range(key.partition_count)),
+            reduction,
+            list(range(reduction.partition_count)),
             self._fan_in,
             round_index,
-            [encode_query(query) for query in queries],
+            encode_value(queries),
             lists_shared_evidence,
         )
-        return await self._tree.answer_round(request)
+        return self._tree.answer_round(request)
 
     async def _read_index(
         self, selection: Selection, read: Callable[[RunIndex, RecordOrder], T]
     ) -> T:
-        async with self._admit_operation(selection, is_poll=False) as key:
-            return await self._cache.read_index(key, selection, read)
+        async with self._admit_reduction("seal", selection.config, selection) as reduction:
+            [value] = await self._cache.read_indexes(reduction, 0, read)
+        return value
+
+
+def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:
+    encoded_options = msgspec.json.encode(msgspec.structs.asdict(options), order="sorted")
+    return encoded_options, *(selection.compute_key() for selection in selections)
+
+
+def _get_state(selection: Selection) -> ResultState:
+    return "sealed" if selection.stream.is_final else "provisional"
+
+
+def _starts_with_scores(files: StreamFiles) -> bool:
+    records = (stored for buffer in files.iterate_buffers() for stored in split_records(buffer))
+    return any(split_sections(stored).scores for stored in itertools.islice(records, 1))
 
 
 def _advance_rounds(
@@ -237,7 +314,7 @@ def _advance_rounds(
 ) -> list[Query] | T:
     """Return the method's next queries, or its return value."""
     try:
-        return next(rounds) if sums is None else rounds.send(add_sums(queries, sums))
+        return next(rounds) if sums is None else rounds.send(merge_partitions(queries, sums))
     except StopIteration as stop:
         value: T = stop.value
         return value

@@ -1,8 +1,9 @@
-"""The index of one partition of one stream, and which batches its records came from."""
+"""The index of one partition of a stream, and which batches its records came from."""
 
 import asyncio
-import functools
 import time
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -14,7 +15,6 @@ from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
-from forkline.schema import RunConfig
 from forkline.storage.extents import EXTENT
 
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
@@ -22,52 +22,75 @@ _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 
 
 class StreamIndex:
-    """Hold `lock` across `add_missing_batches` and any use of `index`."""
+    """Holds one stream, or both of a comparison that needs their union.
 
-    def __init__(self, config: RunConfig, partition: int, partition_count: int) -> None:
-        self.index = RunIndex(build_fixed_mask(config.fixed_kinds), partition, partition_count)
+    Hold `lock` across `add_missing_batches` and any use of `index`.
+    """
+
+    def __init__(self, fixed_kinds: Iterable[str], partition: int, partition_count: int) -> None:
+        self.index = RunIndex(build_fixed_mask(fixed_kinds), partition, partition_count)
         self.lock = asyncio.Lock()
         self.created_at = self.used_at = time.monotonic()
         self.is_stream_open = True
         self.size_bytes = 0
-        self._batches: BatchSet = {}
-        self._archive_rows: Array | None = None
-        self._origin_indexes: dict[bytes, int] = {}
-        # One entry for each stored copy of a record.
-        self._copy_batch_numbers = GrowingArray(np.int64)
-        self._copy_rows = GrowingArray(np.uint32)
+        self._streams: defaultdict[str, _StreamRows] = defaultdict(_StreamRows)
 
     async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
         """Index those batches of `selection` that the index lacks."""
         stream = selection.stream
-        if stream.is_final and self._archive_rows is not None:
+        stream_rows = self._streams[stream.stream_id]
+        if stream.is_final and stream_rows.archive_rows is not None:
             return
-        missing = subtract_batches(selection.batches, self._batches)
+        missing = subtract_batches(selection.batches, stream_rows.batches)
+
+        def add_files(files: StreamFiles) -> None:
+            rows = [np.empty(0, np.uint32), *map(self._add_buffer, files.iterate_buffers())]
+            stream_rows.add_rows(missing, files, np.concatenate(rows))
+
         if missing or stream.state == "archived":
-            await reader.read_stream(selection, missing, functools.partial(self._add, missing))
+            await reader.read_stream(selection, missing, add_files)
 
-    def sort_records(self, selection: Selection) -> RecordOrder:
-        """Return exactly the records of `selection`. Blocks."""
-        if selection.stream.is_final and self._archive_rows is not None:
-            rows = self._archive_rows
-        else:
-            bounds = np.sort(self._number_ranges(selection.batches), axis=None)
-            is_selected = np.searchsorted(bounds, self._copy_batch_numbers.values, "right") % 2 == 1
-            rows = self._copy_rows.values[is_selected]
-        order = self.index.sort_records(rows)
-        expected_digest = selection.stream.record_set_digest
-        if selection.stream.is_final and expected_digest not in (None, order.digest):
-            raise CorruptDataError(
-                f"{selection.stream.stream_id!r} has digest {order.digest}, not {expected_digest}"
-            )
-        return order
+    def sort_records(self, selections: Sequence[Selection]) -> list[RecordOrder]:
+        """Return exactly the records of each selection, and of several also their union. Blocks."""
+        orders = []
+        for selection in selections:
+            stream = selection.stream
+            order = self.index.sort_records(self._streams[stream.stream_id].select_rows(selection))
+            expected_digest = stream.record_set_digest
+            if stream.is_final and expected_digest not in (None, order.digest):
+                raise CorruptDataError(
+                    f"{stream.stream_id!r} has digest {order.digest}, not {expected_digest}"
+                )
+            orders.append(order)
+        if len(orders) > 1:
+            orders.append(self.index.sort_records(np.concatenate([item.rows for item in orders])))
+        return orders
 
-    def _add(self, batches: BatchSet, files: StreamFiles) -> None:
-        rows = np.concatenate(
-            [np.empty(0, np.uint32), *map(self._add_buffer, files.iterate_buffers())]
-        )
+    def _add_buffer(self, buffer: memoryview) -> Array:
+        rows = self.index.add_records(buffer)
+        copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
+        self.size_bytes = self.index.size_bytes + copies_bytes
+        return rows
+
+
+class _StreamRows:
+    """The index's row of each stored copy of a stream's records."""
+
+    def __init__(self) -> None:
+        self.batches: BatchSet = {}
+        self.archive_rows: Array | None = None
+        self._origin_indexes: dict[bytes, int] = {}
+        self._copy_batch_numbers = GrowingArray(np.int64)
+        self._copy_rows = GrowingArray(np.uint32)
+
+    @property
+    def size_bytes(self) -> int:
+        return self._copy_batch_numbers.size_bytes + self._copy_rows.size_bytes
+
+    def add_rows(self, batches: BatchSet, files: StreamFiles, rows: Array) -> None:
+        """Note that `files`, which hold `batches` or the archive, were indexed as `rows`."""
         if files.archive_path is not None:
-            self._archive_rows = rows
+            self.archive_rows = rows
             return
         record_counts = np.frombuffer(files.extent_table, "<u4")[
             _RECORD_COUNT_FIELD :: EXTENT.size // 4
@@ -77,13 +100,14 @@ class StreamIndex:
         batch_numbers = np.concatenate([np.arange(*pair) for pair in self._number_ranges(batches)])
         self._copy_batch_numbers.extend(np.repeat(batch_numbers, record_counts))
         self._copy_rows.extend(rows)
-        self._batches = unite_batches([self._batches, batches])
+        self.batches = unite_batches([self.batches, batches])
 
-    def _add_buffer(self, buffer: memoryview) -> Array:
-        rows = self.index.add_records(buffer)
-        copies_bytes = self._copy_batch_numbers.size_bytes + self._copy_rows.size_bytes
-        self.size_bytes = self.index.size_bytes + copies_bytes
-        return rows
+    def select_rows(self, selection: Selection) -> Array:
+        if selection.stream.is_final and self.archive_rows is not None:
+            return self.archive_rows
+        bounds = np.sort(self._number_ranges(selection.batches), axis=None)
+        is_selected = np.searchsorted(bounds, self._copy_batch_numbers.values, "right") % 2 == 1
+        return np.compress(is_selected, self._copy_rows.values)
 
     def _number_ranges(self, batches: BatchSet) -> list[tuple[int, int]]:
         ranges = []

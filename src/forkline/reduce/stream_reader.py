@@ -85,9 +85,16 @@ class StreamReader:
         if (stream := selection.roster) is None:
             return None
         roster = Selection(selection.run_id, selection.config, stream, stream.manifest or {}, ())
-        return await self.read_stream(
+        worker_ids = await self.read_stream(
             roster, roster.batches, lambda files: decode_roster(files.iterate_buffers())
         )
+        # An accepted loss of disks can leave a roster short, which would hide missing workers.
+        if selection.config.expected_workers not in (None, len(worker_ids)):
+            raise CorruptDataError(
+                f"the roster of run {selection.run_id!r} has {len(worker_ids)} worker IDs, "
+                f"expected {selection.config.expected_workers}"
+            )
+        return worker_ids
 
     async def count_stored(self, request: CountStored) -> int:
         return await self._storage.count_records(request.selection)

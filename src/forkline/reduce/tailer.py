@@ -6,8 +6,9 @@ import time
 
 from forkline.concurrency import Jobs
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.index_cache import IndexCache, IndexKey
+from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
+from forkline.reduce.messages import Reduction
 from forkline.reduce.placement import choose_partition_count
 from forkline.replication.messages import ListOpenStreams, OpenStream
 from forkline.replication.reducers import Selection
@@ -67,9 +68,9 @@ class Tailer:
         stream = item.stream
         selection = Selection("", item.config, stream, item.batches, holders=())
         partition_count = choose_partition_count(item.config, stream, item.record_count)
+        reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
         for partition in range(partition_count):
             if await self._dispatcher.is_preferred(self._endpoint, stream, partition):
-                key = IndexKey(stream.stream_id, partition, partition_count)
                 async with self._slots:
-                    await self._cache.extend_index(key, selection)
+                    await self._cache.extend_index(reduction, partition)
         self._visited_record_counts[stream.stream_id] = item.record_count

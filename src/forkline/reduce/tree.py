@@ -1,35 +1,39 @@
-"""One round of the reduce: queries go down a tree of reducers, and integer sums come back."""
+"""One round of the reduce: queries go down a tree of reducers, and their answers come back.
+
+The tree knows no query's type. The method defines the queries, and how answers merge.
+"""
 
 import asyncio
 import functools
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
+from typing import Any
 
 import msgspec
-import numpy as np
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.evidence_snapshot import EvidenceSnapshot
-from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, Query
-from forkline.pooling.run_index import RecordOrder, RunIndex
+from forkline.pooling.pair_snapshot import PairSnapshot
+from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.index_cache import IndexCache, IndexKey
+from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import (
     AnswerRound,
-    EncodedQuery,
+    EncodedValue,
     PartitionAnswer,
     PartitionSums,
+    Reduction,
     ReleaseSnapshot,
     RoundTag,
 )
-from forkline.replication.reducers import Selection
-from forkline.results import METHOD_VERSION
+from forkline.reduce.query_codec import decode_value, encode_value
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
 from forkline.rpc.transport import Transport
 from forkline.schema import MAX_PARTITION_COUNT
 
 # Frees the snapshots of a root that failed before it released them.
 SNAPSHOT_EXPIRY_SECONDS = 60
+_METHOD_VERSIONS = f"{METHOD_VERSION} {SCORE_METHOD_VERSION}"
 
 
 class TreeNode:
@@ -39,15 +43,13 @@ class TreeNode:
         self._cache = cache
         self._transport = transport
         self._dispatcher = dispatcher
-        self._snapshots: Memo[tuple[str, EvidenceSnapshot]] = Memo(
-            SNAPSHOT_EXPIRY_SECONDS, MAX_PARTITION_COUNT
-        )
+        self._snapshots: Memo[tuple[str, Any]] = Memo(SNAPSHOT_EXPIRY_SECONDS, MAX_PARTITION_COUNT)
 
     async def answer_round(self, request: AnswerRound) -> PartitionSums:
         """Return the sums of every partition in `request.partitions`."""
         calls = [
             self._dispatcher.call_reducer(
-                request.selection.stream,
+                request.reduction.selections[0].stream,
                 subtree[0],
                 msgspec.structs.replace(request, partitions=subtree),
                 PartitionSums,
@@ -56,32 +58,47 @@ class TreeNode:
         ]
         return merge_sums(await asyncio.gather(self._answer_own_partition(request), *calls))
 
-    async def release_snapshots(self, selection: Selection, partition_count: int) -> None:
+    async def release_snapshots(self, reduction: Reduction) -> None:
         """Tell every reducer that may have taken part in a reduce that it has ended."""
-        for partition in range(partition_count):
-            request = ReleaseSnapshot(selection, partition_count, partition)
-            for endpoint in await self._dispatcher.list_reducers(selection.stream, partition):
+        stream = reduction.selections[0].stream
+        for partition in range(reduction.partition_count):
+            request = ReleaseSnapshot(reduction, partition)
+            for endpoint in await self._dispatcher.list_reducers(stream, partition):
                 self._transport.call(endpoint, request, type(None), SNAPSHOT_EXPIRY_SECONDS)
 
     async def release_snapshot(self, request: ReleaseSnapshot) -> None:
-        selection = request.selection
-        key = IndexKey(selection.stream.stream_id, request.partition, request.partition_count)
-        self._snapshots.discard_value((key, selection.compute_key()))
+        self._snapshots.discard_value((request.reduction.compute_key(), request.partition))
 
     async def _answer_own_partition(self, request: AnswerRound) -> PartitionSums:
-        selection, partition = request.selection, request.partitions[0]
-        key = IndexKey(selection.stream.stream_id, partition, request.partition_count)
+        reduction, partition = request.reduction, request.partitions[0]
         if request.lists_shared_evidence:
-            digest, answer = await self._cache.read_index(key, selection, _list_shared_evidence)
+            [(digest, shared_evidence)] = await self._cache.read_indexes(
+                reduction,
+                partition,
+                lambda index, order: (order.digest, find_shared_evidence(index, order)),
+            )
+            answer = PartitionAnswer(encode_value([]), shared_evidence)
         else:
             digest, snapshot = await self._snapshots.get(
-                (key, selection.compute_key()),
-                functools.partial(self._cache.read_index, key, selection, _take_snapshot),
+                (reduction.compute_key(), partition),
+                functools.partial(self._take_snapshot, reduction, partition),
             )
-            self._cache.mark_used(key)
+            self._cache.mark_used(reduction, partition)
             answer = await asyncio.to_thread(_answer_queries, snapshot, request.queries)
-        tag = RoundTag(digest, METHOD_VERSION, request.round_index)
+        tag = RoundTag(digest, _METHOD_VERSIONS, request.round_index)
         return PartitionSums(tag, {partition: answer})
+
+    async def _take_snapshot(self, reduction: Reduction, partition: int) -> tuple[str, Any]:
+        parts = await self._cache.read_indexes(
+            reduction, partition, lambda index, order: (order.digest, index.take_snapshot(order))
+        )
+        digests, snapshots = zip(*parts, strict=True)
+        return " ".join(digests), combine_snapshots(snapshots)
+
+
+def combine_snapshots(snapshots: Sequence[Any]) -> Any:
+    """Return what answers the queries of a reduction, given `read_indexes` of its snapshots."""
+    return snapshots[0] if len(snapshots) == 1 else PairSnapshot(*snapshots)
 
 
 def split_subtrees(partitions: list[int], fan_in: int) -> list[list[int]]:
@@ -98,46 +115,14 @@ def merge_sums(messages: Sequence[PartitionSums]) -> PartitionSums:
     return PartitionSums(tags.pop(), answers)
 
 
-def add_sums(queries: Iterable[Query], message: PartitionSums) -> list[Integers]:
-    """Return the answer to each query: the sum over all partitions."""
-    totals = [
-        np.zeros(query.weights.shape if isinstance(query, OverlapQuery) else 2, np.int64)
-        for query in queries
+def merge_partitions(queries: Sequence[Query], message: PartitionSums) -> list[Any]:
+    """Return the answer to each query over all partitions."""
+    partitions = [decode_value(message.answers[key].answers) for key in sorted(message.answers)]
+    return [
+        merge_answers(query, answers) for query, *answers in zip(queries, *partitions, strict=True)
     ]
-    for answer in message.answers.values():
-        for total, sums in zip(totals, answer.sums, strict=True):
-            total += np.frombuffer(sums, "<i8").reshape(total.shape)
-    return totals
 
 
-def encode_query(query: Query) -> EncodedQuery:
-    if isinstance(query, DistinctQuery):
-        return EncodedQuery(None, query.values.shape, _encode_array(query.values), None)
-    assert isinstance(query, OverlapQuery)
-    groups = None if query.groups is None else _encode_array(query.groups)
-    return EncodedQuery(query.view, query.weights.shape, _encode_array(query.weights), groups)
-
-
-def _encode_array(array: Integers) -> bytearray:
-    return bytearray(np.ascontiguousarray(array, "<i8").data)
-
-
-def _decode_query(encoded: EncodedQuery) -> Query:
-    values = np.frombuffer(encoded.values, "<i8").reshape(encoded.shape)
-    if encoded.view is None:
-        return DistinctQuery(values)
-    groups = None if encoded.groups is None else np.frombuffer(encoded.groups, "<i8")
-    return OverlapQuery(encoded.view, values, groups)
-
-
-def _answer_queries(snapshot: EvidenceSnapshot, queries: list[EncodedQuery]) -> PartitionAnswer:
-    sums = [snapshot.answer_query(_decode_query(query)).tobytes() for query in queries]
-    return PartitionAnswer(sums, [])
-
-
-def _list_shared_evidence(index: RunIndex, order: RecordOrder) -> tuple[str, PartitionAnswer]:
-    return order.digest, PartitionAnswer([], find_shared_evidence(index, order))
-
-
-def _take_snapshot(index: RunIndex, order: RecordOrder) -> tuple[str, EvidenceSnapshot]:
-    return order.digest, index.take_snapshot(order)
+def _answer_queries(snapshot: Any, queries: EncodedValue) -> PartitionAnswer:
+    answers = [snapshot.answer_query(query) for query in decode_value(queries)]
+    return PartitionAnswer(encode_value(answers), [])

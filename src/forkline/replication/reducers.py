@@ -8,7 +8,9 @@ import msgspec
 
 from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Run, Stream
-from forkline.schema import RunConfig
+from forkline.schema import PoolingOptions, RunConfig
+
+ResultState = Literal["provisional", "sealed"]
 
 
 class Selection(msgspec.Struct, frozen=True):
@@ -24,6 +26,7 @@ class Selection(msgspec.Struct, frozen=True):
     batches: BatchSet  # the manifest of a closed stream; empty for an archived one
     holders: tuple[str, ...]  # replicas that just confirmed `batches`; the others may pull them
     roster: Stream | None = None  # the run's roster, once it is stored
+    sealed_missing_count: int | None = None  # of the sealed result, if the run has a roster
 
     def compute_key(self) -> tuple[str, bytes | None]:
         """Return a cache key. Selections with equal keys have the same records."""
@@ -75,14 +78,25 @@ class Reducers(Protocol):
         """Return `MissingWorkers` as JSON, with at most `limit` IDs in each list."""
 
     async def compute_result(
-        self, selection: Selection, state: Literal["provisional", "sealed"]
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        """Return the result as a JSON object, with its run fields set."""
+        """Return the result as a JSON object, with its run fields set.
+
+        Without `options`, those of the run apply, and every record set has a result.
+
+        Raises:
+            InvalidRequestError: `options` do not fit the records.
+        """
 
     async def compute_explanation(
-        self, selection: Selection, state: Literal["provisional", "sealed"]
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
         """Return the explanation as a JSON object."""
+
+    async def compute_comparison(
+        self, a: Selection, b: Selection, options: PoolingOptions
+    ) -> bytes:
+        """Return the comparison as a JSON object. The streams may have different replicas."""
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         """Return the sorted distinct record IDs, concatenated."""

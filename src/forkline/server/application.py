@@ -119,12 +119,15 @@ class Application:
     def _admit_request(
         self, head: RequestHead, route: Route[Backend], parameters: dict[str, str]
     ) -> Request:
-        run_id = parameters.get("run_id")
+        run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
         claims = None
         if route.permission is not None:
-            claims = self._access.authorize_request(head, route.permission, run_id)
-        if run_id is not None and not _RUN_ID.fullmatch(run_id):
-            raise InvalidRequestError(f"run_id must match {RUN_ID_PATTERN}, got {run_id!r}")
+            scopes: list[str | None] = [*run_ids.values()]
+            for run_id in scopes or [None]:
+                claims = self._access.authorize_request(head, route.permission, run_id)
+        for name, run_id in run_ids.items():
+            if not _RUN_ID.fullmatch(run_id):
+                raise InvalidRequestError(f"{name} must match {RUN_ID_PATTERN}, got {run_id!r}")
         if head.body_size is not None and head.body_size > route.max_body_size:
             raise LimitExceededError(
                 f"the body exceeds the limit of {route.max_body_size} bytes, got {head.body_size}"
@@ -138,6 +141,7 @@ class Application:
             route_name=route.name,
             max_body_size=route.max_body_size,
             resource_id=next(iter(parameters.values()), ""),
+            other_run_id=parameters.get("other_run_id", ""),
             # Probes and links append parameters of their own to public routes.
             query=parse_query(head.query, route.query_type) if route.permission else None,
             expiring_claims=claims if claims and claims.expires_at is not None else None,

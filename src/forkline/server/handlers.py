@@ -53,10 +53,6 @@ class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cursor: Annotated[str, Meta(max_length=256)] | None = None
 
 
-class ResultQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    include: Literal["record_ids"] | None = None
-
-
 class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
 
@@ -121,7 +117,8 @@ async def submit_records(backend: Backend, request: Request, body: bytes) -> Res
 async def get_result(backend: Backend, request: Request, body: bytes) -> Response:
     """Get the sealed result, or a provisional one that holds every acknowledged record."""
     includes_ids = request.query.include == "record_ids"
-    return Response(await backend.runs.get_result(request.resource_id, includes_ids))
+    overrides = request.query.parse_overrides()
+    return Response(await backend.runs.get_result(request.resource_id, includes_ids, overrides))
 
 
 async def seal_run(backend: Backend, request: Request, body: bytes) -> Response:
@@ -132,7 +129,17 @@ async def seal_run(backend: Backend, request: Request, body: bytes) -> Response:
 
 async def get_explanation(backend: Backend, request: Request, body: bytes) -> Response:
     """Get the causes of the interval's width, and the changes that would narrow it."""
-    return Response(await backend.runs.get_explanation(request.resource_id))
+    overrides = request.query.parse_overrides()
+    return Response(await backend.runs.get_explanation(request.resource_id, overrides))
+
+
+async def compare_runs(backend: Backend, request: Request, body: bytes) -> Response:
+    """Get the estimate of one run minus that of another, with an interval and a verdict."""
+    run_ids, overrides = (
+        (request.resource_id, request.other_run_id),
+        request.query.parse_overrides(),
+    )
+    return Response(await backend.runs.compare_runs(*run_ids, overrides))
 
 
 async def export_records(backend: Backend, request: Request, body: bytes) -> Response:

@@ -72,7 +72,7 @@ def _describe_operation(route: Route[Any], components: dict[str, _Schema]) -> _S
 def _describe_parameters(route: Route[Any]) -> list[_Schema]:
     parameters: list[_Schema] = []
     for name in route.pattern.groupindex:
-        pattern = {"pattern": f"^{RUN_ID_PATTERN}$"} if name == "run_id" else {}
+        pattern = {"pattern": f"^{RUN_ID_PATTERN}$"} if name.endswith("run_id") else {}
         schema = {"type": "string", **pattern}
         parameters.append({"name": name, "in": "path", "required": True, "schema": schema})
     for field in msgspec.structs.fields(route.query_type):

@@ -2,7 +2,7 @@
 
 from forkline import errors
 from forkline.records.limits import MAX_BODY_SIZE
-from forkline.results import Explanation, Result
+from forkline.results import Comparison, Explanation, Result
 from forkline.schema import (
     NDJSON_TYPE,
     AcceptedLosses,
@@ -18,6 +18,7 @@ from forkline.schema import (
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
+from forkline.server.pooling_query import PoolingQuery, ResultQuery
 from forkline.server.record_schema import RecordsBody
 from forkline.server.routing import Route
 
@@ -49,12 +50,15 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", "/v1/runs", handlers.list_runs, "read",
           query_type=handlers.RunListQuery, response_type=RunPage),
     Route("GET", f"{_RUN}/result", handlers.get_result, "read",
-          query_type=handlers.ResultQuery, response_type=Result, errors=_MISSING_RUN),
+          query_type=ResultQuery, response_type=Result, errors=_MISSING_RUN),
     Route("POST", f"{_RUN}/seal", handlers.seal_run, "operate",
           body_type=handlers.SealOptions, response_type=Result,
           errors=(*_MISSING_RUN, errors.RunIncompleteError)),
     Route("GET", f"{_RUN}/explanation", handlers.get_explanation, "read",
-          response_type=Explanation, errors=_MISSING_RUN),
+          query_type=PoolingQuery, response_type=Explanation, errors=_MISSING_RUN),
+    Route("GET", f"{_RUN}/comparison/{{other_run_id}}", handlers.compare_runs, "read",
+          query_type=PoolingQuery, response_type=Comparison,
+          errors=(*_MISSING_RUN, errors.RunIncompleteError)),
     Route("GET", f"{_RUN}/records", handlers.export_records, "read",
           media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records", handlers.export_late_records, "read",

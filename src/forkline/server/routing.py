@@ -28,7 +28,7 @@ class Route(Generic[ContextT]):
     """One operation. Dispatch, access control, metrics and OpenAPI all read this description."""
 
     method: str
-    path: str  # with at most one `{parameter}` segment
+    path: str  # with at most two `{parameter}` segments
     handler: Callable[[ContextT, "Request", bytes], Awaitable[Response]]
     permission: Permission | None  # None: public
     _: KW_ONLY
@@ -58,6 +58,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     rejection: Response | None = None  # if set, the fields below are not
     max_body_size: int = 0
     resource_id: str = ""  # the decoded path parameter: a run ID, node name or file name
+    other_run_id: str = ""  # the second run of a comparison
     query: Any = None
     expiring_claims: Claims | None = None
 
@@ -82,11 +83,19 @@ def match_route(
 
 
 def parse_query(query: str, query_type: type[msgspec.Struct]) -> Any:
-    """Return `query` as a `query_type`. A parameter with an empty value counts as absent."""
+    """Return `query` as a `query_type`. A parameter with an empty value counts as absent.
+
+    Only `where` can be repeated; of any other parameter, the last value counts.
+    """
     if not query:
         return query_type()
-    # No value can hold a space, but a run ID can hold "+".
-    parameters = dict(parse_qsl(query.replace("+", "%2B")))
+    pairs = parse_qsl(query)
+    parameters: dict[str, object] = dict(pairs)
+    for name, value in dict(pairs).items():
+        if name == "cursor":  # a run ID can hold "+", but no space
+            parameters[name] = value.replace(" ", "+")
+        elif name == "where":
+            parameters[name] = [item for key, item in pairs if key == name]
     try:
         return msgspec.convert(parameters, query_type, strict=False)
     except msgspec.ValidationError as error:

@@ -1,20 +1,23 @@
 """The run operations of the HTTP API, each with a deadline."""
 
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Sequence
+import json
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import aclosing, asynccontextmanager
-from typing import Literal, TypeVar
+from types import MappingProxyType
+from typing import TypeVar
 
 import msgspec
 
 from forkline.concurrency import Coalescer, retry_while_unavailable
 from forkline.context import NodeContext
-from forkline.errors import ConflictError, UnavailableError
+from forkline.documents import resolve_pooling_options
+from forkline.errors import ConflictError, RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run
 from forkline.records.batch import pack_batch
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
-from forkline.replication.reducers import Reducers, Selection
+from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.schema import AcceptedLosses, LossAcceptance, RunConfig, RunInfo, RunPage, RunState
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.losses import accept_losses
@@ -23,6 +26,9 @@ from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.submissions import Submissions, build_score_policy
 
 T = TypeVar("T")
+# Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
+Overrides = Mapping[str, object]
+NO_OVERRIDES: Overrides = MappingProxyType({})
 
 
 class RunService:
@@ -85,8 +91,11 @@ class RunService:
 
         return await self._retry(find_missing_workers)
 
-    async def get_result(self, run_id: str, include_record_ids: bool) -> bytes:
-        return await self._retry(lambda: self._result_reads.get((run_id, include_record_ids)))
+    async def get_result(
+        self, run_id: str, include_record_ids: bool, overrides: Overrides = NO_OVERRIDES
+    ) -> bytes:
+        key = run_id, include_record_ids, json.dumps(dict(overrides))
+        return await self._retry(lambda: self._result_reads.get(key))
 
     async def seal(self, run_id: str, allow_incomplete: bool) -> bytes:
         run = await self._retry(lambda: self._lifecycle.seal_run(run_id, allow_incomplete))
@@ -94,12 +103,27 @@ class RunService:
         assert run.result is not None
         return run.result
 
-    async def get_explanation(self, run_id: str) -> bytes:
+    async def get_explanation(self, run_id: str, overrides: Overrides = NO_OVERRIDES) -> bytes:
         async def explain_run() -> bytes:
             async with self._select_records(run_id) as (run, selection):
-                return await self._reducers.compute_explanation(selection, _get_state(run))
+                options = resolve_pooling_options([run.config], overrides)
+                return await self._reducers.compute_explanation(selection, _get_state(run), options)
 
         return await self._retry(explain_run)
+
+    async def compare_runs(self, run_id_a: str, run_id_b: str, overrides: Overrides) -> bytes:
+        async def compare_runs() -> bytes:
+            async with (
+                self._select_records(run_id_a) as (run_a, a),
+                self._select_records(run_id_b) as (run_b, b),
+            ):
+                options = resolve_pooling_options([run_a.config, run_b.config], overrides)
+                for selection in a, b:
+                    if not (selection.batches or selection.stream.is_final):
+                        raise RunIncompleteError(f"run {selection.run_id!r} has no records")
+                return await self._reducers.compute_comparison(a, b, options)
+
+        return await self._retry(compare_runs)
 
     async def select_export(self, run_id: str, late: bool) -> list[Selection]:
         """Fix the content of an export of the run's records, or of its late records."""
@@ -144,6 +168,9 @@ class RunService:
     async def _select_records(self, run_id: str) -> AsyncIterator[tuple[Run, Selection]]:
         """Enclose a reduce of the run's current records."""
         run, selection = await self._read_selection(run_id)
+        if run.result and selection.roster:
+            missing_count = msgspec.json.decode(run.result, type=Progress).missing_worker_count
+            selection = msgspec.structs.replace(selection, sealed_missing_count=missing_count)
         try:
             yield run, selection
         except UnavailableError:
@@ -174,10 +201,14 @@ class RunService:
         run = await self._lifecycle.read_run(run_id)
         return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
 
-    async def _read_result(self, key: tuple[str, bool]) -> bytes:
-        run_id, include_record_ids = key
+    async def _read_result(self, key: tuple[str, bool, str]) -> bytes:
+        run_id, include_record_ids, overrides = key
         async with self._select_records(run_id) as (run, selection):
-            result = run.result or await self._reducers.compute_result(selection, "provisional")
+            options = resolve_pooling_options([run.config], json.loads(overrides))
+            if options == run.config.get_pooling_options():
+                result = run.result or await self._reducers.compute_result(selection, "provisional")
+            else:
+                result = await self._reducers.compute_result(selection, _get_state(run), options)
         if not include_record_ids:
             return result
         raw_ids = await self._reducers.list_record_ids(selection)
@@ -185,7 +216,7 @@ class RunService:
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
 
 
-def _get_state(run: Run) -> Literal["provisional", "sealed"]:
+def _get_state(run: Run) -> ResultState:
     return "sealed" if run.result else "provisional"
 
 
