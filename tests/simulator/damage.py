@@ -55,10 +55,17 @@ class DamageBudget:
         """Whether a copy of the machine's disk could carry damage that this budget forgets."""
         return machine.may_be_corrupt or machine.node_name in self._unprovable_names
 
+    def _list_streams(self, node_name: str) -> list[Stream]:
+        runs = [checker.stored for checker in self._cluster.checker.runs.values()]
+        streams = [s for run in runs if run and not run.is_deleted for s in run.streams]
+        return [s for s in streams if node_name in s.replicas and not s.is_final]
+
     def _is_repaired(self, node_name: str) -> bool:
         machine = self._cluster.nodes.get(node_name)
         if machine is None or not machine.is_settled():
             return False
+        if any(_has_lost_copy(self._cluster, node_name, s) for s in self._list_streams(node_name)):
+            return False  # the replica has yet to hear of a stream that names an old epoch
         files = machine.file_system.files
         return all(files.get(path) is not file for path, file in self._damaged_nodes[node_name])
 
@@ -78,7 +85,12 @@ def is_provable_swap(cluster: Cluster, node_name: str, volume: Volume) -> bool:
 
 def has_lost_majority(cluster: Cluster, stream: Stream) -> bool:
     """Whether a majority runs on other volumes than those that last held the stream."""
-    return sum(_has_lost_copy(cluster, n, stream) for n in stream.replicas) >= stream.majority
+    machines = {name: cluster.nodes.get(name) for name in stream.replicas}
+    lost_count = sum(
+        machine is None or machine.may_be_corrupt or _has_lost_copy(cluster, name, stream)
+        for name, machine in machines.items()
+    )
+    return lost_count >= stream.majority
 
 
 def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
@@ -107,9 +119,7 @@ def _is_archive(file: File | None) -> bool:
 
 
 def _has_lost_copy(cluster: Cluster, node_name: str, stream: Stream) -> bool:
-    machine = cluster.nodes.get(node_name)
-    if machine is None or machine.may_be_corrupt:
-        return True
+    machine = cluster.nodes[node_name]
     history = _read_history(cluster, node_name)
     epoch = history.recovery_epochs.get(hash_stream_id(stream.stream_id), stream.epochs[node_name])
     return any(

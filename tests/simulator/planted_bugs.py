@@ -198,7 +198,7 @@ def recycle_before_checkpoint() -> Patch:
 
 
 @register_bug
-def trust_a_copy_beside_its_original() -> Patch:
+def trust_a_copy() -> Patch:
     def identify_process(original, host):
         return replace(original(host), directory_inode="")
 
@@ -235,6 +235,16 @@ def hide_accepted_loss() -> Patch:
         return replace(await original(replica, stream), accepted_losses={})
 
     return wrap_method(Replica, "_build_listing", build_listing)
+
+
+@register_bug
+def recover_without_loss_notice() -> Patch:
+    async def answer_survey(original, replica, request):
+        reply = await original(replica, request)
+        items = {key: replace(item, accepted_losses={}) for key, item in reply.items.items()}
+        return replace(reply, items=items)
+
+    return wrap_method(Replica, "answer_survey", answer_survey)
 
 
 @register_bug

@@ -4,14 +4,18 @@ import asyncio
 import random
 from collections.abc import Awaitable, Callable
 
+import pytest
+
 from forkline.reduce.placement import list_candidate_nodes
 from forkline.schema import RunConfig
 from tests.simulator import progress
+from tests.simulator.checker import PromiseViolationError
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, ClusterOptions, Machine
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
+from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.reducers import create_record
 from tests.simulator.simulation import run_scenario
 
@@ -65,11 +69,23 @@ class Script:
         await wait_one_step()
 
 
+Steps = Callable[[Script], Awaitable[None]]
+
+
 async def wait_one_step() -> None:
     await asyncio.sleep(STEP_SECONDS)
 
 
-def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 3) -> None:
+def check_race(
+    steps: Steps, bug_name: str, node_count: int = 3, replication_factor: int = 3
+) -> None:
+    """`steps` must pass, and must break a promise with the planted bug."""
+    run_script(steps, node_count, replication_factor)
+    with PLANTED_BUGS[bug_name](), pytest.raises(PromiseViolationError):
+        run_script(steps, node_count, replication_factor)
+
+
+def run_script(steps: Steps, node_count: int = 3, replication_factor: int = 3) -> None:
     """Run `steps` on an open run that every ingress knows. Then heal, seal and read it all back."""
 
     async def run_steps(cluster: Cluster) -> None:
@@ -84,5 +100,7 @@ def run_script(steps: Callable[[Script], Awaitable[None]], node_count: int = 3) 
         await progress.wait_until_resolved(lambda: progress.find_unfinished_work(cluster))
         await progress.read_run(cluster, script.client)
 
-    options = ClusterOptions(node_count, request_timeout_seconds=2, max_reducer_delay_seconds=0)
+    options = ClusterOptions(
+        node_count, replication_factor, request_timeout_seconds=2, max_reducer_delay_seconds=0
+    )
     run_scenario(run_steps, options, random.Random(0))

@@ -13,23 +13,17 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.service.cluster import ClusterService
 from tests.simulator import progress
-from tests.simulator.checker import PromiseViolationError, require
-from tests.simulator.planted_bugs import PLANTED_BUGS
+from tests.simulator.checker import require
 from tests.simulator.script import (
     FIRST_RECORD,
     OTHER_RECORD,
     RECORD,
     RUN_ID,
     Script,
+    check_race,
     run_script,
     wait_one_step,
 )
-
-
-def check_race(steps, bug_name, node_count=3):
-    run_script(steps, node_count)
-    with PLANTED_BUGS[bug_name](), pytest.raises(PromiseViolationError):
-        run_script(steps, node_count)
 
 
 async def leave_on_one_replica(script: Script, holder, writer) -> asyncio.Future[str]:

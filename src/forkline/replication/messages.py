@@ -65,6 +65,7 @@ class SurveyItem(msgspec.Struct, frozen=True, array_like=True):
     batches: BatchSet
     is_caught_up: bool
     is_damaged: bool
+    accepted_losses: dict[str, int]  # as in `Stream`; the other two fields can depend on it
 
 
 class SurveyReply(QuorumReply, frozen=True):

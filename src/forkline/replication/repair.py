@@ -4,6 +4,8 @@ import asyncio
 import functools
 import logging
 
+from msgspec.structs import replace
+
 from forkline.batch_sets import BatchSet, unite_batches
 from forkline.concurrency import Jobs
 from forkline.metadata.model import Stream
@@ -55,6 +57,11 @@ class Repairer:
             items = {
                 peer: survey[stream_id] for peer, survey in surveys.items() if stream_id in survey
             }
+            for item in items.values():
+                if item.accepted_losses:
+                    self._replica.streams.observe(
+                        replace(stream, accepted_losses=item.accepted_losses)
+                    )
             missing = unite_batches(
                 self._replica.store.find_missing(stream_id, item.batches) for item in items.values()
             )

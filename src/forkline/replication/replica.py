@@ -127,9 +127,10 @@ class Replica:
                 self.store.list_batches(stream.stream_id),
                 self.streams.is_caught_up(stream),
                 self.streams.is_damaged(stream),
+                state.accepted_losses.copy(),
             )
             for stream in request.streams
-            if self.streams.observe(stream)
+            if (state := self.streams.observe(stream))
         }
         await self.store.log.flush()
         return SurveyReply(self._get_epochs(self.epochs), items)
