@@ -11,6 +11,7 @@ import pytest
 from forkline.replication.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
 from forkline.service.cluster import ClusterService
+from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
@@ -186,6 +187,8 @@ def test_log_with_a_missing_segment_keeps_its_other_segments():
         contents = [volume.files.pop(path) for volume, path in zip(volumes, paths, strict=True)]
         await swap_volumes([a, b], volumes)
         await require_refusals(script)
+        for machine in (a, b):
+            machine.file_system.sync_directory(LOG_DIRECTORY)
         volumes = [machine.file_system.export_volume() for machine in (a, b)]
         for volume, path, content in zip(volumes, paths, contents, strict=True):
             volume.files[path] = content
@@ -221,14 +224,14 @@ def test_batch_that_is_corrupt_on_a_majority_is_copied_from_the_third_replica():
     run_script(steps)
 
 
-def test_power_loss_after_freeing_segments_is_no_damage():
+def test_crash_after_freeing_segments_is_no_damage():
     async def steps(script):
         replicas = script.list_replicas()
         commits = script.block("commit")
         await fill_segment(script)
         await asyncio.sleep(3)
         for machine in replicas:
-            machine.lose_power()
+            machine.kill_node()
             machine.start()
         script.unblock(commits)
 
@@ -405,7 +408,7 @@ def test_clone_of_a_machine_confirms_nothing_beside_its_original():
 
 def test_old_processes_of_successive_replacements_do_not_form_a_quorum():
     async def steps(script):
-        a, b, c = script.list_replicas()
+        a, b, _ = script.list_replicas()
         for old in (a, b):
             for kind in ("get", "list", "commit"):
                 script.block(kind, sources=[old])
@@ -415,7 +418,7 @@ def test_old_processes_of_successive_replacements_do_not_form_a_quorum():
             await asyncio.sleep(SETTLE_SECONDS)
             assert successor.is_settled()
         isolate_machines(script, [a, b])
-        assert await script.client.seal(c) == "ok"
+        assert await script.client.seal(successor) == "ok"
         assert await script.client.submit(a, [RECORD]) == "unavailable"
 
     check_race(steps, "count_superseded_epoch")

@@ -81,6 +81,7 @@ app.add_typer(
         undrain=cluster.undrain_node,
         remove=cluster.remove_node,
         scrub=cluster.start_scrub,
+        accept_loss=cluster.accept_losses,
     ),
     name="cluster",
 )

@@ -8,6 +8,7 @@ from forkline.cli.exit_codes import ExitCode
 from forkline.cli.options import Connection, JsonFlag, YesFlag, require_confirmation
 from forkline.cli.output import print_outcome
 from forkline.cli.text import print_json
+from forkline.errors import InvalidRequestError
 
 NodeName = Annotated[str, typer.Argument(metavar="NODE", help="The node's name.")]
 
@@ -51,6 +52,30 @@ def remove_node(
     with connection.open_client() as client:
         client.remove_node(name)
     print_outcome(f"Removed {name}.", {"name": name, "is_removed": True}, as_json)
+
+
+def accept_losses(
+    connection: Connection,
+    run_ids: Annotated[list[str] | None, typer.Argument(metavar="[RUN]...")] = None,
+    all_runs: Annotated[
+        bool, typer.Option("--all", help="Every run that waits for damaged disks.")
+    ] = False,
+    yes: YesFlag = False,
+    as_json: JsonFlag = False,
+) -> None:
+    """Continue runs that have lost a majority of their disks. Their results say so forever."""
+    if bool(run_ids) == all_runs:
+        raise InvalidRequestError("name the runs or pass --all, but not both")
+    runs = ", ".join(run_ids) if run_ids else "every run that waits for damaged disks"
+    require_confirmation(f"Give up the records of {runs} that only the lost disks hold?", yes)
+    with connection.open_client() as client:
+        accepted_ids = client.accept_losses(run_ids or (), all_runs=all_runs)
+    message = (
+        f"Accepted the loss for {', '.join(accepted_ids)}. Submit the records again if you can."
+        if accepted_ids
+        else "No run waits for damaged disks."
+    )
+    print_outcome(message, {"run_ids": accepted_ids}, as_json)
 
 
 def start_scrub(connection: Connection, as_json: JsonFlag = False) -> None:

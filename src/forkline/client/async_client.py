@@ -22,8 +22,10 @@ from forkline.errors import (
 from forkline.records import Record
 from forkline.results import Comparison, Explanation, Result
 from forkline.schema import (
+    AcceptedLosses,
     Acknowledgement,
     ClusterStatus,
+    LossAcceptance,
     MissingWorkers,
     Roster,
     RunInfo,
@@ -299,6 +301,18 @@ class AsyncClient:
     async def start_scrub(self) -> None:
         """Make every node verify its stored data and repair it from peers, in the background."""
         await self._get_session().send(Request("POST", "/v1/cluster/scrub"))
+
+    async def accept_losses(
+        self, run_ids: Sequence[str] = (), *, all_runs: bool = False
+    ) -> list[str]:
+        """Continue runs that have lost a majority of their disks, and return their IDs.
+
+        Their results then name the nodes in `lost_disks`. Raises `ConflictError` for another run.
+        """
+        acceptance = convert_document({"run_ids": run_ids, "all_runs": all_runs}, LossAcceptance)
+        body = msgspec.json.encode(acceptance)
+        request = Request("POST", "/v1/cluster/accept_loss", body, is_long=True)
+        return (await self._fetch(request, AcceptedLosses)).run_ids
 
     async def _fetch_run(self, request: Request) -> RunInfo:
         run = await self._fetch(request, RunInfo)

@@ -87,6 +87,7 @@ class Client:
     drain_node = _wrap_method(AsyncClient.drain_node)
     undrain_node = _wrap_method(AsyncClient.undrain_node)
     remove_node = _wrap_method(AsyncClient.remove_node)
+    accept_losses = _wrap_method(AsyncClient.accept_losses)
     start_scrub = _wrap_method(AsyncClient.start_scrub)
 
     # The methods below run the caller's iterators and callbacks, and decode records, in the
