@@ -63,6 +63,16 @@ async def repeat_forever(
         await asyncio.sleep(interval_seconds)
 
 
+async def wait_unless_stopped(operation: Awaitable[T], stop: asyncio.Event) -> T | None:
+    """Return the result of `operation`, or cancel it and return None once `stop` is set."""
+    task = asyncio.ensure_future(operation)
+    stop_task = asyncio.create_task(stop.wait())
+    stop_task.add_done_callback(lambda _: task.cancel())
+    await asyncio.wait([task])
+    stop_task.cancel()
+    return None if task.cancelled() else task.result()
+
+
 def discard_outcome(future: "asyncio.Future[Any]") -> None:
     """A done callback for a future that may have no waiter left when it fails."""
     if not future.cancelled():

@@ -5,7 +5,7 @@ import functools
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager, closing
 from dataclasses import dataclass
 
@@ -14,13 +14,15 @@ from forkline.errors import ConfigurationError, UnavailableError
 from forkline.metadata import open_store
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.endpoints import MetadataAccessError
-from forkline.metadata.model import Node
+from forkline.metadata.model import Generation, Node
 from forkline.metadata.registry import Registry
 from forkline.rpc.connection import WIRE_VERSION, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
-from forkline.rpc.transport import Endpoint, Handlers, Transport
+from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport
 from forkline.settings import NodeSettings
+from forkline.storage.disk import LocalDisk
+from forkline.storage.identity import read_cluster_id
 from forkline.tls import create_client_context, create_server_context
 
 
@@ -36,10 +38,26 @@ class NodeContext:
     rng: random.Random
     get_unix_time: Callable[[], float]
 
+    @property
+    def peer_namespace(self) -> bytes:
+        """Only processes with equal namespaces can call each other."""
+        return format_peer_namespace(self.cluster_id, self.registry.generation)
+
+
+def format_peer_namespace(cluster_id: bytes, generation: Generation) -> bytes:
+    return (
+        cluster_id + generation.generation_id + b"recovering" * (generation.state == "recovering")
+    )
+
 
 @asynccontextmanager
-async def open_context(settings: NodeSettings) -> AsyncIterator[NodeContext]:
-    """Connect to the metadata store, waiting for as long as it is unavailable."""
+async def open_context(
+    settings: NodeSettings, role: str, addresses: Mapping[str, tuple[str, int]]
+) -> AsyncIterator[NodeContext]:
+    """Connect to the metadata store, waiting for as long as `role` cannot use it.
+
+    `addresses` are those of this node's own processes, which then need no store to be reached.
+    """
     store = open_store(
         settings.metadata_urls,
         settings.metadata_tls,
@@ -50,10 +68,19 @@ async def open_context(settings: NodeSettings) -> AsyncIterator[NodeContext]:
         rng = random.SystemRandom()
         registry = Registry(store)
         directory = NodeDirectory(registry)
-        cluster_id = await retry_until_available(lambda: _get_cluster_id(registry, rng))
+        cluster_id = await retry_until_available(
+            functools.partial(_join_cluster, settings, role, registry, rng.randbytes(16))
+        )
+        namespace = format_peer_namespace(cluster_id, registry.generation)
+
+        async def resolve_address(endpoint: Endpoint) -> tuple[str, int]:
+            if endpoint.node == settings.name and endpoint.role in addresses:
+                return addresses[endpoint.role]
+            return await _resolve_address(directory, endpoint)
+
         peers = Peers(
-            functools.partial(_resolve_address, directory),
-            functools.partial(derive_key, settings.secret, cluster_id),
+            resolve_address,
+            functools.partial(derive_key, settings.secret, namespace),
             create_client_context(settings.tls),
         )
         with closing(peers):
@@ -62,12 +89,29 @@ async def open_context(settings: NodeSettings) -> AsyncIterator[NodeContext]:
         await store.close()
 
 
+async def _join_cluster(
+    settings: NodeSettings, role: str, registry: Registry, new_cluster_id: bytes
+) -> bytes:
+    """Return the cluster's ID. Only the replica goes on with a store that is not in order."""
+    own_id = read_cluster_id(LocalDisk(settings.data_directory))
+    may_found_cluster = own_id is None and role == REPLICA_ROLE and not settings.recover_metadata
+    try:
+        stored_id = await registry.load_generation(new_cluster_id if may_found_cluster else None)
+    except MetadataAccessError as error:
+        raise ConfigurationError(str(error)) from error
+    cluster_id = own_id or stored_id
+    is_in_order = cluster_id == stored_id and registry.generation.state == "current"
+    if cluster_id is None or not (is_in_order or role == REPLICA_ROLE):
+        raise UnavailableError("the metadata store is empty, stale or being recovered")
+    return cluster_id
+
+
 async def serve_peers(
     context: NodeContext, role: str, listener: socket.socket, handlers: Handlers
 ) -> asyncio.Server:
     """Start answering peers as this node's process `role`."""
     settings = context.settings
-    key = derive_key(settings.secret, context.cluster_id, Endpoint(settings.name, role))
+    key = derive_key(settings.secret, context.peer_namespace, Endpoint(settings.name, role))
     return await start_server(listener, handlers, key, create_server_context(settings.tls))
 
 
@@ -76,13 +120,6 @@ def describe_other_protocol(node: Node) -> str:
         f"node {node.name} was last started with peer protocol version {node.protocol_version}, "
         f"and this node speaks version {WIRE_VERSION}: start all nodes with the same release"
     )
-
-
-async def _get_cluster_id(registry: Registry, rng: random.Random) -> bytes:
-    try:
-        return await registry.get_cluster_id(rng.randbytes(16))
-    except MetadataAccessError as error:
-        raise ConfigurationError(str(error)) from error
 
 
 async def _resolve_address(directory: NodeDirectory, endpoint: Endpoint) -> tuple[str, int]:

@@ -184,6 +184,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     free_bytes: int
     corruption_count: int  # checksum failures found since the process started
     is_scrubbing: bool  # also while it compares the runs with its disk, after a start or a drain
+    has_metadata_copy: bool = True  # whether its disk suffices to rebuild its part of the store
+    metadata_error: str | None = None  # why it refuses the metadata store
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):

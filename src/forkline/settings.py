@@ -45,5 +45,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
+    recover_metadata: bool = False  # rebuild a store that is behind this node's disk
+    allow_missing_nodes: bool = False  # finish that recovery without a majority of the disks
     request_timeout_seconds: float = 10.0  # submissions and metadata requests
     reduce_timeout_seconds: float = 120.0  # reads, seals and explanations

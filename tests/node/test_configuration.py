@@ -50,6 +50,8 @@ def test_environment_sets_every_setting(monkeypatch: pytest.MonkeyPatch) -> None
         "file": __file__,
         "FORKLINE_DATA_DIR": "data",
         "FORKLINE_LOG_LEVEL": "DEBUG",
+        "FORKLINE_RECOVER_METADATA": "1",
+        "FORKLINE_ALLOW_MISSING_NODES": "1",
     }
     environment = {"FORKLINE_SECRET": "secret"}
     for parameter in typer.main.get_command(app).params:

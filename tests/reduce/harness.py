@@ -18,6 +18,7 @@ import forkline
 from forkline.batch_sets import iterate_batches
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node, Stream
+from forkline.metadata.registry import Registry
 from forkline.pooling.pool import encode_records
 from forkline.records.batch import pack_batch
 from forkline.records.encoding import decode_record
@@ -204,7 +205,9 @@ class ReduceCluster:
         settings = NodeSettings(name=name, data_directory="", metadata_urls=(), **self._settings)
         peers = Peers(resolve_address, lambda endpoint: derive_key(None, b"", endpoint), None)
         directory = SimpleNamespace(nodes=nodes)
-        return NodeContext(settings, b"", None, directory, peers, random.Random(0), time.time)
+        return NodeContext(
+            settings, b"", Registry(None), directory, peers, random.Random(0), time.time
+        )
 
 
 async def wait_until(condition: Callable[[], object]) -> None:

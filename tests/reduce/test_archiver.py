@@ -31,17 +31,21 @@ def test_archive_replaces_the_log(tmp_path, records):
     async def run():
         async with cluster.start() as client:
             with pytest.raises(UnavailableError, match="abandoned"):
-                await client.build_archive(closed, str(path))
+                await client.build_archive(closed, str(path), b"")
             assert not path.exists()
             path.touch()
-            digest = await client.build_archive(closed, str(path))
+            digest = await client.build_archive(closed, str(path), b"")
             assert digest == json.loads(expected_result)["record_set_digest"]
             assert await client.verify_archive(str(path)) == digest
             for replica in cluster.replicas.values():
                 replica.archive_path = str(path)
                 replica.path.unlink()
             stream = replace(STREAM, state="archived", record_set_digest=digest)
-            for selection in replace(closed, stream=stream, batches={}), closed:
+            other_seal = replace(closed, stream=replace(stream, record_set_digest="0" * 64))
+            with pytest.raises(UnavailableError, match=f"{digest}, expected 0000"):
+                await anext(client.export_records(other_seal))
+            still_closed = replace(closed, stream=replace(stream, state="closed"))
+            for selection in replace(closed, stream=stream, batches={}), still_closed:
                 assert await client.compute_result(selection, "provisional") == expected_result
                 queried_ids = [*absent_ids, records[0][:32], records[-1][:32]]
                 assert await client.find_missing(selection, queried_ids) == absent_ids

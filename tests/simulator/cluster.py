@@ -7,12 +7,13 @@ from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from types import UnionType
 
 from forkline.concurrency import retry_until_available
-from forkline.context import NodeContext
-from forkline.errors import CorruptDataError, SupersededError
+from forkline.context import NodeContext, format_peer_namespace
+from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, NodeRestartError
 from forkline.metadata.registry import Registry
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.messages import Ping
@@ -30,11 +31,16 @@ from tests.simulator.checker import Checker
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.event_loop import ProcessLoop, Scheduler
 from tests.simulator.host import SimulatedHost
-from tests.simulator.metadata import METADATA_NAME, MetadataServer, SimulatedStore
+from tests.simulator.metadata import (
+    CLUSTER_ID,
+    METADATA_NAME,
+    MetadataServer,
+    SimulatedStore,
+    SimulatedTable,
+)
 from tests.simulator.network import Network, Server, SimulatedTransport
 from tests.simulator.reducers import SimulatedReducer
 
-CLUSTER_ID = b"simulated"
 RESERVED_DISK_BYTES = MIB
 UNIX_TIME_AT_START = 1_800_000_000
 REDUCER_ROLES = (f"{REDUCER_ROLE_PREFIX}0", ARCHIVER_ROLE)
@@ -164,6 +170,8 @@ class Machine:
             loop = self.replica_loop = self._create_loop(self.replica_name)
             self._stop = asyncio.Event()
             loop.create_task(self._run_replica(loop, self._stop))
+        if not self._cluster.metadata.is_in_order():
+            return  # the other processes would wait for the store
         if self.ingress is None:
             loop = self._create_loop(self.ingress_name)
             context, _ = self._create_devices(loop)
@@ -222,6 +230,8 @@ class Machine:
         server = self._cluster.network.servers.get(self.replica_name)
         if server is None or server.loop is not self.replica_loop or not server.is_listening:
             return None
+        if GetStatus not in server.handlers:  # it is recovering the metadata store
+            return None
         asyncio._set_running_loop(server.loop)  # the handler may read its process's clock
         try:
             server.handlers[GetStatus](GetStatus()).send(None)
@@ -246,22 +256,27 @@ class Machine:
         loop = self.reducer_loop = self._create_loop(self.reducer_name)
         max_delay_seconds = cluster.options.max_reducer_delay_seconds
         loop.draw_thread_seconds = lambda: max_delay_seconds * cluster.rng.random() ** 8
-        reducer = SimulatedReducer(*self._create_devices(loop), self.file_system)
+        context, disk = self._create_devices(loop)
+        reducer = SimulatedReducer(context, disk, self.file_system)
         handlers = reducer.get_handlers()
-        cluster.network.servers[loop.name] = Server(cluster.network, loop, handlers)
+        cluster.network.servers[loop.name] = Server(
+            cluster.network, loop, handlers, context.peer_namespace
+        )
         # A real reducer polls its replica, and so has a connection before its first request.
         loop.create_task(retry_until_available(lambda: handlers[Ping](Ping())))
 
     def _create_devices(self, loop: ProcessLoop) -> tuple[NodeContext, SimulatedDisk]:
         cluster = self._cluster
         registry = Registry(SimulatedStore(cluster.metadata, cluster.network, loop))
+        registry.adopt_generation(*cluster.metadata.get_generation_entries())
+        namespace = format_peer_namespace(CLUSTER_ID, registry.generation)
         directory = NodeDirectory(registry)
         context = NodeContext(
             self._settings,
             CLUSTER_ID,
             registry,
             directory,
-            SimulatedTransport(cluster.network, loop, directory),
+            SimulatedTransport(cluster.network, loop, directory, namespace),
             cluster.rng,
             lambda: UNIX_TIME_AT_START + cluster.scheduler.now + self._clock_skew_seconds,
         )
@@ -293,7 +308,9 @@ class Machine:
 
         @asynccontextmanager
         async def serve(handlers: Handlers) -> AsyncIterator[None]:
-            server = cluster.network.servers[loop.name] = Server(cluster.network, loop, handlers)
+            server = cluster.network.servers[loop.name] = Server(
+                cluster.network, loop, handlers, context.peer_namespace
+            )
             try:
                 yield
             finally:
@@ -301,7 +318,14 @@ class Machine:
 
         try:
             await run_replica_node(
-                context, self.kernel, node, log, ReducerClient(context), serve, stop
+                context,
+                self.kernel,
+                node,
+                log,
+                SimulatedTable(disk),
+                ReducerClient(context),
+                serve,
+                stop,
             )
         except Exception as error:
             if loop.is_alive:
@@ -319,6 +343,9 @@ class Machine:
         elif loop is self.replica_loop:
             self._cluster.record_event("failed_exit" if error else "clean_exit", self.host)
             self.kill_replica()
+            if _has_error(error, NodeRestartError | ConfigurationError):
+                self.kill_ingress()
+                self.kill_reducer()
             if error:
                 self._cluster.controller.call_later(0.02, self.start)
 
@@ -332,6 +359,16 @@ class Machine:
             return all(map(self._is_expected_error, error.exceptions))
         return (
             isinstance(error, InjectedDiskError)
+            or (
+                isinstance(error, NodeRestartError | ConfigurationError)
+                and self._cluster.metadata.was_replaced
+            )
             or (isinstance(error, CorruptDataError) and self.may_be_corrupt)
             or (isinstance(error, SupersededError) and len(self.list_other_machines()) > 0)
         )
+
+
+def _has_error(error: BaseException | None, error_type: UnionType) -> bool:
+    if isinstance(error, ExceptionGroup):
+        return any(_has_error(cause, error_type) for cause in error.exceptions)
+    return isinstance(error, error_type)

@@ -1,16 +1,22 @@
 """A linearizable store behind the simulated network, so a commit can land late or unreported."""
 
 import asyncio
+import errno
 import random
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from forkline.errors import UnavailableError
+import msgspec
+
+from forkline.errors import StorageFullError, UnavailableError
+from forkline.metadata.registry import CLUSTER_ID_KEY, GENERATION_KEY, decode_generation
 from forkline.metadata.store import Entry, Snapshot
-from tests.simulator.disk import resolve_future
+from forkline.replication.witness_store import WITNESS_FILE_NAME
+from tests.simulator.disk import SimulatedDisk, resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 from tests.simulator.network import Network
 
+CLUSTER_ID = b"simulated"
 METADATA_NAME = "metadata"
 TIMEOUT_SECONDS = 0.5
 
@@ -22,12 +28,23 @@ class MetadataServer:
         self, loop: ProcessLoop, rng: random.Random, observe: Callable[[Writes], None]
     ) -> None:
         self.loop = loop
-        self.entries: dict[str, Entry] = {}
-        self.revision = 1
+        self.entries: dict[str, Entry] = {CLUSTER_ID_KEY: Entry(CLUSTER_ID_KEY, CLUSTER_ID, 2)}
+        self.revision = 2
+        self.was_replaced = False
         # That a successful commit is reported as a failed comparison, or as an unknown outcome.
         self.ambiguity_probability = 0.0
         self._rng = rng
         self._observe = observe
+
+    def get_entry(self, key: str) -> Entry | None:
+        return self.entries.get(key)
+
+    def get_generation_entries(self) -> tuple[Entry | None, Entry | None]:
+        return self.get_entry(CLUSTER_ID_KEY), self.get_entry(GENERATION_KEY)
+
+    def is_in_order(self) -> bool:
+        cluster, generation = self.get_generation_entries()
+        return cluster is not None and decode_generation(generation).state == "current"
 
     def list_prefix(self, prefix: str, after: str = "", limit: int = 0) -> Snapshot:
         keys = sorted(key for key in self.entries if key.startswith(prefix) and key > after)
@@ -58,7 +75,7 @@ class SimulatedStore:
         self._loop = loop
 
     async def get(self, key: str) -> Entry | None:
-        return await self._call("get", self._server.entries.get, key)
+        return await self._call("get", self._server.get_entry, key)
 
     async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
         return await self._call("list", self._server.list_prefix, prefix, after, limit)
@@ -91,6 +108,41 @@ class SimulatedStore:
     ) -> None:
         delivery = (_finish, future, timer, operation(*arguments))
         self._network.send(METADATA_NAME, self._loop, f"reply {kind}", b"", *delivery)
+
+
+class SimulatedTable:
+    """A `SortedTable` in one file of the simulated disk, which each write replaces atomically."""
+
+    def __init__(self, disk: SimulatedDisk) -> None:
+        self._disk = disk
+        self._entries: dict[str, bytes] | None = None
+
+    def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
+        entries = self._load()
+        return {key: entries[key] for key in sorted(k for k in entries if start <= k < end)[:limit]}
+
+    def write(self, changes: Writes) -> None:
+        entries = {k: v for k, v in {**self._load(), **changes}.items() if v is not None}
+        temporary_path = f"{WITNESS_FILE_NAME}.partial"
+        self._disk.remove(temporary_path)
+        try:
+            self._disk.write(temporary_path, 0, [msgspec.msgpack.encode(entries)])
+        except OSError as error:
+            if error.errno == errno.ENOSPC:
+                raise StorageFullError(str(error)) from error
+            raise
+        self._disk.rename(temporary_path, WITNESS_FILE_NAME)
+        self._disk.sync(".")
+        self._entries = entries
+
+    def discard(self) -> None:
+        raise AssertionError("the simulator does not corrupt the table")
+
+    def _load(self) -> dict[str, bytes]:
+        if self._entries is None:
+            [content] = self._disk.read_ranges(WITNESS_FILE_NAME, [(0, 2**30)])
+            self._entries = msgspec.msgpack.decode(content) if content else {}
+        return self._entries
 
 
 def _finish(future: asyncio.Future[Any], timer: Handle, outcome: object) -> None:

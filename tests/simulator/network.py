@@ -98,8 +98,11 @@ class _Call(NamedTuple):
 class Server:
     """Answers each request in a task of its own. An unexpected exception fails the simulation."""
 
-    def __init__(self, network: Network, loop: ProcessLoop, handlers: Handlers) -> None:
+    def __init__(
+        self, network: Network, loop: ProcessLoop, handlers: Handlers, namespace: bytes
+    ) -> None:
         self.loop = loop
+        self.namespace = namespace
         self.handlers = handlers
         self.is_listening = True
         self._network = network
@@ -127,7 +130,10 @@ class Server:
 class SimulatedTransport:
     """Like `Peers`, it keeps using a node's address until a call to it fails."""
 
-    def __init__(self, network: Network, loop: ProcessLoop, directory: NodeDirectory) -> None:
+    def __init__(
+        self, network: Network, loop: ProcessLoop, directory: NodeDirectory, namespace: bytes
+    ) -> None:
+        self._namespace = namespace
         self.loop = loop
         self._network = network
         self._directory = directory
@@ -156,7 +162,12 @@ class SimulatedTransport:
             return
         process_name, _ = node.addresses.get(endpoint.role, ("", 0))
         server = self._network.servers.get(process_name)
-        if server is not None and server.is_listening and server.loop.is_alive:
+        if (
+            server
+            and server.is_listening
+            and server.loop.is_alive
+            and server.namespace == self._namespace
+        ):
             self._servers[endpoint] = server
             self._send(server, call, body)
         else:

@@ -1,7 +1,7 @@
 """Bugs that the simulator must find. Each patches the production code for the length of a block."""
 
-from collections.abc import Callable
-from contextlib import AbstractContextManager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
 from types import SimpleNamespace
 from typing import Any
 from unittest import mock
@@ -19,6 +19,7 @@ from forkline.replication.quorum import Epochs
 from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
+from forkline.replication.witness_service import WitnessService
 from forkline.service import lifecycle
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
@@ -120,11 +121,17 @@ def lose_fence_at_restart() -> Patch:
 
 
 @register_bug
-def list_without_fencing() -> Patch:
+@contextmanager
+def list_without_fencing() -> Iterator[None]:
     async def list_batches(original, replica, request):
         return await original(replica, ListBatches(replace(request.stream, state="open")))
 
-    return wrap_method(Replica, "list_batches", list_batches)
+    with wrap_method(Replica, "list_batches", list_batches), witness_without_fencing():
+        yield
+
+
+def witness_without_fencing() -> Patch:
+    return mock.patch.object(WitnessService, "_apply_fences")
 
 
 @register_bug

@@ -77,7 +77,7 @@ class SimulatedReducer:
         self._rng = context.rng
         self._disk = disk
         self._file_system = file_system
-        self._storage = LocalStorage(context)
+        self._storage = LocalStorage(context, self._read_archive_digest)
         self._exports: dict[messages.ReadExport, list[bytes]] = {}  # the records that remain
 
     def get_handlers(self) -> Handlers:
@@ -131,8 +131,7 @@ class SimulatedReducer:
         return await self.verify_archive(messages.VerifyArchive(request.path))
 
     async def verify_archive(self, request: messages.VerifyArchive) -> str:
-        content = await asyncio.to_thread(self._read_file, request.path)
-        return count_records(decode_archive(content)).record_set_digest
+        return await asyncio.to_thread(self._read_archive_digest, request.path)
 
     async def open_export(self, request: messages.OpenExport) -> bytes:
         exported_ids = set(split_records(request.exported_ids, RECORD_ID_SIZE))
@@ -156,6 +155,9 @@ class SimulatedReducer:
 
     async def _read_records(self, selection: Selection) -> list[bytes]:
         return await self._storage.read_stream(selection, selection.batches, self._read_files)
+
+    def _read_archive_digest(self, path: str) -> str:
+        return count_records(decode_archive(self._read_file(path))).record_set_digest
 
     def _read_files(self, files: StreamFiles) -> list[bytes]:
         if files.archive_path is not None:

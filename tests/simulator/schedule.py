@@ -203,7 +203,8 @@ class FaultSchedule:
         self._faults.block(sources, [m.replica_name for m in targets], duration_seconds, kind)
 
     def _hide_fences(self, targets: list[Machine], *more_kinds: str) -> None:
-        for kind in ("ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun", *more_kinds):
+        kinds = ("WitnessRuns", "ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun")
+        for kind in (*kinds, *more_kinds):
             self._block_requests(targets, kind, 0.5)
 
     def _read_without(

@@ -113,6 +113,7 @@ def test_fence_survives_a_restart():
     async def steps(script):
         a, b, c = script.list_replicas()
         script.block("CheckArchive")
+        script.block("WitnessRuns", targets=[c])
         for kind in ("ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun", "reply list"):
             script.block(kind, targets=[c])
         assert await script.client.seal(b) == "ok"
@@ -209,6 +210,7 @@ def test_confirmation_from_a_superseded_epoch_does_not_count():
         submission = script.client.submit(b, [RECORD])
         await wait_one_step()
         await script.restart(a, wipe=True)
+        await progress.wait_until_resolved(lambda: None if a.is_settled() else "a recovers")
         script.unblock(delayed)
         assert await submission == "ok"
         script.block("ListBatches", targets=[c])

@@ -43,6 +43,7 @@ def start_cluster(
     tls_certificate_file: node.TlsCertificateFile = None,
     tls_key_file: node.TlsKeyFile = None,
     tls_ca_file: node.TlsCaFile = None,
+    recover_metadata: node.RecoverMetadata = False,
     node_arguments: Annotated[
         list[str] | None,
         typer.Argument(metavar="[-- NODE_OPTIONS]", help="Further options of `forkline node`."),
@@ -71,6 +72,7 @@ def start_cluster(
         secret=node.load_secret(secret_file),
         tls=node.build_tls_settings(tls_certificate_file, tls_key_file, tls_ca_file),
         node_arguments=arguments,
+        recover_metadata=recover_metadata,
     )
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, exit_on_signal)

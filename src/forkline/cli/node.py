@@ -62,6 +62,20 @@ ReplicationFactor = Annotated[
     ),
 ]
 
+RecoverMetadata = Annotated[
+    bool,
+    declare_option(
+        "recover-metadata", "Rebuild an empty or older metadata store from the nodes' disks."
+    ),
+]
+AllowMissingNodes = Annotated[
+    bool,
+    declare_option(
+        "allow-missing-nodes",
+        "Finish that recovery without a majority of the disks. Runs and seals can be lost.",
+    ),
+]
+
 
 def run_node_command(
     name: Annotated[str, declare_option("name", "Unique, permanent name of this node.")],
@@ -160,6 +174,8 @@ def run_node_command(
             "reduce-timeout-seconds", "Deadline of a read or a seal.", MIN_DURATION_SECONDS
         ),
     ] = DEFAULTS.reduce_timeout_seconds,
+    recover_metadata: RecoverMetadata = False,
+    allow_missing_nodes: AllowMissingNodes = False,
 ) -> None:
     """Run one node of a deployment until SIGTERM or SIGINT.
 
@@ -197,6 +213,8 @@ def run_node_command(
         max_open_runs=max_open_runs,
         max_connections=max_connections,
         retention_seconds=retention_seconds,
+        recover_metadata=recover_metadata,
+        allow_missing_nodes=allow_missing_nodes,
         request_timeout_seconds=request_timeout_seconds,
         reduce_timeout_seconds=reduce_timeout_seconds,
     )

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Iterable
 
 from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
+from forkline.metadata.history import includes_node
 from forkline.metadata.model import Node
 from forkline.metadata.registry import Registry
 
@@ -22,8 +24,17 @@ class NodeDirectory:
 
     async def refresh(self) -> dict[str, Node]:
         """Read the nodes from the metadata store."""
-        nodes = self.nodes = {node.name: node for node in await self._registry.list_nodes()}
+        nodes = {node.name: node for node in await self._registry.list_nodes()}
+        self.remember_nodes(nodes.values())
         return nodes
+
+    def remember_nodes(self, nodes: Iterable[Node]) -> None:
+        """Update the cache. An emptied or restored store does not take addresses away from it."""
+        self.nodes = self.nodes | {
+            node.name: node
+            for node in nodes
+            if includes_node(node, self.nodes.get(node.name, node))
+        }
 
     def list_removed_names(self) -> list[str]:
         return [name for name, node in self.nodes.items() if node.membership == "removed"]

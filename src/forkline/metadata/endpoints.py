@@ -37,6 +37,10 @@ class EndpointDownError(EndpointError):
     """No connection could be established, so the request was not delivered."""
 
 
+class EndpointHistoryError(EndpointError):
+    """The member's reply is older than an earlier one, or is from another etcd cluster."""
+
+
 class MetadataAccessError(EndpointError):
     """A member refuses this node's configuration, so a retry fails until an operator acts."""
 
@@ -96,6 +100,11 @@ class Endpoints:
                 if response is not None:
                     return response
                 if self._have_all_failed(errors, (EndpointDownError, MetadataAccessError)):
+                    break
+                if self._have_all_failed(errors, (EndpointDownError, EndpointHistoryError)):
+                    # No member has the known history, so the store was replaced. Later requests
+                    # read the new one, which the replicas then compare with their disks.
+                    self._highest_revision, self._cluster_id = 0, ""
                     break
                 if offset == len(self.urls) - 1:
                     await asyncio.sleep(min(HEDGE_DELAY_SECONDS / 2, next_time - loop.time()))
@@ -196,11 +205,11 @@ class Endpoints:
     def _check_header(self, url: str, header: messages.Header, minimum_revision: int) -> None:
         """Reject a reply from another cluster, or one older than a reply before its request."""
         if self._cluster_id not in ("", header.cluster_id):
-            raise EndpointError(
+            raise EndpointHistoryError(
                 f"{url}: cluster ID is {header.cluster_id}, expected {self._cluster_id}"
             )
         if header.revision < minimum_revision:
-            raise EndpointError(
+            raise EndpointHistoryError(
                 f"{url}: revision decreased from {minimum_revision} to {header.revision}"
             )
         self._cluster_id = header.cluster_id

@@ -1,5 +1,6 @@
 """Values in the metadata store. Each is one version byte followed by MessagePack."""
 
+from collections.abc import Collection
 from typing import Literal, TypeVar
 
 import msgspec
@@ -7,10 +8,30 @@ import msgspec
 from forkline.batch_sets import BatchSet
 from forkline.errors import CorruptDataError
 from forkline.schema import RunConfig, RunState
+from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 1
 
 T = TypeVar("T")
+
+
+class NodeRestartError(Exception):
+    """A node's processes hold revisions of another history of the store. All must restart."""
+
+
+class Generation(msgspec.Struct, frozen=True, kw_only=True):
+    """One history of the metadata store. Each recovery begins another.
+
+    Revisions are comparable only within a generation. Processes of different generations cannot
+    call each other, and a process cannot write to a store of another generation.
+
+    stale: a node has found the store to be behind its disk. recovering: nodes are rebuilding it.
+    """
+
+    number: int = 0
+    generation_id: bytes = b""  # random; tells apart two recoveries that chose the same number
+    state: Literal["current", "stale", "recovering"] = "current"
+    reason: str = ""  # why the store is stale
 
 
 class ShutdownMarker(msgspec.Struct, frozen=True):
@@ -33,6 +54,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     protocol_version: int = 1  # the `WIRE_VERSION` of its processes
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"
+    membership_version: int = 0  # `Registry` increases it at every change of `membership`
     shutdown_marker: ShutdownMarker | None = None
 
 
@@ -78,6 +100,21 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     sealed_at: float | None = None
     record_count: int | None = None
     result: bytes | None = None  # the sealed reply, byte for byte
+    version: int = 0  # `Registry` increases it at every commit
+    pin_version: int = 0  # increases at every pin and unpin, so it is odd while the run is pinned
+    # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
+    is_unconfirmed: bool = False
+
+    @property
+    def is_pinned(self) -> bool:
+        return self.pin_version % 2 == 1
+
+    @property
+    def revision(self) -> int:
+        return self.streams[0].revision
+
+    def has_replica(self, node_name: str) -> bool:
+        return any(node_name in stream.replicas for stream in self.streams)
 
     @property
     def state(self) -> RunState:
@@ -114,6 +151,11 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
             for stream in self.streams
         )
         return msgspec.structs.replace(self, streams=streams)
+
+
+def get_replication_factor(settings: NodeSettings, nodes: Collection[Node]) -> int:
+    member_count = sum(node.membership == "member" for node in nodes)
+    return settings.replication_factor or (3 if member_count < 5 else 5)
 
 
 def format_stream_id(run_id: str, index: int) -> str:

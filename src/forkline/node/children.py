@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from forkline.errors import ConfigurationError, SupersededError
+from forkline.metadata.model import NodeRestartError
 from forkline.node.linux import exit_with_parent, set_process_name
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
@@ -16,6 +17,7 @@ TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 # whole process group therefore still stops them in order.
 STOP_SIGNAL = signal.SIGUSR1
 SUPERSEDED_EXIT_CODE = os.EX_NOPERM
+RESTART_ALL_EXIT_CODE = os.EX_TEMPFAIL
 MIN_RESTART_DELAY_SECONDS = 0.05
 MAX_RESTART_DELAY_SECONDS = 5.0
 STABLE_UPTIME_SECONDS = 10.0  # a child that ran this long restarts with the minimum delay
@@ -59,6 +61,8 @@ class ChildGroup:
                 return
             for child, exit_code in self._reap_children():
                 _schedule_restart(child, exit_code)
+                if exit_code == RESTART_ALL_EXIT_CODE:
+                    self._kill_children()
 
     def stop(self, children: Sequence[Child], timeout_seconds: float) -> None:
         """Stop `children`, killing those that still run after `timeout_seconds`."""
@@ -76,9 +80,13 @@ class ChildGroup:
                 logger.warning(
                     "child did not stop in time; killing it", extra={"child": child.role}
                 )
-                os.kill(child.pid, signal.SIGKILL)
-                os.waitpid(child.pid, 0)
-                child.pid = None
+                _kill_child(child)
+
+    def _kill_children(self) -> None:
+        """End every child now. The loop then starts them all again."""
+        for child in self._children:
+            if child.pid is not None:
+                _kill_child(child)
 
     def _reap_children(self) -> list[tuple[Child, int]]:
         exits = []
@@ -115,10 +123,20 @@ class ChildGroup:
         except ConfigurationError as error:
             logger.error("%s", error)
             exit_code = os.EX_CONFIG
+        except NodeRestartError as error:
+            logger.warning("restarting every process of the node: %s", error)
+            exit_code = RESTART_ALL_EXIT_CODE
         except BaseException:
             logger.exception("process failed")
         finally:
             os._exit(exit_code)  # never return into the supervisor's stack
+
+
+def _kill_child(child: Child) -> None:
+    assert child.pid is not None
+    os.kill(child.pid, signal.SIGKILL)
+    os.waitpid(child.pid, 0)
+    child.pid = None
 
 
 def _wait_for_signal(signals: set[signal.Signals], deadline: float) -> bool:

@@ -61,6 +61,8 @@ def validate_settings(settings: NodeSettings) -> None:
     for name, value in msgspec.structs.asdict(settings).items():
         if isinstance(value, float) and not math.isfinite(value):
             raise ConfigurationError(f"{name} must be finite, got {value}")
+    if settings.allow_missing_nodes and not settings.recover_metadata:
+        raise ConfigurationError("--allow-missing-nodes requires --recover-metadata")
     _validate_addresses(settings)
     _validate_metadata_urls(settings.metadata_urls)
     if settings.tls and not settings.tls.certificate_file:

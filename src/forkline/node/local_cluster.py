@@ -21,6 +21,7 @@ from forkline.node.local_metadata import LocalMetadata, MetadataKind, run_metada
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.node.supervisor import PROCESS_FILE_NAME
 from forkline.settings import TlsSettings
+from forkline.storage.identity import IDENTITY_PATH
 
 CLUSTER_FILE_NAME = "cluster.json"
 NODE_NAME_PREFIX = "node-"
@@ -44,6 +45,7 @@ class LocalCluster:
         tls: For clients, peers and etcd. The certificate must be valid for 127.0.0.1.
         node_arguments: Further options of `forkline node`.
         etcd_arguments: Further options of etcd.
+        recover_metadata: Rebuild an empty or older store from the nodes' directories.
     """
 
     metadata: LocalMetadata
@@ -62,6 +64,7 @@ class LocalCluster:
         tls: TlsSettings | None = None,
         node_arguments: Sequence[str] = (),
         etcd_arguments: Sequence[str] = (),
+        recover_metadata: bool = False,
     ) -> None:
         self.data_directory = Path(data_directory).absolute()
         self.cluster_file = self.data_directory / CLUSTER_FILE_NAME
@@ -73,6 +76,7 @@ class LocalCluster:
         self._core_count = processes or configuration.get_default_core_count(node_count)
         self._cpus = sorted(os.sched_getaffinity(0)) if pin_cpus else None
         self._node_arguments = node_arguments
+        self._recover_metadata = recover_metadata
         self._run_metadata = functools.partial(
             run_metadata,
             self.data_directory,
@@ -82,6 +86,7 @@ class LocalCluster:
             tls=tls,
             etcd_arguments=etcd_arguments,
             requires_login=True,
+            replace_damaged=recover_metadata,
         )
         self._stack = ExitStack()
 
@@ -105,12 +110,13 @@ class LocalCluster:
             self._stack.enter_context(lock_directory(self.data_directory))
             self.cluster_file.unlink(missing_ok=True)
             self._check_node_count()
+            self._check_recoverable()
             # Reserve these first, so that the metadata store's free ports avoid them.
             ports = [self._reserve_node_port(index) for index in range(self._node_count)]
             self.metadata = self._stack.enter_context(self._run_metadata())
             self._stack.callback(self._stop_nodes)
             self.nodes = [self._create_node(index, port) for index, port in enumerate(ports)]
-            self._start_nodes(self.nodes)
+            self._start_nodes(self.nodes, ["--recover-metadata"] * self._recover_metadata)
         except BaseException:
             self.stop()
             raise
@@ -147,6 +153,13 @@ class LocalCluster:
             raise ConfigurationError(
                 f"node count {self._node_count} leaves out {omitted_directory}, which may hold "
                 "runs; start every node, or drain and remove that node and delete its directory"
+            )
+
+    def _check_recoverable(self) -> None:
+        pattern = f"{NODE_NAME_PREFIX}*/{IDENTITY_PATH}"
+        if self._recover_metadata and not any(self.data_directory.glob(pattern)):
+            raise ConfigurationError(
+                f"{self.data_directory} has no node's data from which to recover the metadata"
             )
 
     def _reserve_node_port(self, index: int) -> int:
@@ -206,9 +219,11 @@ class LocalCluster:
         write_file_atomically(path, self.secret.encode())
         return path
 
-    def _start_nodes(self, nodes: list[LocalProcess], *, wait: bool = True) -> None:
+    def _start_nodes(
+        self, nodes: list[LocalProcess], arguments: Sequence[str] = (), *, wait: bool = True
+    ) -> None:
         for node in nodes:
-            node.start()
+            node.start(arguments)
         if wait:
             wait_until_ready(nodes)
         document = {

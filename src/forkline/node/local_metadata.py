@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import sqlite3
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -16,6 +17,7 @@ from forkline.node.files import write_file_atomically
 from forkline.node.listeners import reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
+from forkline.storage.sorted_table import is_intact, rename_damaged_database
 from forkline.tls import create_client_context
 
 MetadataKind = Literal["sqlite", "etcd"]
@@ -53,11 +55,13 @@ def run_metadata(
     tls: TlsSettings | None = None,
     etcd_arguments: Sequence[str] = (),
     requires_login: bool = False,
+    replace_damaged: bool = False,
 ) -> Iterator[LocalMetadata]:
     """Run the store whose files are in `cluster_directory`/metadata.
 
     SQLite authenticates clients by `secret`; etcd by certificates from the CA in `tls`. An etcd
     without a CA would execute a request from any web page, which `requires_login` prevents.
+    With `replace_damaged`, a damaged SQLite file is renamed, and an empty one replaces it.
     """
     if member_count not in ((1, 3) if kind == "etcd" else (1,)):
         raise ConfigurationError(
@@ -74,8 +78,15 @@ def run_metadata(
         urls = [f"{scheme}://{LOOPBACK_HOST}:{port.getsockname()[1]}" for port in reservations]
         members, login, password_file = [], None, None
         if executable is None:
-            server = SqliteServer(directory / "metadata.sqlite3", reservations[0], secret)
-            stack.enter_context(closing(server))
+            path = directory / "metadata.sqlite3"
+            if replace_damaged and not is_intact(path):
+                rename_damaged_database(path)
+            try:
+                stack.enter_context(closing(SqliteServer(path, reservations[0], secret)))
+            except sqlite3.DatabaseError as error:
+                raise ConfigurationError(
+                    f"cannot open {path}: {error}; if it is damaged, add --recover-metadata"
+                ) from error
         else:
             if peer_scheme == "https":
                 urls[member_count:] = [

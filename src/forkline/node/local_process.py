@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import dataclass
@@ -52,8 +53,8 @@ class LocalProcess:
         """Return whether the process runs, and reap it if it has exited."""
         return self._process is not None and self._process.poll() is None
 
-    def start(self) -> None:
-        """Start the process without waiting for it."""
+    def start(self, arguments: Sequence[str] = ()) -> None:
+        """Start the process, with further `arguments` this time, without waiting for it."""
         assert not self.is_running(), f"{self.name} is already running"
         environment = {
             name: value
@@ -64,7 +65,7 @@ class LocalProcess:
         with self.log_path.open("ab") as log_file:
             self._process = _spawner.submit(
                 lambda: subprocess.Popen(
-                    self.command,
+                    [*self.command, *arguments],
                     stdin=subprocess.DEVNULL,
                     stdout=log_file,
                     stderr=subprocess.STDOUT,

@@ -5,19 +5,22 @@ import os
 import signal
 import socket
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AbstractAsyncContextManager, AsyncExitStack
 from functools import partial
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import uvloop
 
+from forkline.concurrency import wait_unless_stopped
 from forkline.context import NodeContext, open_context
 from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging
+from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.reduce.process import run_archiver, run_reducer
+from forkline.replication.witness_store import WitnessFormatError
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
 from forkline.server.process import run_ingress
 from forkline.server.shared_counters import create_counter_file
@@ -53,7 +56,7 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     metrics_fd = create_counter_file()
 
     def create_child(role: str, listener: socket.socket, main: Main) -> Child:
-        return Child(role, listener, partial(_run_role, settings, role, listener, main))
+        return Child(role, listener, partial(_run_role, settings, role, addresses, listener, main))
 
     replica_main = partial(
         run_replica, addresses=addresses, host=LinuxHost(settings.data_directory)
@@ -72,23 +75,33 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     ]
 
 
-def _run_role(settings: NodeSettings, role: str, listener: socket.socket, main: Main) -> None:
+def _run_role(
+    settings: NodeSettings,
+    role: str,
+    addresses: dict[str, tuple[str, int]],
+    listener: socket.socket,
+    main: Main,
+) -> None:
     configure_logging(settings.log_level, node=settings.name, role=role)
     try:
-        uvloop.run(_serve(settings, listener, main))
-    except IdentityError as error:
+        uvloop.run(_serve(open_context(settings, role, addresses), listener, main))
+    except (IdentityError, WitnessFormatError) as error:
         raise ConfigurationError(str(error)) from error
+    except ExceptionGroup as group:
+        if group.subgroup(NodeRestartError):
+            raise NodeRestartError("the metadata store was recovered or replaced") from group
+        raise
 
 
-async def _serve(settings: NodeSettings, listener: socket.socket, main: Main) -> None:
+async def _serve(
+    opening: AbstractAsyncContextManager[NodeContext], listener: socket.socket, main: Main
+) -> None:
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(STOP_SIGNAL, stop.set)
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {STOP_SIGNAL})
     async with AsyncExitStack() as stack:
         # Opening the context waits for as long as the metadata store is unavailable.
-        context = await _wait_unless_stopped(
-            stack.enter_async_context(open_context(settings)), stop
-        )
+        context = await wait_unless_stopped(stack.enter_async_context(opening), stop)
         if context is not None:
             await main(context, listener, stop=stop)
 
@@ -98,14 +111,4 @@ async def _run_in_background(
 ) -> None:
     """Run a role that holds only soft state, and so is stopped by cancellation."""
     os.nice(niceness)
-    await _wait_unless_stopped(main(context, listener), stop)
-
-
-async def _wait_unless_stopped(operation: Awaitable[Any], stop: asyncio.Event) -> Any:
-    """Return the result of `operation`, or cancel it and return None once `stop` is set."""
-    task = asyncio.ensure_future(operation)
-    stop_task = asyncio.create_task(stop.wait())
-    stop_task.add_done_callback(lambda _: task.cancel())
-    await asyncio.wait([task])
-    stop_task.cancel()
-    return None if task.cancelled() else task.result()
+    await wait_unless_stopped(main(context, listener), stop)

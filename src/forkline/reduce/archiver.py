@@ -39,7 +39,9 @@ class Archiver:
     async def build_archive(self, request: BuildArchive) -> str:
         def write_archive(files: StreamFiles) -> str:
             try:
-                archive.write_archive(request.path, files.iterate_buffers())
+                archive.write_archive(
+                    request.path, files.iterate_buffers(), description=request.description
+                )
             except OSError as error:
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
                     raise

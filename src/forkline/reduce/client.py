@@ -125,8 +125,8 @@ class ReducerClient:
                     raise
                 endpoints.sort(key=endpoint.__eq__)
 
-    async def build_archive(self, selection: Selection, path: str) -> str:
-        return await self._call_local_archiver(BuildArchive(selection, path))
+    async def build_archive(self, selection: Selection, path: str, description: bytes) -> str:
+        return await self._call_local_archiver(BuildArchive(selection, path, description))
 
     async def verify_archive(self, path: str) -> str:
         return await self._call_local_archiver(VerifyArchive(path))

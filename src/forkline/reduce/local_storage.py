@@ -13,6 +13,7 @@ from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.records.archive import iterate_archive, read_archive_info
 from forkline.records.batch import unpack_batches
+from forkline.replication.archiver import check_archive_digest
 from forkline.replication.messages import CountRecords, Locate, Location, ReportCorruption
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint, R, Request
@@ -70,11 +71,20 @@ class StreamFiles:
         return buffer
 
 
+def _read_archive_digest(path: str) -> str:
+    return read_archive_info(path).record_set_digest
+
+
 class LocalStorage:
     """The replica process of this node, as its reducers and its archiver see it."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        read_archive_digest: Callable[[str], str] = _read_archive_digest,
+    ) -> None:
         self._context = context
+        self._read_archive_digest = read_archive_digest
 
     def call_replica(self, request: Request, reply_type: type[R]) -> asyncio.Future[R]:
         endpoint = Endpoint(self._context.settings.name)
@@ -117,6 +127,7 @@ class LocalStorage:
         for part in split_batches(batches, MAX_LOCATED_BATCHES):
             location = await self.call_replica(Locate(selection.stream, part, sources), Location)
             if location.extents is None:
+                await self._require_digest(selection.stream, str(location.archive_path))
                 return StreamFiles(location.archive_path, b"", {})
             tables.append(location.extents.table)
             segment_paths |= location.extents.segment_paths
@@ -127,6 +138,15 @@ class LocalStorage:
         self.call_replica(ReportCorruption(stream.stream_id), type(None))
         node = self._context.settings.name
         return UnavailableError(f"node {node!r} cannot read {stream.stream_id!r}: {error}")
+
+    async def _require_digest(self, stream: Stream, archive_path: str) -> None:
+        """An intact archive can hold other records, if it is from another history of the run."""
+        try:
+            check_archive_digest(
+                stream, await asyncio.to_thread(self._read_archive_digest, archive_path)
+            )
+        except (CorruptDataError, OSError) as error:
+            raise self.report_corruption(stream, error) from None
 
 
 def split_batches(batches: BatchSet, max_batch_count: int) -> Iterator[BatchSet]:

@@ -174,6 +174,7 @@ class BuildArchive(Request, frozen=True):
 
     selection: Selection
     path: str
+    description: bytes = b""
 
 
 class VerifyArchive(Request, frozen=True):

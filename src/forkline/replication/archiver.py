@@ -5,15 +5,19 @@ import functools
 import logging
 import zlib
 
+import msgspec
+
 from forkline.errors import CorruptDataError, ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream
+from forkline.records.archive_description import ArchiveContent, ArchiveDescription
 from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_final
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.witness_messages import WitnessRuns
 from forkline.rpc.broadcast import call_replicas
-from forkline.rpc.transport import Endpoint
+from forkline.rpc.transport import Endpoint, Request
 
 COPY_CHUNK_BYTES = 4 * 2**20
 CHECK_TIMEOUT_SECONDS = 1.0
@@ -50,7 +54,8 @@ class Archiver:
         stream_id = stream.stream_id
         has_batches = stream_id in self._replica.store.streams
         if run.is_deleted or self._replica.name not in stream.replicas:
-            return has_batches or self._archives.has_file(stream_id)
+            has_data = has_batches or self._archives.has_file(stream_id)
+            return has_data or (self._holds_tombstone(run, stream) and self._needs_move(stream))
         return stream.state == "closed" or (
             stream.state == "archived"
             and (
@@ -69,6 +74,8 @@ class Archiver:
         if run.is_deleted or self._replica.name not in stream.replicas:
             self._drop_batches(stream)
             await self._archives.remove(stream.stream_id)
+            if self._holds_tombstone(run, stream):
+                await self._move_stream(run, stream)
         elif stream.is_final:
             if not self._archives.has_intact_archive(stream.stream_id):
                 await self._obtain_archive(run, stream)
@@ -76,7 +83,7 @@ class Archiver:
                 await self._confirm_archived(run, stream)
             else:
                 self._drop_batches(stream)
-                await self._move_archive(run, stream)
+                await self._move_stream(run, stream)
 
     async def verify_archive(self, stream: Stream) -> None:
         """Check the installed archive, and mark it for replacement if it is damaged."""
@@ -89,6 +96,10 @@ class Archiver:
                 logger.error("the archive of %s is damaged: %s", stream.stream_id, error)
                 self.corruption_count += 1
                 self._archives.mark_damaged(stream.stream_id)
+
+    def _holds_tombstone(self, run: Run, stream: Stream) -> bool:
+        """A tombstone moves like an archive, so that a recovery of the store still finds it."""
+        return run.is_deleted and stream is run.streams[0] and self._replica.name in stream.replicas
 
     def _drop_batches(self, stream: Stream) -> None:
         self._replica.streams.retire(stream)
@@ -110,7 +121,7 @@ class Archiver:
 
     async def _copy_archive(self, stream: Stream, path: str) -> bool:
         """Copy a verified archive from any peer to `path`. Returns whether one had it."""
-        for peer in await self._find_holders(stream):
+        for peer in await self._find_holders(stream, CheckArchive(stream)):
             try:
                 async with self._copy_slots:
                     await self._download(peer, stream, path)
@@ -123,11 +134,9 @@ class Archiver:
                 return True
         return False
 
-    async def _find_holders(self, stream: Stream) -> list[str]:
-        """Return the peers that hold the archive."""
-        checks = {
-            peer: CheckArchive(stream) for peer in stream.replicas if peer != self._replica.name
-        }
+    async def _find_holders(self, stream: Stream, check: Request) -> list[str]:
+        """Return the peers that pass `check`."""
+        checks = {peer: check for peer in stream.replicas if peer != self._replica.name}
         transport = self._context.transport
         return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
 
@@ -158,13 +167,15 @@ class Archiver:
                 disk = self._archives.disk
                 await disk.run(functools.partial(disk.write, path, 0, []))
                 digest = await self._reducers.build_archive(
-                    select_final(run, stream), disk.get_absolute_path(path)
+                    select_final(run, stream),
+                    disk.get_absolute_path(path),
+                    describe_archive(run, stream),
                 )
-                _check_digest(stream, digest)
+                check_archive_digest(stream, digest)
 
     async def _verify_file(self, stream: Stream, path: str) -> None:
         absolute_path = self._archives.disk.get_absolute_path(path)
-        _check_digest(stream, await self._reducers.verify_archive(absolute_path))
+        check_archive_digest(stream, await self._reducers.verify_archive(absolute_path))
 
     async def _confirm_archived(self, run: Run, stream: Stream) -> None:
         await self._quorums.gather(stream, CheckArchive(stream), QuorumReply, CHECK_TIMEOUT_SECONDS)
@@ -192,30 +203,42 @@ class Archiver:
         is_leaving = self._list_staying_replicas(stream) != stream.replicas
         return is_leaving or bool(self._list_spares(stream))
 
-    async def _move_archive(self, run: Run, stream: Stream) -> None:
+    async def _move_stream(self, run: Run, stream: Stream) -> None:
         """Take one step in replacing draining and removed replicas: add first, then remove."""
         if not self._needs_move(stream):
             return
         staying = self._list_staying_replicas(stream)
         nodes = self._context.directory.nodes
         used_zones = {nodes[name].zone for name in staying if name in nodes}
+        check = WitnessRuns([run], stream.replicas) if run.is_deleted else CheckArchive(stream)
         if spares := self._list_spares(stream):
             self._context.rng.shuffle(spares)
             replicas = (*stream.replicas, min(spares, key=lambda n: n.zone in used_zones).name)
-        elif staying and {self._replica.name, *await self._find_holders(stream)} >= {*staying}:
+        elif staying and {self._replica.name, *await self._find_holders(stream, check)} >= {
+            *staying
+        }:
             replicas = staying
         else:
             raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
-
-        def replace_replicas(current: Run) -> Run:
-            is_unchanged = current.get_stream(stream.stream_id).revision == stream.revision
-            changed = current.replace_stream(stream.stream_id, replicas=replicas)
-            return changed if is_unchanged else current
-
-        await self._context.registry.modify_run(run.run_id, replace_replicas)
+        moved = run.replace_stream(stream.stream_id, replicas=replicas)
+        await self._context.registry.replace_run(moved, run)
 
 
-def _check_digest(stream: Stream, digest: str) -> None:
+def describe_archive(run: Run, stream: Stream) -> bytes:
+    is_first = stream.stream_id == run.streams[0].stream_id
+    content: ArchiveContent = "late_records" if stream in run.late_streams else "roster"
+    description = ArchiveDescription(
+        run_id=run.run_id,
+        content="records" if is_first else content,
+        config=run.config,
+        created_at=run.created_at,
+        sealed_at=run.sealed_at,
+        result=msgspec.Raw(run.result if is_first and run.result else b"null"),
+    )
+    return msgspec.json.encode(description)
+
+
+def check_archive_digest(stream: Stream, digest: str) -> None:
     if digest != stream.record_set_digest:
         raise CorruptDataError(
             f"the archive of {stream.stream_id!r} has record set digest {digest}, "

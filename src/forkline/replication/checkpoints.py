@@ -14,6 +14,7 @@ from forkline.metadata.model import decode_value, encode_value
 from forkline.metadata.store import KeyValueStore
 from forkline.replication.disk_history import Checkpoint, DiskHistory
 from forkline.replication.streams import StreamTable
+from forkline.replication.witness import Witness
 from forkline.storage.log import Log
 
 CHECKPOINTS_PREFIX = "forkline/checkpoints/"
@@ -60,8 +61,14 @@ class Checkpointer:
     """
 
     def __init__(
-        self, context: NodeContext, log: Log, streams: StreamTable, checkpoint: Checkpoint
+        self,
+        context: NodeContext,
+        log: Log,
+        streams: StreamTable,
+        checkpoint: Checkpoint,
+        witness: Witness,
     ) -> None:
+        self._witness = witness
         self._context = context
         self._log = log
         self._streams = streams
@@ -94,18 +101,21 @@ class Checkpointer:
         await self._commit(encode_writes(self._context.settings.name, checkpoint, history))
         if history is not None:
             self._streams.adopt_history(history)
-        if not is_final:
+        if released_segments and not is_final:
+            # With an older checkpoint, a restored store would take this disk for a damaged one.
+            key = CHECKPOINTS_PREFIX + self._context.settings.name
+            await self._witness.record_revision(key, self._revision)
             await self._log.recycle_segments(released_segments)
 
     async def _commit(self, writes: dict[str, bytes]) -> None:
-        store, name = self._context.registry.store, self._context.settings.name
+        registry, name = self._context.registry, self._context.settings.name
         while True:
             if not self._revision:
-                stored, revision = await read_checkpoint(store, name)
+                stored, revision = await read_checkpoint(registry.store, name)
                 if stored is None or stored.epoch != self._checkpoint.epoch:
                     raise UnavailableError(f"epoch {self._checkpoint.epoch} of {name} has ended")
                 self._revision = revision
-            committed = await store.commit({CHECKPOINTS_PREFIX + name: self._revision}, writes)
+            committed = await registry.commit({CHECKPOINTS_PREFIX + name: self._revision}, writes)
             self._revision = committed or 0
             if committed:
                 return

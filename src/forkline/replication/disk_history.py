@@ -36,6 +36,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
 
     epoch: int
     directory_id: str
+    generation_id: bytes = b""  # of the store; another generation's positions are outdated
     process: ProcessIdentity | None = None  # None: the epoch left only its `Node` entry
     positions: list[SegmentPosition] = []
     is_final: bool = False  # the process has ended, and confirmed nothing beyond `positions`

@@ -24,6 +24,7 @@ from forkline.replication.messages import (
 )
 from forkline.replication.repair import Repairer
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.witness import Witness
 from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
 
@@ -44,11 +45,14 @@ class _Sweep(NamedTuple):
 
 
 class Reconciler:
-    def __init__(self, replica: Replica, archiver: Archiver, group: asyncio.TaskGroup) -> None:
+    def __init__(
+        self, replica: Replica, archiver: Archiver, witness: Witness, group: asyncio.TaskGroup
+    ) -> None:
         self.active_runs: list[Run] = []  # those with an unarchived stream on this node
         self._replica = replica
         self._registry = replica.context.registry
         self._archiver = archiver
+        self._witness = witness
         self._repairer = Repairer(replica, Jobs(group))
         self._settle_jobs: Jobs[str] = Jobs(group)
         self._verify_jobs: Jobs[str] = Jobs(group)
@@ -83,6 +87,7 @@ class Reconciler:
     async def load_metadata(self) -> None:
         """Adopt every node's epoch and every fence. Must succeed before the replica serves."""
         replica = self._replica
+        await self._witness.require_healthy()
         nodes = await replica.context.directory.refresh()
         replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
         replica.require_current_epoch()
@@ -91,6 +96,7 @@ class Reconciler:
             self._request_sweep(_Sweep(is_scrub=False))
         self._member_names = member_names
         runs, revision = await self._registry.list_active_runs()
+        await self._witness.record_active_runs(runs, revision, replica.streams)
         self.active_runs = [run for run in runs if self._list_logged_streams(run)]
         streams = [stream for run in runs for stream in self._list_logged_streams(run)]
         replica.streams.apply_active_streams(streams, revision)
@@ -111,6 +117,7 @@ class Reconciler:
 
     async def apply_run(self, request: ApplyRun) -> None:
         run = await self._registry.get_run(request.run_id)
+        await self._witness.observe_runs([run])
         for stream in run.streams if run.is_deleted else ():
             self._replica.streams.retire(stream)
         self._unsettled.setdefault(run.run_id)
@@ -131,6 +138,8 @@ class Reconciler:
             free_bytes=log.disk.get_free_bytes(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps),
+            has_metadata_copy=self._witness.copies.header.is_complete,
+            metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 
     async def list_obstacles(self, request: ListObstacles) -> dict[str, Obstacle]:
@@ -241,6 +250,7 @@ class Reconciler:
         run = None
         try:
             run = await self._registry.get_run(run_id)
+            await self._witness.observe_runs([run])
             for stream in run.streams:
                 await self._archiver.settle_stream(run, stream)
             if notice_revision is not None:
@@ -268,7 +278,7 @@ class Reconciler:
             self._request_sweep(_Sweep(is_scrub=True))
         if self._requested_sweeps:
             await self._replica.context.directory.refresh()
-            async for run in self._registry.iterate_runs():
+            async for run in self._witness.iterate_and_record_runs():
                 if self._requested_sweeps[0].is_scrub:
                     await self._scrub_run(run)
                 self._mark_if_unsettled(run)

@@ -107,7 +107,7 @@ class Reducers(Protocol):
     def export_records(self, selection: Selection) -> AsyncIterator[bytes]:
         """Yield the distinct records as NDJSON."""
 
-    async def build_archive(self, selection: Selection, path: str) -> str:
+    async def build_archive(self, selection: Selection, path: str, description: bytes) -> str:
         """Write and fsync an archive on this node, read it back, and return its digest."""
 
     async def verify_archive(self, path: str) -> str:

@@ -104,7 +104,7 @@ class Replica:
             self.require_disk_space(1.0)
             self._add_batches(b for b in request.batches if b.stream_id not in skipped_ids)
         await self.store.log.flush()
-        return AppendReply(self._get_epochs(request.replicas), fenced_ids, refusals)
+        return AppendReply(self.get_epochs(request.replicas), fenced_ids, refusals)
 
     async def list_batches(self, request: ListBatches) -> Listing:
         stream = request.stream
@@ -133,7 +133,7 @@ class Replica:
             if (state := self.streams.observe(stream))
         }
         await self.store.log.flush()
-        return SurveyReply(self._get_epochs(self.epochs), items)
+        return SurveyReply(self.get_epochs(self.epochs), items)
 
     async def fetch_batches(self, request: FetchBatches) -> list[Batch]:
         async with aclosing(self.store.read_batches(request.stream_id, request.batches)) as groups:
@@ -147,7 +147,7 @@ class Replica:
 
     async def check_archive(self, request: CheckArchive) -> QuorumReply:
         self.archives.require_archive(request.stream.stream_id)
-        return QuorumReply(self._get_epochs(request.stream.replicas))
+        return QuorumReply(self.get_epochs(request.stream.replicas))
 
     async def count_records(self, request: CountRecords) -> list[int]:
         return [self.store.get_record_count(stream_id) for stream_id in request.stream_ids]
@@ -220,9 +220,9 @@ class Replica:
         is_fenced = state is None or state.is_fenced
         accepted_losses = state.accepted_losses if state else {}
         await self.store.log.flush()
-        return Listing(self._get_epochs(stream.replicas), batches, is_fenced, accepted_losses)
+        return Listing(self.get_epochs(stream.replicas), batches, is_fenced, accepted_losses)
 
-    def _get_epochs(self, node_names: Iterable[str]) -> dict[str, int]:
+    def get_epochs(self, node_names: Iterable[str]) -> dict[str, int]:
         if self.store.log.is_closed:  # a successor trusts the final checkpoint at once
             raise UnavailableError(f"{self.name} is stopping")
         epochs = {node: self.epochs.get(node, 0) for node in node_names}

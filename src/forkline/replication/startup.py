@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from forkline.context import NodeContext
 from forkline.errors import SupersededError
 from forkline.metadata.model import Node
+from forkline.metadata.registry import set_membership_version
 from forkline.replication.checkpoints import (
     CHECKPOINTS_PREFIX,
     encode_writes,
@@ -98,7 +99,8 @@ class _Start:
         previous, node_revision = await registry.read_node(name)
         previous = previous or Node(name=name, url="")
         last, checkpoint_revision = await read_checkpoint(registry.store, name)
-        if last is not None and last.epoch == previous.epoch:
+        generation_id = registry.generation.generation_id
+        if last and (last.epoch, last.generation_id) == (previous.epoch, generation_id):
             history = await read_history(registry.store, name)
         else:
             history, last = derive_history(previous)
@@ -111,6 +113,7 @@ class _Start:
         checkpoint = Checkpoint(
             epoch=last.epoch + 1,
             directory_id=self._node.directory_id,
+            generation_id=generation_id,
             process=self._process,
             positions=list(self._log.positions.values()),
         )
@@ -120,6 +123,7 @@ class _Start:
             damaged_before_epoch=_find_first_continuous_epoch(history),
             membership="draining" if previous.membership == "draining" else "member",
         )
+        node = set_membership_version(node, previous)
         conditions = {CHECKPOINTS_PREFIX + name: checkpoint_revision}
         writes = encode_writes(name, checkpoint, history)
         if not await registry.commit_node(node, node_revision, conditions, writes):

@@ -7,14 +7,15 @@ from msgspec.structs import replace
 
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, get_replication_factor
+from forkline.replication.confirmation import StoreAudit
 from forkline.replication.messages import GetStatus, ListObstacles, Obstacle, StartScrub
 from forkline.replication.obstacles import advise_start, describe_obstacle, group_obstacles
+from forkline.replication.witness import RECOVERY_HINT
 from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, R, Request
 from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
-from forkline.service.placement import get_replication_factor
 
 STATUS_TIMEOUT_SECONDS = 0.5
 METADATA_TIMEOUT_SECONDS = 2.0
@@ -39,6 +40,7 @@ async def collect_obstacles(
 class ClusterService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
+        self._audit = StoreAudit(context)
 
     async def get_status(self) -> ClusterStatus:
         is_metadata_available = True
@@ -51,13 +53,14 @@ class ClusterService:
             self._context, [node.name for node in nodes], GetStatus(), ReplicaStatus
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
-        problems = await self._describe_obstacles(replicas)
+        refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
+        problems = refusals[:1] + await self._describe_obstacles(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
         return ClusterStatus(
             nodes=statuses,
             problems=problems,
             replication_factor=get_replication_factor(self._context.settings, nodes),
-            is_metadata_available=is_metadata_available,
+            is_metadata_available=is_metadata_available and not refusals,
         )
 
     async def get_local_status(self) -> ReplicaStatus:
@@ -70,6 +73,12 @@ class ClusterService:
     async def check_ready(self) -> None:
         """Raise `UnavailableError` unless this node's replica counts toward every quorum."""
         status = await self.get_local_status()
+        if status.metadata_error:
+            raise UnavailableError(
+                f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
+            )
+        if not status.has_metadata_copy:
+            raise UnavailableError("the node is still copying the metadata to its disk")
         if count := status.recovering_run_count:
             message = f"the node is still recovering {count} runs"
             # The message is served without a token, so it names no run.
@@ -126,6 +135,7 @@ class ClusterService:
             return replace(nodes[name], membership=membership)
 
         await self._context.registry.modify_membership(change_membership)
+        await self._audit.require_majority()  # the nodes store the change as they compare
 
     def _describe_node(self, node: Node, replica: ReplicaStatus | None) -> NodeStatus:
         state: Literal["ready", "recovering", "storage_full", "unreachable"] = "ready"
@@ -133,7 +143,7 @@ class ClusterService:
             state = "unreachable"
         elif replica.free_bytes < self._context.settings.reserved_disk_bytes:
             state = "storage_full"
-        elif replica.recovering_run_count:
+        elif replica.recovering_run_count or not replica.has_metadata_copy:
             state = "recovering"
         return NodeStatus(
             name=node.name,

@@ -1,6 +1,7 @@
 """Transitions of a run: create, seal, open a late stream, delete.
 
-Each step is a compare-and-swap that any node can repeat or finish.
+Each step is a compare-and-swap that any node can repeat or finish. A majority of the run's replicas
+confirms it before the next step or the reply.
 """
 
 import asyncio
@@ -18,7 +19,8 @@ from forkline.errors import (
     RunExistsError,
     RunIncompleteError,
 )
-from forkline.metadata.model import Run, Stream, format_stream_id
+from forkline.metadata.model import Run, Stream, format_stream_id, get_replication_factor
+from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.messages import ApplyRun, GetStatus
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_by_quorum, select_final
@@ -26,7 +28,7 @@ from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.rpc.transport import Endpoint
 from forkline.schema import MissingWorkers, ReplicaStatus, RunConfig
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS, broadcast
-from forkline.service.placement import choose_replicas, get_replication_factor
+from forkline.service.placement import choose_replicas
 
 HEALTH_CACHE_SECONDS = 2.0
 MAX_NAMED_WORKER_COUNT = 5
@@ -47,21 +49,26 @@ class Lifecycle:
         self.context = context
         self.reducers = reducers
         self.quorums = Quorums(context.transport)
+        self.runs = ConfirmedRuns(context, self.quorums)
         self._registry = context.registry
-        self._run_reads = Coalescer(context.registry.get_run)
         self._closings = Coalescer(self._close_stream)
         self._healthy_names: set[str] = set()
         self._health_checked_at = -math.inf
 
     async def read_run(self, run_id: str) -> Run:
         """Return the run's current metadata."""
-        return require_live(await self._run_reads.get(run_id))
+        return require_live(await self.runs.read_run(run_id))
+
+    async def read_result_run(self, run_id: str) -> Run:
+        """Like `read_run`, for a caller that needs no late stream. It survives more outages."""
+        return require_live(await self.runs.read_result_run(run_id))
 
     async def create_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
         """Return the run, whose `created_at` tells whether this call created it."""
         run = await self._registry.find_run(run_id)
         if run is None:
             run = await self._place_run(run_id, config, created_at)
+        run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
             stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
             differences = ", ".join(
@@ -82,7 +89,7 @@ class Lifecycle:
         return await self._select_by_quorum(run, stream)
 
     async def seal_run(self, run_id: str, allow_incomplete: bool) -> Run:
-        run = await self.read_run(run_id)
+        run = await self.read_result_run(run_id)
         if run.state == "open" and not allow_incomplete:
             await self._require_complete(run)
         elif run.state == "open":
@@ -101,16 +108,28 @@ class Lifecycle:
             is_first = len(current.streams) == len(run.streams)
             return replace(current, streams=(*current.streams, stream)) if is_first else current
 
-        return require_live(await self._registry.modify_run(run.run_id, add_stream))
+        return require_live(await self.runs.modify_run(run.run_id, add_stream))
 
-    async def delete_run(self, run_id: str) -> None:
-        """Replace the run by a tombstone, and have the reachable replicas refuse its appends."""
+    async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
+        def change_pin(run: Run) -> Run:
+            return replace(run, pin_version=run.pin_version + (run.is_pinned != is_pinned))
+
+        require_live(await self.runs.modify_run(run_id, change_pin))
+
+    async def delete_run(self, run_id: str, *, pin_version: int | None = None) -> None:
+        """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
+
+        With `pin_version`, leave a run that has another.
+        """
 
         def erase_run(run: Run) -> Run:
+            if pin_version not in (None, run.pin_version):
+                return run
             streams = tuple(replace(stream, manifest=None) for stream in run.streams)
-            return replace(run, is_deleted=True, config=RunConfig(), result=None, streams=streams)
+            run = replace(run, config=RunConfig(), result=None, streams=streams)
+            return replace(run, is_deleted=True, is_unconfirmed=True)
 
-        run = await self._registry.modify_run(run_id, erase_run)
+        run = await self.runs.modify_run(run_id, erase_run)
         names = sorted({name for stream in run.streams for name in stream.replicas})
         await broadcast(self.context, names, ApplyRun(run_id), object)
 
@@ -162,7 +181,7 @@ class Lifecycle:
             is_open = run.get_stream(stream_id).state == "open"
             return run.replace_stream(stream_id, state="fenced") if is_open else run
 
-        run = require_live(await self._registry.modify_run(run_id, fence_stream))
+        run = require_live(await self.runs.modify_run(run_id, fence_stream))
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
@@ -196,6 +215,7 @@ class Lifecycle:
             if result is not None:
                 now = self.context.get_unix_time()
                 run = replace(run, result=result, record_count=counts.record_count, sealed_at=now)
+                run = replace(run, is_unconfirmed=True)
             return run.replace_stream(
                 stream_id,
                 state="closed",
@@ -204,7 +224,7 @@ class Lifecycle:
                 accepted_losses=selection.stream.accepted_losses,
             )
 
-        return require_live(await self._registry.modify_run(selection.run_id, close))
+        return require_live(await self.runs.modify_run(selection.run_id, close))
 
     async def _place_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
         """Create the run, and choose its replicas again if another run was created meanwhile.
@@ -218,6 +238,8 @@ class Lifecycle:
             revision: int | None = await self._registry.get_placement_revision()
             stream = await self._plan_stream(run_id, 0)
             has_choice = len(self.context.directory.nodes) > len(stream.replicas)
+            if has_choice:
+                await self.runs.require_absence_known()
             if not has_choice or loop.time() > deadline:
                 revision = None
             roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))

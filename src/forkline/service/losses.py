@@ -48,4 +48,4 @@ async def _accept_stream_loss(lifecycle: Lifecycle, stream_id: str, epochs: dict
             return run
         return run.replace_stream(stream_id, accepted_losses=stream.accepted_losses | epochs)
 
-    await lifecycle.context.registry.modify_run(get_run_id(stream_id), add_losses)
+    await lifecycle.runs.modify_run(get_run_id(stream_id), add_losses)

@@ -1,8 +1,9 @@
-"""Transitions that no client is waiting for: automatic and abandoned seals, and retention."""
+"""Transitions that no client is waiting for: automatic and abandoned seals."""
 
 import asyncio
 import functools
-import logging
+
+from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import RunIncompleteError
@@ -17,10 +18,7 @@ TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this lo
 # The first late stream of a run is closed after this long, and each later one after twice as long.
 LATE_STREAM_SECONDS = 30.0
 MAX_LATE_STREAM_SECONDS = 86_400.0
-MAX_RETENTION_INTERVAL_SECONDS = 3600.0
 METADATA_COMPACTION_SECONDS = 300.0
-
-logger = logging.getLogger(__name__)
 
 
 class Maintenance:
@@ -39,15 +37,16 @@ class Maintenance:
         async with asyncio.TaskGroup() as group:
             group.create_task(repeat_forever(self._close_due_streams, INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._compact_metadata, METADATA_COMPACTION_SECONDS))
-            if (retention_seconds := self._context.settings.retention_seconds) is not None:
-                interval_seconds = min(retention_seconds / 4, MAX_RETENTION_INTERVAL_SECONDS)
-                group.create_task(repeat_forever(self._delete_expired_runs, interval_seconds))
 
     async def _close_due_streams(self) -> None:
         now = asyncio.get_running_loop().time()
         due_since = {}
         for run in self._reconciler.active_runs:
             stream = next((s for s in reversed(run.streams) if not s.is_final), run.streams[0])
+            state = self._replica.streams.states.get(stream.stream_id)
+            if state and state.is_fenced and stream.state == "open":
+                # A restored store can have lost a fence that no disk had witnessed yet.
+                stream = replace(stream, state="fenced")
             if self._replica.name not in stream.replicas or not self._is_due(run, stream):
                 continue
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
@@ -76,7 +75,7 @@ class Maintenance:
         )
 
     async def _close(self, run: Run, stream: Stream) -> None:
-        if run.state != "open":
+        if run.state != "open" or stream.state != "open":
             await self._lifecycle.close_stream(run.run_id, stream.stream_id)
             return
         record_count = self._replica.store.get_record_count(stream.stream_id)
@@ -95,13 +94,3 @@ class Maintenance:
                     break
                 for run_id, revision in notices.items():
                     await registry.clear_notice(name, run_id, revision)
-
-    async def _delete_expired_runs(self) -> None:
-        retention_seconds = self._context.settings.retention_seconds
-        assert retention_seconds is not None
-        cutoff = self._context.get_unix_time() - retention_seconds
-        async for run in self._context.registry.iterate_runs():
-            is_expired = run.state == "sealed" and (run.sealed_at or cutoff) < cutoff
-            if is_expired and self._replica.name in run.streams[0].replicas:
-                logger.info("deleting run %s: its retention period has ended", run.run_id)
-                await self._lifecycle.delete_run(run.run_id)

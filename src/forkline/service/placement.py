@@ -6,12 +6,6 @@ from collections.abc import Collection, Mapping
 
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node
-from forkline.settings import NodeSettings
-
-
-def get_replication_factor(settings: NodeSettings, nodes: Collection[Node]) -> int:
-    member_count = sum(node.membership == "member" for node in nodes)
-    return settings.replication_factor or (3 if member_count < 5 else 5)
 
 
 def choose_replicas(

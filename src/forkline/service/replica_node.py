@@ -7,21 +7,26 @@ from contextlib import AbstractAsyncContextManager
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Jobs, limit_duration, retry_until_available
+from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node
 from forkline.replication.archiver import Archiver
 from forkline.replication.checkpoints import Checkpointer
 from forkline.replication.hosts import Host
+from forkline.replication.metadata_recovery import open_witness
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.startup import begin_epoch, load_storage, mark_superseded
+from forkline.replication.witness import Witness
+from forkline.replication.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.maintenance import Maintenance
+from forkline.service.retention import Retention
 from forkline.storage.log import Log
+from forkline.storage.sorted_table import SortedTable
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 
@@ -33,6 +38,7 @@ async def run_replica_node(
     host: Host,
     node: Node,
     log: Log,
+    witness_table: SortedTable,
     reducers: Reducers,
     serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
     stop: asyncio.Event,
@@ -46,16 +52,19 @@ async def run_replica_node(
     """
     directory_id, store, archives = await load_storage(context, log)
     node = replace(node, directory_id=directory_id)
+    opening = open_witness(context, node, witness_table, archives, serve)
+    if (witness := await wait_unless_stopped(opening, stop)) is None:
+        return
     replica, checkpoint = await retry_until_available(
         lambda: begin_epoch(context, host, node, store, archives)
     )
-    checkpointer = Checkpointer(context, log, replica.streams, checkpoint)
+    checkpointer = Checkpointer(context, log, replica.streams, checkpoint, witness)
     try:
         async with asyncio.TaskGroup() as group:
             writer = group.create_task(log.run_writer())
             workers = [
                 group.create_task(checkpointer.run()),
-                group.create_task(_serve_and_maintain(replica, reducers, serve)),
+                group.create_task(_serve_and_maintain(replica, witness, reducers, serve)),
             ]
             await stop.wait()
             for worker in workers:
@@ -83,13 +92,23 @@ async def _end_epoch(log: Log, checkpointer: Checkpointer) -> None:
 
 async def _serve_and_maintain(
     replica: Replica,
+    witness: Witness,
     reducers: Reducers,
     serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
-        reconciler = Reconciler(replica, Archiver(replica, lifecycle.quorums, reducers), group)
+        archiver = Archiver(replica, lifecycle.quorums, reducers)
+        reconciler = Reconciler(replica, archiver, witness, group)
+        retention = Retention(lifecycle, replica, witness)
+        parts = (
+            replica,
+            reconciler,
+            retention,
+            WitnessService(replica, witness, lifecycle.quorums),
+        )
         await retry_until_available(reconciler.load_metadata)
-        async with serve({**replica.get_handlers(), **reconciler.get_handlers()}):
+        async with serve(dict(item for part in parts for item in part.get_handlers().items())):
+            group.create_task(retention.run())
             group.create_task(Maintenance(lifecycle, replica, reconciler, Jobs(group)).run())
             await reconciler.run()

@@ -5,16 +5,19 @@ import socket
 import sys
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
+from pathlib import Path
 
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node
 from forkline.reduce.client import ReducerClient
 from forkline.replication.hosts import Host
+from forkline.replication.witness_store import WITNESS_FILE_NAME
 from forkline.rpc.connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Handlers
 from forkline.service.replica_node import run_replica_node
 from forkline.storage.disk import LocalDisk
 from forkline.storage.log import Log
+from forkline.storage.sorted_table import SqliteTable
 
 # The log's writer thread needs the GIL between a write and its fsync.
 SWITCH_INTERVAL_SECONDS = 0.0005
@@ -47,4 +50,5 @@ async def run_replica(
             yield
 
     log = Log(LocalDisk(settings.data_directory), context.rng)
-    await run_replica_node(context, host, node, log, ReducerClient(context), serve, stop)
+    with closing(SqliteTable(Path(settings.data_directory, WITNESS_FILE_NAME))) as table:
+        await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)

@@ -19,7 +19,7 @@ from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.schema import AcceptedLosses, LossAcceptance, RunConfig, RunInfo, RunPage, RunState
-from forkline.service.lifecycle import Lifecycle
+from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_runs
 from forkline.service.roster import RosterWriter, require_stored_roster
@@ -57,14 +57,20 @@ class RunService:
         return info, run.created_at == now
 
     async def get_run(self, run_id: str) -> RunInfo:
-        run = await self._retry(lambda: self._lifecycle.read_run(run_id))
-        self._submissions.remember_run(run)
+        runs = self._lifecycle.runs
+        run, is_confirmed = await self._retry(lambda: runs.inspect_or_recall(run_id))
+        if run.is_deleted and not is_confirmed:
+            run = await self._retry(lambda: runs.read_run(run_id))
+        require_live(run)
+        if is_confirmed:
+            self._submissions.remember_run(run)
         [info] = await describe_runs(self._context, self._reducers, [run])
         return info
 
     async def list_runs(self, state: RunState | None, limit: int, cursor: str | None) -> RunPage:
         """List runs in `state`, or all that are not deleted."""
         runs = await self._retry(lambda: self._find_runs(state, limit + 1, cursor or ""))
+        await self._retry(self._lifecycle.runs.audit.require_any)
         return RunPage(
             runs=await describe_runs(self._context, self._reducers, runs[:limit]),
             next_cursor=runs[limit - 1].run_id if len(runs) > limit else None,
@@ -78,7 +84,7 @@ class RunService:
 
     async def get_roster(self, run_id: str) -> bytes:
         async def read_roster() -> bytes:
-            run = _require_roster(await self._lifecycle.read_run(run_id))
+            run = _require_roster(await self._lifecycle.read_result_run(run_id))
             return await self._reducers.read_roster(select_final(run, run.streams[1]))
 
         return await self._retry(read_roster)
@@ -135,6 +141,9 @@ class RunService:
             async for page in self._reducers.export_records(selection):
                 yield page
 
+    async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
+        await self._retry(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
+
     async def delete_run(self, run_id: str) -> None:
         await self._retry(lambda: self._lifecycle.delete_run(run_id))
         self._submissions.forget_run(run_id)
@@ -187,9 +196,9 @@ class RunService:
                 self._submissions.forget_run(run_id)
             except UnavailableError:
                 # The run may have been sealed, and its result needs no replica.
-                if (await self._lifecycle.read_run(run_id)).state == "open":
+                if (await self._lifecycle.read_result_run(run_id)).state == "open":
                     raise
-        run = await self._lifecycle.read_run(run_id)
+        run = await self._lifecycle.read_result_run(run_id)
         self._submissions.remember_run(run)
         if run.state == "sealing":
             run = await self._lifecycle.close_stream(run_id, run.streams[0].stream_id)

@@ -178,7 +178,8 @@ class Submissions:
 
     async def _load_open_runs(self, _: None) -> None:
         runs, _revision = await self._lifecycle.context.registry.list_active_runs()
-        for run in runs:
+        new_runs = [run for run in runs if run.state == "open" and run.run_id not in self.open_runs]
+        for run in await self._lifecycle.runs.select_confirmed(new_runs):
             self.remember_run(run)
 
     async def _route_late(self, run: Run, submissions: list[Submission]) -> None:

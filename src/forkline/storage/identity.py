@@ -11,6 +11,7 @@ from forkline.storage.disk import Disk
 FORMAT_VERSION = 2
 READABLE_VERSIONS = (1, 2)
 IDENTITY_PATH = "identity.json"
+MAX_IDENTITY_SIZE = 4096
 
 logger = logging.getLogger(__name__)
 
@@ -24,6 +25,15 @@ class Identity(msgspec.Struct):
     cluster_id: str
     node: str
     directory_id: str = ""  # random; tells an emptied or new directory from the previous one
+
+
+def read_cluster_id(disk: Disk) -> bytes | None:
+    """Return the cluster to which the directory belongs, if it has a readable identity file."""
+    [content] = disk.read_ranges(IDENTITY_PATH, [(0, MAX_IDENTITY_SIZE)])
+    try:
+        return bytes.fromhex(msgspec.json.decode(content, type=Identity).cluster_id)
+    except ValueError:
+        return None
 
 
 def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.Random) -> str:

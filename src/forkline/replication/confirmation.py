@@ -1,0 +1,219 @@
+"""Reading and changing runs so that no client is told what a restored store could take back."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
+from forkline.context import NodeContext
+from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
+from forkline.metadata.model import Run, Stream
+from forkline.replication.messages import QuorumReply
+from forkline.replication.quorum import Quorums
+from forkline.replication.witness_messages import (
+    CheckStore,
+    RecallRun,
+    Recollection,
+    StaleMetadataError,
+    WitnessRuns,
+)
+from forkline.rpc.transport import Endpoint
+
+# How long a caller waits for further replies when it could also proceed without them.
+OPTIONAL_REPLY_SECONDS = 0.5
+RECALL_DELAY_SECONDS = 0.5  # a store that takes longer may be down
+RECALL_TIMEOUT_SECONDS = 2.0
+# A process that reads the store at least this often sees the outage that a restore causes.
+CONTACT_INTERVAL_SECONDS = 1.0
+MIN_DEFAULT_REPLICA_COUNT = 3
+
+
+class StoreAudit:
+    """Has the nodes compare the store with their disks, for answers that concern no single run."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._audits = Coalescer(self._audit_store)
+
+    async def require_majority(self) -> None:
+        """Raise if a node finds the store stale, or if no majority of all nodes answers."""
+        await self._audits.get(True)
+
+    async def require_any(self) -> None:
+        """Raise if a node finds the store stale, or if none answers."""
+        await self._audits.get(False)
+
+    async def _audit_store(self, needs_majority: bool) -> None:
+        context, settings = self._context, self._context.settings
+        await context.directory.refresh()
+        nodes = context.directory.nodes.values()
+        names = sorted({settings.name, *(n.name for n in nodes if n.membership != "removed")})
+        min_count = len(names) // 2 + 1 if needs_majority else 1
+        # So many nodes include a member of every majority that has witnessed a run.
+        full_count = len(names) - (settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT) // 2
+        timeout_seconds = settings.request_timeout_seconds
+        calls = [
+            context.transport.call(Endpoint(name), CheckStore(), object, timeout_seconds)
+            for name in names
+        ]
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + OPTIONAL_REPLY_SECONDS
+        while True:
+            errors = [error for call in calls if call.done() and (error := call.exception())]
+            for error in errors:
+                if isinstance(error, StaleMetadataError):
+                    raise UnavailableError(str(error))
+            pending = [call for call in calls if not call.done()]
+            reply_count = len(calls) - len(pending) - len(errors)
+            if reply_count < min_count:
+                if not pending:
+                    raise UnavailableError(
+                        f"only {reply_count} of {len(names)} nodes can compare the metadata store "
+                        f"with their disks: {errors[0]}"
+                    )
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            elif reply_count >= full_count or not pending or loop.time() >= deadline:
+                return
+            else:
+                await asyncio.wait(
+                    pending, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
+                )
+
+
+class ConfirmedRuns:
+    """The registry's runs, each confirmed before it is returned.
+
+    A value is confirmed once a majority of the run's replicas has fsynced it. Any two majorities
+    share a replica, which refuses a value that lacks a fact of its copy. So a confirmed value
+    includes every earlier confirmed one, whatever has happened to the store.
+    """
+
+    def __init__(self, context: NodeContext, quorums: Quorums) -> None:
+        self.audit = StoreAudit(context)
+        self._context = context
+        self._registry = context.registry
+        self._quorums = quorums
+        self._inspections = Coalescer(self._inspect_run)
+        self._tasks = BackgroundTasks()
+        self._contact_at = -math.inf
+
+    async def inspect_run(self, run_id: str) -> tuple[Run, bool]:
+        """Return the run, and whether it is confirmed: its replicas may be unreachable."""
+        return await self._inspections.get(run_id)
+
+    async def read_run(self, run_id: str) -> Run:
+        """Return the confirmed run."""
+        run, is_confirmed = await self.inspect_run(run_id)
+        return run if is_confirmed else await self.confirm_run(run)
+
+    async def read_result_run(self, run_id: str) -> Run:
+        """Like `read_run`, but a sealed run needs either the store or its replicas, not both.
+
+        Its list of late streams may therefore be incomplete.
+        """
+        run, is_confirmed = await self.inspect_or_recall(run_id)
+        is_settled = run.state in ("sealed", "deleted") and not run.is_unconfirmed
+        return run if is_confirmed or is_settled else await self.confirm_run(run)
+
+    async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
+        """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
+        inspection = asyncio.ensure_future(self.inspect_run(run_id))
+        inspection.add_done_callback(discard_outcome)
+        try:
+            await asyncio.wait([inspection], timeout=RECALL_DELAY_SECONDS)
+            if not inspection.done() or isinstance(inspection.exception(), UnavailableError):
+                with suppress(UnavailableError):
+                    return await self._recall_run(run_id), True
+            return await inspection
+        finally:
+            inspection.cancel()
+
+    async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
+        """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
+        try:
+            run = await self._registry.modify_run(run_id, change)
+        except RunNotFoundError:
+            await self.audit.require_majority()
+            raise
+        return await self.confirm_run(run)
+
+    async def confirm_run(self, run: Run, timeout_seconds: float | None = None) -> Run:
+        """Return `run` once a majority has it. The replicas of an active late stream count too."""
+        if run.is_deleted and not run.is_unconfirmed:
+            return run  # nothing follows a tombstone, so even a stale store's is current
+        groups = {run.streams[0].replicas: run.streams[0]}
+        for stream in run.streams if run.is_active else ():
+            if stream.state != "archived":
+                groups.setdefault(stream.replicas, stream)
+        for stream in groups.values():
+            await self._send_to_majority(stream, [run], timeout_seconds)
+        if run.is_unconfirmed:
+            self._tasks.start(self._publish_confirmation(run))
+        return run
+
+    async def select_confirmed(self, open_runs: Iterable[Run]) -> list[Run]:
+        """Return those of `open_runs` that their replicas confirm promptly, a group at a time."""
+        groups: dict[tuple[str, ...], list[Run]] = {}
+        for run in open_runs:
+            groups.setdefault(run.streams[0].replicas, []).append(run)
+
+        async def confirm_group(runs: list[Run]) -> list[Run]:
+            with suppress(UnavailableError, StorageFullError):
+                await self._send_to_majority(runs[0].streams[0], runs, OPTIONAL_REPLY_SECONDS)
+                return runs
+            return []
+
+        confirmed = await asyncio.gather(*map(confirm_group, groups.values()))
+        return [run for runs in confirmed for run in runs]
+
+    async def require_absence_known(self) -> None:
+        """Call after a read, before creating a run whose replicas may not be its old ones.
+
+        Each replica finds a stale store at its next poll. Until then, only an audit does, so a
+        process makes one whenever it may have missed an outage of the store.
+        """
+        now = asyncio.get_running_loop().time()
+        if now >= self._contact_at + CONTACT_INTERVAL_SECONDS:
+            await self.audit.require_majority()
+        self._contact_at = max(self._contact_at, now)
+
+    async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
+        try:
+            run = await self._registry.get_run(run_id)
+        except RunNotFoundError:
+            await self.audit.require_majority()
+            raise
+        try:
+            return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
+        except (UnavailableError, StorageFullError):
+            await self.audit.require_any()
+            return run, False
+
+    async def _recall_run(self, run_id: str) -> Run:
+        context = self._context
+        recollection = await context.transport.call(
+            Endpoint(context.settings.name), RecallRun(run_id), Recollection, RECALL_TIMEOUT_SECONDS
+        )
+        context.directory.remember_nodes(recollection.nodes)
+        return recollection.run
+
+    async def _send_to_majority(
+        self, stream: Stream, runs: list[Run], timeout_seconds: float | None
+    ) -> None:
+        removed_names = self._context.directory.list_removed_names()
+        remaining = tuple(name for name in stream.replicas if name not in removed_names)
+        if not remaining:
+            return
+        if len(remaining) < stream.majority:  # such a run must still be deletable
+            stream = replace(stream, replicas=remaining)
+        request = WitnessRuns(runs, stream.replicas)
+        timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
+        await self._quorums.gather(stream, request, QuorumReply, timeout_seconds)
+
+    async def _publish_confirmation(self, run: Run) -> None:
+        """Let later readers do without the replicas. If this fails, the next reader repeats it."""
+        with suppress(UnavailableError):
+            await self._registry.replace_run(replace(run, is_unconfirmed=False), run)

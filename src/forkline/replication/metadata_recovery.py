@@ -1,0 +1,341 @@
+"""A replica's comparison of the store with its disk at start, and the rebuilding of a stale store.
+
+1. A node with `recover_metadata` finds the store stale, and begins a generation in the state
+   recovering. Every node that sees this restarts into it, so no older process can acknowledge.
+2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
+3. The responding node with the first name merges the copies of each run, if so few nodes are
+   missing that every majority has a member among the others. It then makes the generation current.
+4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
+
+Every step can be repeated, and is a compare-and-swap on the generation.
+"""
+
+import asyncio
+import functools
+import heapq
+import logging
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, suppress
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from forkline.concurrency import retry_until_available
+from forkline.context import NodeContext
+from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
+from forkline.metadata.history import choose_run, includes_run
+from forkline.metadata.model import (
+    Generation,
+    Node,
+    NodeRestartError,
+    Run,
+    encode_value,
+    get_replication_factor,
+)
+from forkline.metadata.registry import (
+    CLUSTER_ID_KEY,
+    GENERATION_KEY,
+    NODES_PREFIX,
+    RUNS_PREFIX,
+    decode_generation,
+    get_revision,
+)
+from forkline.replication.witness import Witness
+from forkline.replication.witness_messages import CopyPage, ListCopies, StaleMetadataError
+from forkline.replication.witness_store import WitnessHeader, WitnessStore
+from forkline.rpc.broadcast import call_replicas
+from forkline.rpc.transport import Endpoint, Handlers
+from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.sorted_table import SortedTable
+
+Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
+
+POLL_INTERVAL_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 1.0
+# A recovery waits this long for nodes that it could do without. With them, open runs serve sooner.
+JOIN_SECONDS = 5.0
+PAGE_SIZE = 500
+# etcd allows 128 operations and 1.5 MiB in a transaction, and a run takes up to two keys.
+MAX_TRANSACTION_RUNS = 60
+MAX_TRANSACTION_BYTES = 2**19
+STORE_SOURCE = ""  # no node has this name
+
+logger = logging.getLogger(__name__)
+
+
+class MissingWitnessError(UnavailableError):
+    """The responding nodes' disks do not determine the metadata."""
+
+
+async def open_witness(
+    context: NodeContext, node: Node, table: SortedTable, archives: ArchiveStore, serve: Serve
+) -> Witness:
+    """Return the node's witness, once the store includes everything on its disk.
+
+    Raises:
+        ConfigurationError: the store is stale, and `recover_metadata` is off or cannot help.
+        NodeRestartError: a recovery has begun or ended.
+    """
+    header = WitnessHeader(cluster_id=context.cluster_id, generation=Generation())
+    copies = WitnessStore(archives.disk, table, header)
+    await copies.load()
+    witness = Witness(context, copies)
+    await retry_until_available(_Recovery(context, node, witness, archives, serve).admit_store)
+    return witness
+
+
+class _Recovery:
+    def __init__(
+        self,
+        context: NodeContext,
+        node: Node,
+        witness: Witness,
+        archives: ArchiveStore,
+        serve: Serve,
+    ) -> None:
+        self._context = context
+        self._registry = context.registry
+        self._node = node
+        self._witness = witness
+        self._copies = witness.copies
+        self._archives = archives
+        self._serve = serve
+
+    async def admit_store(self) -> None:
+        registry, header = self._registry, self._copies.header
+        cluster = await registry.store.get(CLUSTER_ID_KEY)
+        if await registry.has_generation_changed():
+            raise NodeRestartError("the metadata store changed during the start")
+        is_same_cluster = cluster is not None and cluster.value == header.cluster_id
+        if is_same_cluster and registry.generation.number > header.generation.number:
+            if registry.generation.state == "recovering":
+                await self._take_part()
+                raise NodeRestartError("the recovery of the metadata store has ended")
+            if registry.generation.state == "current":
+                await self._adopt_generation()
+                raise NodeRestartError("the metadata store has been recovered")
+        await self._detect_old_disk()
+        try:
+            await self._witness.require_healthy()
+        except StaleMetadataError as error:
+            if not self._context.settings.recover_metadata:
+                raise ConfigurationError(str(error)) from None
+            await self._begin_generation()
+            raise NodeRestartError("a recovery of the metadata store has begun") from None
+
+    async def _detect_old_disk(self) -> None:
+        """A disk that has missed an epoch of its node lacks runs until it is filled again."""
+        epoch = (await self._context.directory.refresh()).get(self._node.name, self._node).epoch
+        if self._copies.header.is_complete and 0 < self._get_own_epoch() < epoch:
+            with suppress(StorageFullError):
+                await self._copies.write(replace(self._copies.header, is_complete=False))
+
+    def _get_own_epoch(self) -> int:
+        return self._copies.nodes.get(self._node.name, self._node).epoch
+
+    async def _begin_generation(self) -> None:
+        store, header = self._registry.store, self._copies.header
+        cluster, entry = await store.get(CLUSTER_ID_KEY), await store.get(GENERATION_KEY)
+        found = decode_generation(entry)
+        writes: dict[str, bytes | None] = {}
+        if cluster and cluster.value != header.cluster_id:
+            # A node with an empty disk founds a new cluster on an empty store.
+            if entry or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
+                raise ConfigurationError(
+                    f"the metadata store belongs to cluster {cluster.value.hex()}, and the data "
+                    f"directory to cluster {header.cluster_id.hex()}; check the metadata URLs"
+                )
+            writes = dict.fromkeys(e.key for e in (await store.list_prefix(NODES_PREFIX)).entries)
+        elif found.number > header.generation.number and found.state != "stale":
+            return  # another node was first
+        generation = Generation(
+            number=max(found.number, header.generation.number) + 1,
+            generation_id=self._context.rng.randbytes(8),
+            state="recovering",
+        )
+        logger.warning("beginning recovery %d of the metadata store", generation.number)
+        await store.commit(
+            {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)},
+            {**writes, CLUSTER_ID_KEY: header.cluster_id, GENERATION_KEY: encode_value(generation)},
+        )
+
+    async def _take_part(self) -> None:
+        for node in self._copies.nodes.values():
+            await self._registry.merge_node(node)
+        loop = asyncio.get_running_loop()
+        join_deadline = loop.time() + JOIN_SECONDS
+        reported = ""
+        async with self._serve({ListCopies: self._list_copies}):
+            while True:
+                try:
+                    self._witness.raise_fatal_error()
+                    if await self._registry.has_generation_changed():
+                        return
+                    await self._publish_addresses()
+                    await self._rebuild_if_first(may_omit_nodes=loop.time() > join_deadline)
+                except UnavailableError as error:
+                    if str(error) != reported:
+                        logger.warning("the recovery is waiting: %s", reported := str(error))
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _publish_addresses(self) -> None:
+        """Another node's merge can replace them, if it has seen a later epoch of this node."""
+        stored, revision = await self._registry.read_node(self._node.name)
+        node = replace(
+            stored or Node(name=self._node.name, url=""),
+            addresses=self._node.addresses,
+            protocol_version=self._node.protocol_version,
+        )
+        if node != stored:
+            await self._registry.commit_node(node, revision, {}, {})
+
+    async def _list_copies(self, request: ListCopies) -> CopyPage:
+        runs = await self._witness.list_runs(request.after, request.limit)
+        return CopyPage(runs, self._copies.header.is_complete, self._get_own_epoch())
+
+    async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
+        context, settings = self._context, self._context.settings
+        requests = dict.fromkeys(await context.directory.refresh(), ListCopies("", 0))
+        pages = await call_replicas(context.transport, requests, CopyPage, PROBE_TIMEOUT_SECONDS)
+        # A node merges its copies of the entries before it responds, so this list has them all.
+        nodes = await context.directory.refresh()
+        is_first = min(pages, default=None) == settings.name or settings.allow_missing_nodes
+        if nodes.keys() != requests.keys() or not is_first:
+            return
+        names = {name for name, node in nodes.items() if node.membership != "removed"}
+        replica_count = get_replication_factor(settings, nodes.values())
+        unknown_count = max(replica_count - len(names), 0)
+        have_all_joined = names <= pages.keys() and not unknown_count
+        if not (have_all_joined or may_omit_nodes):
+            return
+        missing = names - {name for name, page in pages.items() if page.is_complete}
+        if not have_all_joined:  # a disk that has missed an epoch may have been rolled back
+            missing |= {name for name, page in pages.items() if 0 < page.epoch < nodes[name].epoch}
+        try:
+            self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
+            await self._rebuild_store(sorted(pages), missing, nodes.keys() - names)
+        except MissingWitnessError as error:
+            if have_all_joined:
+                raise ConfigurationError(str(error)) from None
+            raise
+
+    def _require_few_missing(self, count: int, replica_count: int, missing: set[str]) -> None:
+        if count > replica_count // 2 and not self._context.settings.allow_missing_nodes:
+            raise MissingWitnessError(
+                f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
+                f"which can be a majority of a run's {replica_count} replicas; start them on their "
+                "disks, or add --allow-missing-nodes to give up what only they hold"
+            )
+
+    async def _rebuild_store(self, names: list[str], missing: set[str], removed: set[str]) -> None:
+        sources: dict[str, AsyncIterator[Run]] = {
+            name: _iterate_pages(functools.partial(self._fetch_page, name)) for name in names
+        }
+        sources[STORE_SOURCE] = self._registry.iterate_runs()
+        epochs: Counter[str] = Counter()
+        changes: list[tuple[Run, Run | None]] = []
+        size = 0
+        async for copies in _join_runs(sources):
+            stored = copies.pop(STORE_SOURCE, None)
+            run = self._choose_value(stored, copies, missing, removed)
+            for stream in run.streams:
+                epochs |= Counter(stream.epochs)
+            if run is not stored:
+                run_size = len(encode_value(run)) * (1 + run.is_active)
+                if len(changes) == MAX_TRANSACTION_RUNS or size + run_size > MAX_TRANSACTION_BYTES:
+                    await self._restore_runs(changes)
+                    changes, size = [], 0
+                changes.append((run, stored))
+                size += run_size
+        await self._restore_runs(changes)
+        for node in await self._registry.list_nodes():
+            # A new epoch voids whatever the store still says about the node's earlier ones.
+            epoch = max(node.epoch, epochs[node.name]) + 1
+            await self._registry.merge_node(replace(node, epoch=epoch))
+        generation = replace(self._registry.generation, state="current")
+        await self._registry.commit({}, {GENERATION_KEY: encode_value(generation)})
+        logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))
+
+    def _choose_value(
+        self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
+    ) -> Run:
+        allows_loss = self._context.settings.allow_missing_nodes
+        run = choose_run(stored, copies, () if allows_loss else missing) if copies else stored
+        if run is None:
+            run_id = next(iter(copies.values())).run_id
+            raise MissingWitnessError(
+                f"the nodes {', '.join(copies)} disagree about run {run_id!r}; "
+                f"start {', '.join(sorted(missing))} on their disks"
+            )
+        if missing:
+            # Runs that no responding node has seen may have as few replicas as this one.
+            replicas = run.streams[0].replicas
+            missing_count = len(missing) + len(removed.intersection(replicas))
+            self._require_few_missing(missing_count, len(replicas), missing)
+        return run
+
+    async def _fetch_page(self, name: str, after: str) -> list[Run]:
+        timeout_seconds = self._context.settings.request_timeout_seconds
+        request = ListCopies(after, PAGE_SIZE)
+        call = self._context.transport.call(Endpoint(name), request, CopyPage, timeout_seconds)
+        return (await call).runs
+
+    async def _restore_runs(self, changes: list[tuple[Run, Run | None]]) -> None:
+        if changes and not await self._registry.restore_runs(changes):
+            raise UnavailableError("another node has changed the runs in the metadata store")
+
+    async def _adopt_generation(self) -> None:
+        """Make the disk agree with a recovered store, whose revisions are unrelated to its own."""
+        if own_node := self._copies.nodes.get(self._node.name):
+            await self._registry.merge_node(own_node)
+        if await self._copies.list_runs("", 1):
+            own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
+            sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
+            async for values in _join_runs(sources):
+                stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
+                if own and stored is None:
+                    await self._restore_runs([(own, None)])
+                elif own and stored and not includes_run(stored, own):
+                    await self._discard_copy(own, stored)
+        header = replace(
+            self._copies.header, generation=self._registry.generation, anchor=None, key_revisions={}
+        )
+        await self._copies.write(header, nodes={})
+
+    async def _discard_copy(self, own: Run, stored: Run) -> None:
+        """The recovery has shown that no majority had `own`, so no client was told of it."""
+        logger.warning("replacing an unconfirmed value of run %s by the recovered one", own.run_id)
+        digests = {stream.stream_id: stream.record_set_digest for stream in stored.streams}
+        for stream in own.streams:
+            if stream.record_set_digest != digests.get(stream.stream_id):
+                await self._archives.remove(stream.stream_id)
+        previous = (await self._copies.read_copies([own.run_id]))[own.run_id]
+        change = (previous, self._witness.build_copy(stored, None))
+        await self._copies.write(self._copies.header, [change])
+
+
+async def _iterate_pages(read_page: Callable[[str], Awaitable[list[Run]]]) -> AsyncIterator[Run]:
+    after = ""
+    while runs := await read_page(after):
+        for run in runs:
+            yield run
+        after = runs[-1].run_id
+
+
+async def _join_runs(sources: Mapping[str, AsyncIterator[Run]]) -> AsyncIterator[dict[str, Run]]:
+    """Yield the values of each run by source. Every source is in run ID order."""
+    heap: list[tuple[str, str, Run]] = []
+    advanced_names = list(sources)
+    while True:
+        for name in advanced_names:
+            if run := await anext(sources[name], None):
+                heapq.heappush(heap, (run.run_id, name, run))
+        if not heap:
+            return
+        run_id = heap[0][0]
+        values: dict[str, Run] = {}
+        while heap and heap[0][0] == run_id:
+            _, name, values[name] = heapq.heappop(heap)
+        advanced_names = list(values)
+        yield values

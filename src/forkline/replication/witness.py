@@ -1,0 +1,327 @@
+"""A replica as the witness of the metadata store: it refuses a store that has lost a write."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from forkline.concurrency import Coalescer
+from forkline.context import NodeContext
+from forkline.errors import StorageFullError, UnavailableError
+from forkline.metadata.history import includes_node, includes_run
+from forkline.metadata.model import Node, NodeRestartError, Run, decode_value, encode_value
+from forkline.metadata.registry import (
+    CLUSTER_ID_KEY,
+    GENERATION_KEY,
+    NODES_PREFIX,
+    PAGE_SIZE,
+    RUNS_PREFIX,
+    decode_generation,
+    get_revision,
+)
+from forkline.replication.streams import StreamTable
+from forkline.replication.witness_messages import StaleMetadataError
+from forkline.replication.witness_store import (
+    ClockReading,
+    RunCopy,
+    WitnessDamagedError,
+    WitnessStore,
+)
+
+UPTIME_SAVE_SECONDS = 60.0
+# A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
+MAX_UPTIME_STEP_SECONDS = 2.0
+RECOVERY_HINT = (
+    "put the newer store back, or restart the nodes with --recover-metadata to rebuild it from "
+    "their disks"
+)
+
+logger = logging.getLogger(__name__)
+
+
+class Witness:
+    """Stores each value of this node's runs, and every node's entry, before the replica uses it.
+
+    Invariants:
+        All copies come from one history of the store: before each write, the store must still
+        include the anchor, which is the newest write that this node has stored.
+        A copy is replaced only by a value that includes it, so no run is sealed twice.
+
+    Calls that overlap share one comparison with the store and one fsync.
+    """
+
+    def __init__(self, context: NodeContext, copies: WitnessStore) -> None:
+        self.copies = copies
+        self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
+        self._context = context
+        self._registry = context.registry
+        self._name = context.settings.name
+        self._active_runs: dict[str, Run] = {}  # the stored values, which spares reads of the disk
+        self._pending_runs: list[Run] = []
+        self._pending_revisions: dict[str, int] = {}
+        self._is_check_pending = False
+        self._has_all_runs = False
+        self._commits = Coalescer(self._commit_group)
+        self._fatal_error: Exception | None = None
+        self._uptime_seconds = copies.header.uptime_seconds
+        self._uptime_read_at = asyncio.get_running_loop().time()
+
+    async def record_runs(self, runs: Iterable[Run]) -> None:
+        """Return once the disk holds `runs`, or later values of them.
+
+        Raises:
+            StaleMetadataError: the store is behind this node's disk.
+        """
+        new_runs = [run for run in runs if self._active_runs.get(run.run_id) != run]
+        if new_runs or self.refusal:
+            self._pending_runs += new_runs
+            await self._commits.get(None)
+
+    async def observe_runs(self, runs: Iterable[Run]) -> None:
+        """Like `record_runs`, but a full disk is no error: deleting runs must free it."""
+        with suppress(StorageFullError):
+            await self.record_runs(runs)
+
+    async def record_revision(self, key: str, revision: int) -> None:
+        """From now on, refuse a store in which `key` is older than `revision`."""
+        self._pending_revisions[key] = revision
+        await self.check_store()
+
+    async def check_store(self) -> None:
+        """Compare the store with the disk now, and record the nodes' entries."""
+        self._is_check_pending = True
+        with suppress(StorageFullError):
+            await self._commits.get(None)
+
+    async def require_healthy(self) -> None:
+        """Like `check_store`, and raise any error after which the process must exit."""
+        try:
+            await self.check_store()
+        finally:
+            self.raise_fatal_error()
+
+    def raise_fatal_error(self) -> None:
+        if self._fatal_error:
+            raise self._fatal_error
+
+    async def iterate_and_record_runs(self) -> AsyncIterator[Run]:
+        """Yield every run of the store. At the end, the disk has a copy of each of this node's."""
+        page: list[Run] = []
+        # With a complete copy, the comparison goes on when the disk is full.
+        record = self.observe_runs if self.copies.header.is_complete else self.record_runs
+        async for run in self._registry.iterate_runs():
+            yield run
+            page.append(run)
+            if len(page) == PAGE_SIZE:
+                await record(page)
+                page = []
+        await record(page)
+        self._has_all_runs = True
+        await self.check_store()
+
+    async def record_active_runs(self, runs: list[Run], revision: int, table: StreamTable) -> None:
+        """Record this node's part of the list of active runs at `revision`, before `table` does.
+
+        Raises:
+            NodeRestartError: the store has lost only writes that no client was told of, but the
+                table would take new streams for retired ones.
+        """
+        runs = [run for run in runs if run.has_replica(self._name)]
+        await self.observe_runs(runs)
+        if revision < table.horizon or any(
+            run.revision <= table.horizon and stream.stream_id not in table.states
+            for run in runs
+            for stream in run.streams
+            if stream.state != "archived" and self._name in stream.replicas
+        ):
+            await self.require_healthy()
+            raise NodeRestartError("the metadata store has returned to an earlier revision")
+
+    async def read_copy(self, run_id: str) -> RunCopy | None:
+        with self._defer_fatal_errors():
+            return (await self.copies.read_copies([run_id])).get(run_id)
+
+    async def list_runs(self, after: str, limit: int) -> list[Run]:
+        with self._defer_fatal_errors():
+            return await self.copies.list_runs(after, limit)
+
+    def read_clocks(self) -> ClockReading:
+        now = asyncio.get_running_loop().time()
+        self._uptime_seconds += min(now - self._uptime_read_at, MAX_UPTIME_STEP_SECONDS)
+        self._uptime_read_at = now
+        return ClockReading(self._uptime_seconds, self._context.get_unix_time())
+
+    def build_copy(self, run: Run, previous: RunCopy | None) -> RunCopy | None:
+        """Return what replaces `previous` on this node's disk."""
+        if not run.has_replica(self._name):
+            return None
+        if run.result is None:
+            return RunCopy(run, None)
+        return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
+
+    async def _commit_group(self, _: None) -> None:
+        runs, self._pending_runs = self._pending_runs, []
+        key_revisions, self._pending_revisions = self._pending_revisions, {}
+        is_check, self._is_check_pending = self._is_check_pending or bool(self.refusal), False
+        try:
+            with self._defer_fatal_errors():
+                await self._compare_and_write(runs, key_revisions, is_check)
+        except StaleMetadataError as error:
+            if self.refusal is None:
+                logger.error("%s", error)
+            self.refusal = error
+            raise
+
+    @contextmanager
+    def _defer_fatal_errors(self) -> Iterator[None]:
+        """The caller may be a peer's request, which cannot end the process."""
+        try:
+            self.raise_fatal_error()
+            yield
+        except (OSError, WitnessDamagedError, NodeRestartError) as error:
+            self._fatal_error = error
+            raise UnavailableError(f"{self._name} is restarting: {error}") from None
+
+    async def _compare_and_write(
+        self, runs: list[Run], key_revisions: dict[str, int], is_check: bool
+    ) -> None:
+        stored = await self.copies.read_copies(dict.fromkeys(run.run_id for run in runs))
+        latest = {run_id: copy.run for run_id, copy in stored.items()}
+        for run in runs:
+            if run.run_id not in latest or includes_run(run, latest[run.run_id]):
+                latest[run.run_id] = run
+            else:
+                await self._require_outdated(run, latest[run.run_id], stored.get(run.run_id))
+        changes = [
+            (previous, copy)
+            for run_id, run in latest.items()
+            if (copy := self.build_copy(run, previous := stored.get(run_id))) != previous
+        ]
+        if changes or is_check:
+            nodes = await self._compare_store(compare_nodes=is_check)
+            await self._write(changes, latest.values(), nodes, key_revisions)
+        for run_id, run in latest.items():
+            if run.is_active and run.has_replica(self._name):
+                self._active_runs[run_id] = run
+            else:
+                self._active_runs.pop(run_id, None)
+
+    async def _write(
+        self,
+        changes: list[tuple[RunCopy | None, RunCopy | None]],
+        runs: Iterable[Run],
+        nodes: dict[str, Node] | None,
+        key_revisions: dict[str, int],
+    ) -> None:
+        header, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
+        is_complete = header.is_complete or self._has_all_runs
+        nodes = None if nodes == self.copies.nodes else nodes
+        is_due = uptime_seconds > header.uptime_seconds + UPTIME_SAVE_SECONDS
+        if changes or nodes or key_revisions or is_due or is_complete != header.is_complete:
+            changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
+            anchors = [header.anchor, *(run for run in runs if run.run_id in changed_ids)]
+            anchor = max(anchors, key=lambda run: run.revision if run else -1)
+            header = replace(
+                header,
+                anchor=anchor,
+                key_revisions=header.key_revisions | key_revisions,
+                is_complete=is_complete,
+                uptime_seconds=uptime_seconds,
+            )
+            await self.copies.write(header, changes, nodes)
+
+    async def _require_outdated(self, run: Run, latest: Run, stored: RunCopy | None) -> None:
+        """Raise unless `run`, which does not include `latest`, was merely read before it."""
+        current = await self._registry.find_run(run.run_id)
+        if stored and not includes_run(current, stored.run):
+            await self._refuse_run(current, stored.run)
+        if not (includes_run(current, latest) and includes_run(latest, run)):
+            raise UnavailableError(f"two values of run {run.run_id!r} contradict each other")
+
+    async def _compare_store(self, *, compare_nodes: bool) -> dict[str, Node] | None:
+        """Raise unless the store includes the disk. With `compare_nodes`, return its nodes."""
+        anchor = self.copies.header.anchor
+        current = await self._registry.find_run(anchor.run_id) if anchor else None
+        # The anchor suffices: a store of another cluster or history does not have it.
+        has_anchor = anchor is not None and _includes_anchor(current, anchor)
+        if compare_nodes or not has_anchor:
+            await self._require_generation()
+        if anchor and not has_anchor:
+            await self._refuse_run(current, anchor)
+        if not compare_nodes:
+            return None
+        for key, revision in self.copies.header.key_revisions.items():
+            if (found := get_revision(await self._registry.store.get(key))) < revision:
+                await self._refuse(f"{key} has revision {found}, expected {revision}", {key: found})
+        entries = (await self._registry.store.list_prefix(NODES_PREFIX)).entries
+        nodes = {node.name: node for node in (decode_value(e.value, Node) for e in entries)}
+        for name, witnessed in self.copies.nodes.items():
+            if not includes_node(nodes.get(name), witnessed):
+                key = NODES_PREFIX + name
+                evidence = {key: next((e.revision for e in entries if e.key == key), 0)}
+                await self._refuse(f"it lacks a start or a drain of node {name!r}", evidence)
+        if self.refusal:
+            logger.info("the metadata store includes this node's disk again")
+            self.refusal = None
+        return {name: replace(node, shutdown_marker=None) for name, node in nodes.items()}
+
+    async def _require_generation(self) -> dict[str, int]:
+        """Raise unless the store has the disk's generation. Returns the revision of that key."""
+        store, own = self._registry.store, self.copies.header.generation
+        cluster = await store.get(CLUSTER_ID_KEY)
+        if cluster is None or cluster.value != self.copies.header.cluster_id:
+            raise self._build_refusal("it is empty, or belongs to another cluster")
+        entry = await store.get(GENERATION_KEY)
+        generation = decode_generation(entry)
+        if generation.state == "stale":
+            raise StaleMetadataError(generation.reason)
+        if generation.number > own.number:
+            raise NodeRestartError("the metadata store has been recovered")
+        evidence = {GENERATION_KEY: get_revision(entry)}
+        if generation != own:
+            await self._mark_stale(f"it lacks recovery {own.number}", evidence)
+        return evidence
+
+    async def _refuse_run(self, current: Run | None, witnessed: Run) -> NoReturn:
+        evidence = {RUNS_PREFIX + witnessed.run_id: current.revision if current else 0}
+        await self._refuse(
+            f"it has {_describe_run(current)} of run {witnessed.run_id!r}, "
+            f"and the disk has {_describe_run(witnessed)}",
+            evidence,
+        )
+
+    async def _refuse(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
+        await self._mark_stale(reason, {**await self._require_generation(), **evidence})
+
+    async def _mark_stale(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
+        """Make every other process refuse the store too.
+
+        Comparing the revisions in `evidence` excludes that a member merely served a stale read.
+        """
+        error = self._build_refusal(reason)
+        generation = replace(self.copies.header.generation, state="stale", reason=str(error))
+        if await self._registry.store.commit(evidence, {GENERATION_KEY: encode_value(generation)}):
+            raise error
+        raise UnavailableError("the metadata store changed while it was compared with the disk")
+
+    def _build_refusal(self, reason: str) -> StaleMetadataError:
+        return StaleMetadataError(
+            f"the metadata store is behind the disk of node {self._name!r}: {reason}; "
+            f"{RECOVERY_HINT}"
+        )
+
+
+def _includes_anchor(current: Run | None, anchor: Run) -> bool:
+    """A restored store can repeat the anchor's change, but not at the anchor's revision."""
+    return (
+        current is not None
+        and includes_run(current, anchor)
+        and (current.revision == anchor.revision or current.version > anchor.version)
+    )
+
+
+def _describe_run(run: Run | None) -> str:
+    return f"version {run.version} ({run.state}, revision {run.revision})" if run else "no value"

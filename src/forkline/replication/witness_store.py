@@ -1,0 +1,160 @@
+"""A node's durable copy of its part of the metadata store.
+
+Keys of the table:
+
+    header                   `WitnessHeader`
+    nodes                    every `Node` of the cluster
+    runs/RUN_ID              `RunCopy`, for each run of which this node is a replica
+    expiry/UPTIME/RUN_ID     empty; the sealed, unpinned runs in the order of their seals
+"""
+
+import functools
+import logging
+from collections.abc import Callable, Iterable, Mapping
+from typing import TypeVar
+
+import msgspec
+
+from forkline.errors import CorruptDataError
+from forkline.metadata.model import Generation, Node, Run
+from forkline.storage.disk import Disk
+from forkline.storage.sorted_table import SortedTable
+
+T = TypeVar("T")
+
+WITNESS_FILE_NAME = "witness.sqlite3"
+FORMAT_VERSION = 1
+HEADER_KEY = "header"
+NODES_KEY = "nodes"
+COPIES_PREFIX = "runs/"
+EXPIRY_PREFIX = "expiry/"
+PREFIX_END = "\x7f"  # sorts after every character of a run ID
+
+logger = logging.getLogger(__name__)
+
+
+class WitnessFormatError(Exception):
+    """A later release wrote the table. Restarting cannot help."""
+
+
+class WitnessDamagedError(Exception):
+    """The table was damaged and has been discarded. The replica process must restart."""
+
+
+class ClockReading(msgspec.Struct, frozen=True, array_like=True):
+    """The two independent clocks of one node."""
+
+    uptime_seconds: float  # how long replica processes have run on this disk, in total
+    unix_time: float
+
+
+class RunCopy(msgspec.Struct, frozen=True, array_like=True):
+    run: Run
+    seal_seen_at: ClockReading | None  # when this node first stored the run's seal
+
+
+class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    cluster_id: bytes
+    generation: Generation
+    # The copy with the highest revision. A store that has this write has every earlier one.
+    anchor: Run | None = None
+    key_revisions: dict[str, int] = {}  # writes of other keys on which the disk depends
+    is_complete: bool = False  # whether the table has been filled with every run of this node
+    uptime_seconds: float = 0.0
+
+
+class WitnessStore:
+    """`header` and `nodes` are the durable values. One task at a time may call `write`."""
+
+    def __init__(self, disk: Disk, table: SortedTable, header: WitnessHeader) -> None:
+        self.header = header
+        self.nodes: dict[str, Node] = {}
+        self._disk = disk
+        self._table = table
+
+    async def load(self) -> bool:
+        """Replace `header` and `nodes` by the stored ones. Returns whether there are any."""
+        values = await self._run(self._read_values, (HEADER_KEY, NODES_KEY))
+        if HEADER_KEY not in values:
+            return False
+        version = msgspec.msgpack.decode(values[HEADER_KEY])["format_version"]
+        if version != FORMAT_VERSION:
+            raise WitnessFormatError(
+                f"{self._disk.get_absolute_path(WITNESS_FILE_NAME)} has format version {version}, "
+                f"expected {FORMAT_VERSION}"
+            )
+        self.header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
+        if NODES_KEY in values:
+            self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
+        return True
+
+    async def read_copies(self, run_ids: Iterable[str]) -> dict[str, RunCopy]:
+        keys = [COPIES_PREFIX + run_id for run_id in run_ids]
+        return _decode_copies(await self._run(self._read_values, keys)) if keys else {}
+
+    async def list_runs(self, after: str, limit: int) -> list[Run]:
+        """Return the first `limit` runs whose IDs sort after `after`."""
+        start, end = f"{COPIES_PREFIX}{after}\x01", COPIES_PREFIX + PREFIX_END
+        values = await self._run(self._table.scan, start, end, limit)
+        return [copy.run for copy in _decode_copies(values).values()]
+
+    async def list_sealed_before(self, uptime_seconds: float, after: str, limit: int) -> list[str]:
+        """Return the index keys, after the key `after`, of unpinned runs with an earlier seal."""
+        start = f"{after or EXPIRY_PREFIX}\x01"
+        end = _format_expiry_key(max(uptime_seconds, 0), "")
+        return list(await self._run(self._table.scan, start, end, limit))
+
+    async def write(
+        self,
+        header: WitnessHeader,
+        changes: Iterable[tuple[RunCopy | None, RunCopy | None]] = (),
+        nodes: dict[str, Node] | None = None,
+    ) -> None:
+        """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
+        values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
+        for previous, copy in changes:
+            values |= dict.fromkeys(_encode_copy(previous))
+            values |= _encode_copy(copy)
+        if nodes is not None:
+            values[NODES_KEY] = msgspec.msgpack.encode(nodes)
+        await self._run(self._table.write, values)
+        self.header = header
+        self.nodes = self.nodes if nodes is None else nodes
+
+    def _read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
+        values: dict[str, bytes] = {}
+        for key in keys:
+            values |= self._table.scan(key, f"{key}\x01", 1)
+        return values
+
+    async def _run(self, operation: Callable[..., T], *arguments: object) -> T:
+        try:
+            return await self._disk.run(functools.partial(operation, *arguments))
+        except CorruptDataError as error:
+            logger.error("discarding the node's copy of the metadata: %s", error)
+            await self._disk.run(self._table.discard)
+            raise WitnessDamagedError(str(error)) from error
+
+
+def get_indexed_run_id(expiry_key: str) -> str:
+    return expiry_key.rpartition("/")[2]
+
+
+def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
+    return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
+
+
+def _encode_copy(copy: RunCopy | None) -> dict[str, bytes]:
+    if copy is None:
+        return {}
+    run = copy.run
+    values = {COPIES_PREFIX + run.run_id: msgspec.msgpack.encode(copy)}
+    if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):
+        values[_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id)] = b""
+    return values
+
+
+def _decode_copies(values: Mapping[str, bytes]) -> dict[str, RunCopy]:
+    copies = (msgspec.msgpack.decode(value, type=RunCopy) for value in values.values())
+    return {copy.run.run_id: copy for copy in copies}

@@ -1,0 +1,124 @@
+"""A durable map from text keys to bytes, in key order. `SqliteTable` implements it on a file."""
+
+import errno
+import sqlite3
+import threading
+from collections.abc import Iterator, Mapping
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import Protocol
+
+import xxhash
+
+from forkline.errors import CorruptDataError, StorageFullError
+
+_CREATE = (
+    "CREATE TABLE IF NOT EXISTS entries"
+    " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
+)
+_SCAN = "SELECT key, value, checksum FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+_IO_ERROR_CODES = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY)
+
+
+class SortedTable(Protocol):
+    """Every method blocks: call it through `Disk.run`.
+
+    Raises:
+        CorruptDataError: the table is damaged. Call `discard`.
+        StorageFullError: the disk is full, and the table is unchanged.
+        OSError: any other failure of the disk.
+    """
+
+    def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
+        """Return the first `limit` entries with `start` <= key < `end`."""
+
+    def write(self, changes: Mapping[str, bytes | None]) -> None:
+        """Apply `changes` atomically, and fsync them. A value of None deletes its key."""
+
+    def discard(self) -> None:
+        """Make the table empty, whatever state it is in."""
+
+
+class SqliteTable:
+    """Opens its file at the first use, in a time that does not depend on the file's size."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._connection: sqlite3.Connection | None = None
+        self._lock = threading.Lock()
+
+    def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
+        with self._connect() as connection:
+            rows = connection.execute(_SCAN, (start, end, limit)).fetchall()
+        for key, value, checksum in rows:
+            is_well_formed = isinstance(key, str) and isinstance(value, bytes)
+            if not is_well_formed or checksum != _compute_checksum(key, value):
+                raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
+        return {key: value for key, value, _ in rows}
+
+    def write(self, changes: Mapping[str, bytes | None]) -> None:
+        with self._connect() as connection, connection:
+            for key, value in changes.items():
+                if value is None:
+                    connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+                else:
+                    row = (key, value, _compute_checksum(key, value))
+                    connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
+
+    def discard(self) -> None:
+        self.close()
+        rename_damaged_database(self._path)
+
+    def close(self) -> None:
+        with self._lock:
+            if self._connection is not None:
+                self._connection.close()
+                self._connection = None
+
+    @contextmanager
+    def _connect(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            try:
+                self._connection = self._connection or self._open()
+                yield self._connection
+            except sqlite3.Error as error:
+                primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+                if primary_code == sqlite3.SQLITE_FULL:
+                    raise StorageFullError(f"cannot write {self._path}: {error}") from error
+                if primary_code in _IO_ERROR_CODES:
+                    raise OSError(errno.EIO, str(error), str(self._path)) from error
+                raise CorruptDataError(f"{self._path}: {error}") from error
+
+    def _open(self) -> sqlite3.Connection:
+        self._path.touch(mode=0o600)
+        connection = sqlite3.connect(self._path, check_same_thread=False)
+        try:
+            # An exclusive lock needs no shared-memory file, so the table opens on a full disk.
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            connection.execute("PRAGMA journal_mode = WAL")
+            connection.execute("PRAGMA synchronous = FULL")
+            connection.execute(_CREATE)
+        except sqlite3.Error:
+            connection.close()
+            raise
+        return connection
+
+
+def is_intact(database_path: Path) -> bool:
+    """Whether SQLite finds no damage in the structure of the file. It reads all of it."""
+    try:
+        with closing(sqlite3.connect(database_path)) as connection:
+            return connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+    except sqlite3.DatabaseError:
+        return False
+
+
+def rename_damaged_database(database_path: Path) -> None:
+    """Keep the files under other names, since they may hold the last copy of a result."""
+    for suffix in ("-shm", "-wal", ""):
+        if (path := Path(f"{database_path}{suffix}")).exists():
+            path.replace(f"{database_path}.damaged{suffix}")
+
+
+def _compute_checksum(key: str, value: bytes) -> bytes:
+    return xxhash.xxh3_64_digest(key.encode() + value)
