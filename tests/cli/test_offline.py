@@ -1,6 +1,5 @@
 """Commands that need no cluster, and behavior common to all commands."""
 
-import dataclasses
 import json
 import os
 import re
@@ -15,7 +14,7 @@ import pytest
 import forkline
 from forkline.cli.app import app
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.simulate import WorkloadOptions
+from forkline.cli.simulate import ScoreOption, WorkloadOptions
 from forkline.simulation.workload import Workload
 from forkline.tokens import verify_token
 from tests.client.scripted_node import ScriptedNode, reply_with_problem
@@ -164,7 +163,7 @@ def read_manual():
 
 
 def test_workload_options_match_the_workload():
-    assert dataclasses.asdict(WorkloadOptions()) == msgspec.structs.asdict(Workload())
+    assert WorkloadOptions().build_workload(ScoreOption.NONE) == Workload()
 
 
 def test_help_loads_no_large_library():

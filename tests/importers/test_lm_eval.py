@@ -204,6 +204,14 @@ def test_corpus_level_metric_is_refused(write_values, metric, values, aggregatio
         import_samples(path)
 
 
+def test_sample_without_a_score_is_a_gap_if_the_harness_reports_no_score(write_values):
+    path, _ = write_values([1, math.nan, 0], "mean")
+    assert open_files(path).gaps == [
+        f"{path}: 1 of 3 samples have no m and are left out, by doc_id: 1"
+    ]
+    assert open_files(path, score_values={"nan": None}).gaps == []
+
+
 def test_flags_are_clustered_by_document(write_values):
     path, _ = write_values([[True, True, False], [True]], average_flags)
     get_results_path(path).unlink()

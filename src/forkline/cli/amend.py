@@ -104,10 +104,14 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
+        from forkline.cli.sources import GAP_LABEL
+
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
         summary = ["late records added"] if self._late_lines else []
         summary.append(f"{format_count(len(self._excluded_workers), 'worker')} excluded")
-        return {
+        # Gates must refuse the copy of a run that may have lost records.
+        gap = {GAP_LABEL: "copied from a run with lost disks"} if self._source.lost_disks else {}
+        return gap | {
             "amended_from": self._source.run_id,
             "amendment": f"{', '.join(summary)} ({hashlib.sha256(changes).hexdigest()[:12]})",
         }

@@ -82,6 +82,10 @@ def list_warnings(result: Result) -> list[str]:
     if 0 < result.unscored_record_count < result.record_count:
         count = format_count(result.unscored_record_count, "record")
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
+    if result.lost_disks:
+        warnings.append(
+            f"records on the lost disks of {', '.join(result.lost_disks)} may be missing"
+        )
     if result.tag_conflict_count:
         warnings.append(f"records disagree on {format_count(result.tag_conflict_count, 'tag')}")
     return warnings

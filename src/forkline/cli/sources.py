@@ -178,10 +178,12 @@ class RunSource:
         run, result = _require_sealed(self.run), self.result
         if not result.record_count:
             raise RunIncompleteError(f"run {self.name!r} has no records")
-        gap = run.labels.get(GAP_LABEL) and f"holds a partial log ({run.labels[GAP_LABEL]})"
+        gap = run.labels.get(GAP_LABEL) and f"is marked as partial ({run.labels[GAP_LABEL]})"
         if result.is_incomplete:
             present_count = (run.expected_workers or 0) - count_missing_workers(result)
             gap = f"was sealed with {present_count} of {run.expected_workers} workers"
+        if result.lost_disks:
+            gap = f"may lack records from the lost disks of {', '.join(result.lost_disks)}"
         if gap and not allow_incomplete:
             raise RunIncompleteError(
                 f"run {self.name!r} {gap}, which may bias it; "
@@ -209,7 +211,14 @@ class RunSource:
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result` with the fields that only the run knows."""
-        fields = ("run_id", "state", "expected_workers", "is_incomplete", "missing_worker_count")
+        fields = (
+            "run_id",
+            "state",
+            "expected_workers",
+            "is_incomplete",
+            "missing_worker_count",
+            "lost_disks",
+        )
         return msgspec.structs.replace(
             result, **{field: getattr(self.result, field) for field in fields}
         )

@@ -307,9 +307,17 @@ def import_samples(
             log.notices.append(f"metric {name!r} is not imported: {error}")
     _describe_tests(log, rows_by_test, results, options)
     scored = {_get_document(test_id, rows_by_test).test_id for test_id in log.scores[metric]}
-    if unscored := [row.document_id for row in rows_by_test.values() if row.test_id not in scored]:
+    unscored = [row for row in rows_by_test.values() if row.test_id not in scored]
+    if unscored:
         predicate = f"have no {metric} and are left out, by doc_id"
-        log.notices.append(describe_samples(unscored, len(rows_by_test), predicate))
+        text = describe_samples([row.document_id for row in unscored], len(rows_by_test), predicate)
+        # NaN or null is a failure to score, unless the reported score leaves the sample out too.
+        is_gap = results.get_score(metric, filter_name) is None and any(
+            str(value := row.metrics.get(metric, "")).lower() in ("none", "nan")
+            and str(value) not in options.score_values
+            for row in unscored
+        )
+        (log.gaps if is_gap else log.notices).append(text)
     left_out_count = planned_count - len(scored)
     log.metadata = {"metric": metric, "filter": filter_name, "left_out_count": left_out_count}
     log.metadata |= {"model": log.model} if log.model else {}

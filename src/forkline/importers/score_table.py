@@ -45,10 +45,11 @@ class _Worker:
 
 
 def _format_cell(cell: object) -> str | None:
+    if isinstance(cell, str):
+        return _FORMULA_GUARD.sub("", cell) if cell.startswith("'") else cell
     if isinstance(cell, bytes):
-        cell = cell.decode(errors="backslashreplace")
-    text = format_tag_value(cell) if isinstance(cell, str | float | None) else str(cell)
-    return text and _FORMULA_GUARD.sub("", text)
+        return cell.decode(errors="backslashreplace") or None
+    return format_tag_value(cell) if isinstance(cell, float | None) else str(cell)
 
 
 def _parse_score(cell: object, column: str, options: ImportOptions) -> float:
@@ -167,7 +168,7 @@ class _TableImport:
     def _add_fields(self, test_id: str, cells: _Cells) -> None:
         fields = {index: _format_cell(cells[index]) for index in self._field_columns}
         first_fields = self._fields_by_test.setdefault(test_id, fields)
-        for index, text in fields.items():
+        for index, text in fields.items() if fields != first_fields else ():
             if text is None or index in self._varying_columns:
                 continue
             if (first_text := first_fields[index]) in (None, text):
