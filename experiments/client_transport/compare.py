@@ -1,16 +1,15 @@
 """Measurements behind journal/client-transport.md, on a temporary local cluster.
 
-Usage: python -m experiments.client_transport.compare libraries|uplink|failover
+Usage: python -m experiments.client_transport.compare libraries|uplink|batches
 
 libraries: CPU time of a process that sends one record, and of each further request.
 uplink: submit_many through a rate-limited uplink, with and without the adaptive window.
-failover: the slowest submission while one node is paused or dead.
+batches: the rate and the client's CPU time of submit_many, for each form of a record.
 """
 
 import asyncio
 import json
 import resource
-import signal
 import statistics
 import subprocess
 import sys
@@ -18,8 +17,8 @@ import tempfile
 import time
 import uuid
 
-from forkline import AsyncClient, Client, ForklineError
-from forkline.client import submission
+from forkline import AsyncClient, Client, ForklineError, Record
+from forkline.client import batches
 from forkline.node.local_cluster import LocalCluster
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.workload import Workload
@@ -27,18 +26,19 @@ from forkline.simulation.workload import Workload
 SANDBOX_SCRIPT = """
 import json, sys
 from forkline import Client
-if sys.argv[1] == "aiohttp":
-    from experiments.client_transport.aiohttp_transport import install
-    install()
+if sys.argv[1] != "httptools":
+    from experiments.client_transport.library_pools import install_pool
+    install_pool(sys.argv[1])
 record = json.load(sys.stdin)
 with Client(sys.argv[2]) as client:
     for _ in range(int(sys.argv[3])):
         client.submit("run", record)
 """
+LIBRARIES = ("httptools", "aiohttp", "httpx")
 
 
-def generate_records(count):
-    generator = RecordGenerator(Workload(worker_count=count, reexecution_fraction=0))
+def generate_records(count, **options):
+    generator = RecordGenerator(Workload(worker_count=count, reexecution_fraction=0, **options))
     return [json.loads(line) for line in generator.generate_lines(generator.plan_executions())]
 
 
@@ -51,11 +51,11 @@ def measure_sandbox_cpu(library, url, request_count):
 
 
 def compare_libraries(cluster):
-    samples = {(library, count): [] for library in ("httptools", "aiohttp") for count in (1, 1001)}
-    for _ in range(9):
+    samples = {(library, count): [] for library in LIBRARIES for count in (1, 1001)}
+    for _ in range(5):
         for (library, count), seconds in samples.items():
             seconds.append(measure_sandbox_cpu(library, cluster.urls[0], count))
-    for library in ("httptools", "aiohttp"):
+    for library in LIBRARIES:
         one, many = (statistics.median(samples[library, count]) for count in (1, 1001))
         print(f"{library}: process {one * 1e3:.0f} ms, request {(many - one) * 1e3:.0f} us")
 
@@ -114,30 +114,30 @@ def compare_windows(cluster):
     asyncio.run(measure_all())
     print("fixed window")
     fixed_limit = property(lambda self: self._concurrency, lambda self, limit: None)
-    submission.Submission._window_limit = fixed_limit
+    batches.BatchWindow._window_limit = fixed_limit
     asyncio.run(measure_all())
 
 
-def measure_failover(cluster):
-    records = generate_records(300)
-    for signal_number in (signal.SIGCONT, signal.SIGSTOP, signal.SIGKILL):
-        with Client(cluster.urls) as client:
-            client.submit_many("run", records)
-            cluster.nodes[0].send_signal(signal_number)
-            latencies = []
-            for record in records:
-                started_at = time.monotonic()
-                client.submit("run", record)
-                latencies.append(round((time.monotonic() - started_at) * 1e3, 1))
-        median, slowest = statistics.median(latencies), sorted(latencies)[-3:]
-        print(f"{signal_number.name}: median {median:.1f} ms, slowest {slowest}")
+def measure_batches(cluster):
+    means, scored = generate_records(20_000), generate_records(20_000, score_type="pass-fail")
+    forms = {"dict": means, "scored dict": scored}
+    forms["Record"], forms["scored Record"] = ([*map(Record.from_dict, v)] for v in forms.values())
+    with Client(cluster.urls) as client:
+        for name, records in [*forms.items()] * 2:
+            client.create_run(run_id := uuid.uuid4().hex)
+            started_at, cpu_started_at = time.monotonic(), time.process_time()
+            client.submit_many(run_id, records)
+            rate = len(records) / (time.monotonic() - started_at)
+            cpu_seconds = (time.process_time() - cpu_started_at) / len(records)
+            print(f"{name}: {rate:,.0f} records/s, {cpu_seconds * 1e6:.0f} us of CPU", flush=True)
+            client.delete_run(run_id)
 
 
 def main():
     measurements = {
         "libraries": compare_libraries,
         "uplink": compare_windows,
-        "failover": measure_failover,
+        "batches": measure_batches,
     }
     with tempfile.TemporaryDirectory() as directory, LocalCluster(directory) as cluster:
         with Client(cluster.urls) as client:

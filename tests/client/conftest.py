@@ -1,5 +1,6 @@
 """Fixtures for the client's tests."""
 
+import os
 import socket
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -11,7 +12,8 @@ from tests.client.scripted_node import Handler, ScriptedNode
 
 @pytest.fixture(autouse=True)
 def clear_environment(monkeypatch: pytest.MonkeyPatch) -> None:
-    for name in ("FORKLINE_URL", "FORKLINE_TOKEN", "FORKLINE_CA_FILE"):
+    proxy_variables = [name for name in os.environ if name.lower().endswith("_proxy")]
+    for name in ("FORKLINE_URL", "FORKLINE_TOKEN", "FORKLINE_CA_FILE", *proxy_variables):
         monkeypatch.delenv(name, raising=False)
 
 

@@ -10,7 +10,7 @@ import pytest
 import forkline
 from forkline import Client, Record
 from forkline.client.batches import MAX_BATCH_BYTES, encode_batches, encode_json
-from forkline.client.options import parse_urls
+from forkline.client.client_options import parse_urls
 from tests.client.scripted_node import acknowledge
 from tests.cluster.helpers import generate_records
 
@@ -79,7 +79,7 @@ def test_batches_are_bounded_and_a_reused_dict_is_encoded_each_time():
 
 def test_batches_are_concurrent_and_record_ids_keep_their_order(start_node, monkeypatch):
     monkeypatch.setattr("forkline.client.batches.MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr("forkline.client.submission.TARGET_LATENCY_SECONDS", 3600)
+    monkeypatch.setattr("forkline.client.batches.TARGET_LATENCY_SECONDS", 3600)
     records = generate_records(12)
     barrier = threading.Barrier(4, timeout=60)
 
@@ -99,7 +99,7 @@ def test_batches_are_concurrent_and_record_ids_keep_their_order(start_node, monk
 
 def test_slow_batches_are_sent_one_at_a_time(start_node, monkeypatch):
     monkeypatch.setattr("forkline.client.batches.MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr("forkline.client.submission.TARGET_LATENCY_SECONDS", 0)
+    monkeypatch.setattr("forkline.client.batches.TARGET_LATENCY_SECONDS", 0)
     node = start_node(acknowledge)
     with Client(node.url, use_run_nodes=False, failover_seconds=60) as client:
         client.submit_many("r1", generate_records(30))

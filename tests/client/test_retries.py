@@ -7,7 +7,7 @@ import pytest
 
 import forkline
 from forkline import Client, Record
-from forkline.client import retries
+from forkline.client import delivery
 from tests.client.scripted_node import (
     acknowledge,
     build_run_document,
@@ -34,7 +34,7 @@ def test_every_submission_survives_a_faulty_node(start_node, request, faulty_fix
 
 
 def test_failed_node_is_avoided_until_it_reports_ready(start_node, monkeypatch):
-    monkeypatch.setattr("forkline.client.nodes.RECOVERY_PROBE_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr("forkline.client.node_selector.RECOVERY_PROBE_INTERVAL_SECONDS", 3600)
     faulty, healthy = start_node(reply_with_problem(503, "unavailable")), start_node(acknowledge)
     with Client([faulty.url, healthy.url], **NO_HEDGING) as client:
         for _ in range(10):
@@ -43,7 +43,7 @@ def test_failed_node_is_avoided_until_it_reports_ready(start_node, monkeypatch):
 
 
 def test_recovered_node_is_used_again(start_node, monkeypatch):
-    monkeypatch.setattr("forkline.client.nodes.RECOVERY_PROBE_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr("forkline.client.node_selector.RECOVERY_PROBE_INTERVAL_SECONDS", 0.01)
     recovered = start_node(reply_with_problem(503, "unavailable"), acknowledge)
     with Client([recovered.url, start_node(acknowledge).url]) as client:
         wait_until(
@@ -53,7 +53,7 @@ def test_recovered_node_is_used_again(start_node, monkeypatch):
 
 
 def test_slow_node_that_answers_probes_is_not_hedged(start_node, monkeypatch):
-    monkeypatch.setattr(retries, "HEDGE_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 3600)
 
     def acknowledge_slowly(request):
         time.sleep(1.5)
@@ -66,7 +66,7 @@ def test_slow_node_that_answers_probes_is_not_hedged(start_node, monkeypatch):
 
 
 def test_node_that_answers_only_probes_is_hedged_eventually(start_node, monkeypatch):
-    monkeypatch.setattr(retries, "HEDGE_DELAY_SECONDS", 0.1)
+    monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 0.1)
     release = threading.Event()
     isolated = start_node(lambda request: release.wait() and b"")
     with Client([isolated.url, start_node(acknowledge).url], timeout_seconds=10) as client:

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import forkline
-from forkline.client.batches import Batch
+from forkline.client.batches import RequestBatch
 from forkline.node.local_cluster import LocalCluster
 from forkline.results import Result
 from forkline.simulation.generator import RecordGenerator
@@ -52,7 +52,7 @@ def test_full_run_ignores_order_batching_partitions_and_reducer_death(
             client.submit_batches(
                 run_id,
                 (
-                    Batch(b"\n".join(generator.generate_lines(chunk)), len(chunk))
+                    RequestBatch(b"\n".join(generator.generate_lines(chunk)), len(chunk))
                     for chunk in chunks
                 ),
             )

@@ -1,5 +1,8 @@
-"""The `forkline` command."""
+"""The commands `forkline` and `forkline-submit`."""
 
-from forkline.cli.app import main
 
-__all__ = ["main"]
+def main(arguments: list[str] | None = None) -> None:
+    """Run `forkline`. Typer is imported only now, because an install of the client lacks it."""
+    from forkline.cli import app
+
+    app.main(arguments)

@@ -49,7 +49,7 @@ class Amendment:
         """Create, fill and seal the new run, and return its result."""
         from forkline.cli.sources import get_run_arguments
         from forkline.client.batches import join_lines
-        from forkline.client.request import build_run_path
+        from forkline.client.exchange import build_run_path
         from forkline.records.set_digest import compute_record_set_digest
 
         build_run_path(new_run_id)

@@ -1,9 +1,5 @@
-"""The command tree, and the translation of errors into messages and exit codes."""
+"""The command tree."""
 
-import atexit
-import gc
-import io
-import sys
 from collections.abc import Callable
 from typing import Annotated
 
@@ -21,15 +17,8 @@ from forkline.cli import (
     tokens,
     transfer,
 )
-from forkline.cli.exit_codes import ExitCode, get_exit_code
 from forkline.cli.options import expand_option_groups
-from forkline.cli.text import print_notice
-from forkline.errors import ForklineError, SupersededError, UnauthenticatedError, UnreachableError
-
-HINTS: dict[type[Exception], str] = {
-    UnreachableError: "set --url or FORKLINE_URL, or start nodes with `forkline cluster up`",
-    UnauthenticatedError: "set --token or FORKLINE_TOKEN to the output of `forkline token create`",
-}
+from forkline.cli.reporting import run_command
 
 
 def _build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer:
@@ -107,30 +96,5 @@ def _declare_global_options(
 
 
 def main(arguments: list[str] | None = None) -> None:
-    """Run the command line and exit. Only a defect prints a traceback."""
-    # Collecting every module at exit is a quarter of a short command's time, and frees nothing
-    # that the end of the process would not.
-    atexit.register(gc.freeze)
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")  # for a locale that is not UTF-8
-    try:
-        app(arguments, prog_name="forkline")
-    except (ForklineError, OSError) as error:
-        print_notice(_describe_error(error), "error")
-        for note in getattr(error, "__notes__", ()):
-            print_notice(note)
-        if hint := HINTS.get(type(error)):
-            print_notice(hint, "hint")
-        sys.exit(get_exit_code(error))
-    except SupersededError as error:
-        print_notice(str(error), "error")
-        sys.exit(ExitCode.SUPERSEDED)
-    except Exception:
-        sys.excepthook(*sys.exc_info())
-        sys.exit(ExitCode.UNEXPECTED)
-
-
-def _describe_error(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename:
-        return f"{error.filename}: {error.strerror}"
-    return str(error)
+    """Run the command line and exit."""
+    run_command(lambda: app(arguments, prog_name="forkline"))

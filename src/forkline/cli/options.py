@@ -21,7 +21,7 @@ from forkline.errors import InvalidRequestError
 
 if TYPE_CHECKING:
     from forkline.client import Client
-    from forkline.client.options import ClientArguments
+    from forkline.client.client_options import ClientArguments
     from forkline.importers import ImportOptions
 
 CONNECT_TIMEOUT_SECONDS = 2.0

@@ -4,7 +4,7 @@ import contextlib
 import tempfile
 from collections.abc import Iterable, Iterator
 
-from forkline.client.batches import MAX_BATCH_BYTES, Batch, group_by_size
+from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
 from forkline.records.encoding import deduplicate_records
 from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 
@@ -12,7 +12,7 @@ MAX_MEMORY_BYTES = 2**29
 
 
 @contextlib.contextmanager
-def spool_records(stored_records: Iterable[bytes]) -> Iterator[tuple[int, Iterator[Batch]]]:
+def spool_records(stored_records: Iterable[bytes]) -> Iterator[tuple[int, Iterator[RequestBatch]]]:
     """Consume `stored_records`, then yield their count and an iterator of batches.
 
     The batches are encoded Partials: half the size of JSON, and cheaper on both sides.
@@ -25,5 +25,8 @@ def spool_records(stored_records: Iterable[bytes]) -> Iterator[tuple[int, Iterat
         file.seek(0)
         yield (
             sum(count for _, count in sizes_and_counts),
-            (Batch(file.read(size), count, PARTIAL_MEDIA_TYPE) for size, count in sizes_and_counts),
+            (
+                RequestBatch(file.read(size), count, PARTIAL_MEDIA_TYPE)
+                for size, count in sizes_and_counts
+            ),
         )

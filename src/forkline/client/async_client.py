@@ -8,11 +8,17 @@ from urllib.parse import quote
 
 import msgspec
 
-from forkline.client.batches import Batch, RecordLike, encode_batches, encode_json
-from forkline.client.options import ClientArguments, ClientOptions, parse_urls
-from forkline.client.request import Request, build_options_query, build_query, build_run_path
-from forkline.client.retries import Session
-from forkline.client.submission import DEFAULT_CONCURRENCY, Submission
+from forkline.client.batches import (
+    DEFAULT_CONCURRENCY,
+    BatchWindow,
+    RecordLike,
+    RequestBatch,
+    encode_batches,
+    encode_json,
+)
+from forkline.client.client_options import ClientArguments, ClientOptions, parse_urls
+from forkline.client.delivery import ClientSession
+from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
 from forkline.documents import convert_document
 from forkline.errors import (
     ForklineError,
@@ -83,7 +89,7 @@ class AsyncClient:
     ) -> None:
         self.urls = parse_urls(urls)
         self._options = ClientOptions(**options)
-        self._session: Session | None = None
+        self._session: ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
 
     async def __aenter__(self) -> Self:
@@ -102,16 +108,16 @@ class AsyncClient:
         """Create a run. Raises `RunExistsError` if it exists with a different configuration."""
         body = msgspec.json.encode(convert_document(config, RunRequest))
         is_long = config.get("roster") is not None
-        request = Request("PUT", build_run_path(run_id), body, run_id=run_id, is_long=is_long)
+        request = ApiRequest("PUT", build_run_path(run_id), body, run_id=run_id, is_long=is_long)
         return await self._fetch_run(request)
 
     async def get_run(self, run_id: str) -> RunInfo:
         """Return a run's configuration and progress. This is cheap enough to poll."""
-        return await self._fetch_run(Request("GET", build_run_path(run_id), run_id=run_id))
+        return await self._fetch_run(ApiRequest("GET", build_run_path(run_id), run_id=run_id))
 
     async def get_roster(self, run_id: str) -> list[str]:
         """Return a run's sorted roster. Raises `ConflictError` if it has none."""
-        request = Request("GET", build_run_path(run_id, "/roster"), run_id=run_id, is_long=True)
+        request = ApiRequest("GET", build_run_path(run_id, "/roster"), run_id=run_id, is_long=True)
         return (await self._fetch(request, Roster)).worker_ids
 
     async def get_missing_workers(self, run_id: str, *, limit: int | None = None) -> MissingWorkers:
@@ -121,14 +127,16 @@ class AsyncClient:
             ConflictError: The run has no roster.
         """
         path = build_run_path(run_id, "/missing_workers") + build_query(limit=limit)
-        return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), MissingWorkers)
+        return await self._fetch(
+            ApiRequest("GET", path, run_id=run_id, is_long=True), MissingWorkers
+        )
 
     async def list_runs(self, state: RunState | None = None) -> AsyncGenerator[RunInfo, None]:
         """Yield the runs in run ID order, fetching pages as needed."""
         cursor = None
         while True:
             path = "/v1/runs" + build_query(state=state, limit=RUNS_PER_PAGE, cursor=cursor)
-            page = await self._fetch(Request("GET", path), RunPage)
+            page = await self._fetch(ApiRequest("GET", path), RunPage)
             for run in page.runs:
                 yield run
             if (cursor := page.next_cursor) is None:
@@ -138,7 +146,9 @@ class AsyncClient:
         """Delete a run and its records permanently. Its ID cannot be used again."""
         # An earlier attempt of this very call may have deleted it.
         with contextlib.suppress(RunDeletedError):
-            await self._get_session().send(Request("DELETE", build_run_path(run_id), run_id=run_id))
+            await self._get_session().send(
+                ApiRequest("DELETE", build_run_path(run_id), run_id=run_id)
+            )
 
     async def submit(self, run_id: str, record: RecordLike) -> str:
         """Return the record ID once `record` is durable on a quorum.
@@ -147,14 +157,14 @@ class AsyncClient:
             InvalidRecordError: A field is invalid. Nothing was stored.
             RunSealedError: The record missed the seal. It is stored as a late record.
         """
-        return (await self.submit_batch(run_id, Batch(encode_json(record), 1)))[0]
+        return (await self.submit_batch(run_id, RequestBatch(encode_json(record), 1)))[0]
 
-    async def submit_batch(self, run_id: str, batch: Batch) -> list[str]:
+    async def submit_batch(self, run_id: str, batch: RequestBatch) -> list[str]:
         """Send records that are already encoded in one request. Return their record IDs."""
         path = build_run_path(run_id, "/records")
-        request = Request("POST", path, batch.body, batch.content_type, run_id)
+        request = ApiRequest("POST", path, batch.body, batch.content_type, run_id)
         record_ids = (await self._fetch(request, Acknowledgement)).record_ids
-        if len(record_ids) != batch.record_count:
+        if batch.record_count not in (None, len(record_ids)):
             raise ForklineError(
                 f"{len(record_ids)} records were acknowledged, expected {batch.record_count}"
             )
@@ -184,7 +194,7 @@ class AsyncClient:
     async def submit_batches(
         self,
         run_id: str,
-        batches: Iterable[Batch],
+        batches: Iterable[RequestBatch],
         *,
         concurrency: int = DEFAULT_CONCURRENCY,
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
@@ -199,17 +209,17 @@ class AsyncClient:
             await submission.cancel()
         return submission.get_record_ids()
 
-    def start_submission(self, run_id: str, concurrency: int) -> Submission:
+    def start_submission(self, run_id: str, concurrency: int) -> BatchWindow:
         """Return an empty window of batches for the run, for callers that drive it themselves."""
         build_run_path(run_id)
 
-        async def send(batch: Batch, first_index: int) -> list[str]:
+        async def send(batch: RequestBatch, first_index: int) -> list[str]:
             # A single batch would not repay the extra request.
             if first_index and self._options.use_run_nodes:
                 self._get_session().nodes.look_up_run(run_id)
             return await self.submit_batch(run_id, batch)
 
-        return Submission(run_id, send, concurrency)
+        return BatchWindow(run_id, send, concurrency)
 
     async def get_result(
         self, run_id: str, *, include_record_ids: bool = False, **options: Unpack[PoolingArguments]
@@ -220,7 +230,7 @@ class AsyncClient:
         """
         path = build_run_path(run_id, "/result")
         path += build_options_query(options, include="record_ids" if include_record_ids else None)
-        return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), Result)
+        return await self._fetch(ApiRequest("GET", path, run_id=run_id, is_long=True), Result)
 
     async def seal(self, run_id: str, *, allow_incomplete: bool = False) -> Result:
         """Seal a run and return its result, which never changes.
@@ -229,7 +239,7 @@ class AsyncClient:
             RunIncompleteError: The run is empty or lacks expected workers. It stays open.
         """
         body = msgspec.json.encode({"allow_incomplete": allow_incomplete})
-        request = Request(
+        request = ApiRequest(
             "POST", build_run_path(run_id, "/seal"), body, run_id=run_id, is_long=True
         )
         return await self._fetch(request, Result)
@@ -239,7 +249,7 @@ class AsyncClient:
     ) -> Explanation:
         """Return the causes of the interval's width."""
         path = build_run_path(run_id, "/explanation") + build_options_query(options)
-        return await self._fetch(Request("GET", path, run_id=run_id, is_long=True), Explanation)
+        return await self._fetch(ApiRequest("GET", path, run_id=run_id, is_long=True), Explanation)
 
     async def compare(
         self, run_id_a: str, run_id_b: str, **options: Unpack[PoolingArguments]
@@ -254,7 +264,7 @@ class AsyncClient:
         """
         build_run_path(run_id_b)
         path = build_run_path(run_id_a, f"/comparison/{run_id_b}") + build_options_query(options)
-        return await self._fetch(Request("GET", path, run_id=run_id_a, is_long=True), Comparison)
+        return await self._fetch(ApiRequest("GET", path, run_id=run_id_a, is_long=True), Comparison)
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False
@@ -265,7 +275,7 @@ class AsyncClient:
             UnavailableError: The stream broke. What was yielded before is not the whole export.
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
-        request = Request("GET", path, run_id=run_id, is_long=True, is_streamed=True)
+        request = ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
         reply = await self._get_session().send(request)
         async with contextlib.aclosing(
             reply.iterate_lines(self._options.reduce_timeout_seconds)
@@ -284,23 +294,23 @@ class AsyncClient:
 
     async def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node."""
-        return await self._fetch(Request("GET", "/v1/cluster"), ClusterStatus)
+        return await self._fetch(ApiRequest("GET", "/v1/cluster"), ClusterStatus)
 
     async def drain_node(self, name: str) -> None:
         """Assign the node no new runs, and move its sealed runs to other nodes."""
-        await self._get_session().send(Request("PUT", _build_node_path(name) + "/drain"))
+        await self._get_session().send(ApiRequest("PUT", _build_node_path(name) + "/drain"))
 
     async def undrain_node(self, name: str) -> None:
         """Assign runs to the node again."""
-        await self._get_session().send(Request("DELETE", _build_node_path(name) + "/drain"))
+        await self._get_session().send(ApiRequest("DELETE", _build_node_path(name) + "/drain"))
 
     async def remove_node(self, name: str) -> None:
         """Remove a stopped node from the cluster."""
-        await self._get_session().send(Request("DELETE", _build_node_path(name)))
+        await self._get_session().send(ApiRequest("DELETE", _build_node_path(name)))
 
     async def start_scrub(self) -> None:
         """Make every node verify its stored data and repair it from peers, in the background."""
-        await self._get_session().send(Request("POST", "/v1/cluster/scrub"))
+        await self._get_session().send(ApiRequest("POST", "/v1/cluster/scrub"))
 
     async def accept_losses(
         self, run_ids: Sequence[str] = (), *, all_runs: bool = False
@@ -311,16 +321,16 @@ class AsyncClient:
         """
         acceptance = convert_document({"run_ids": run_ids, "all_runs": all_runs}, LossAcceptance)
         body = msgspec.json.encode(acceptance)
-        request = Request("POST", "/v1/cluster/accept_loss", body, is_long=True)
+        request = ApiRequest("POST", "/v1/cluster/accept_loss", body, is_long=True)
         return (await self._fetch(request, AcceptedLosses)).run_ids
 
-    async def _fetch_run(self, request: Request) -> RunInfo:
+    async def _fetch_run(self, request: ApiRequest) -> RunInfo:
         run = await self._fetch(request, RunInfo)
         if self._options.use_run_nodes:
             self._get_session().nodes.add_run(run)
         return run
 
-    async def _fetch(self, request: Request, document_type: type[T]) -> T:
+    async def _fetch(self, request: ApiRequest, document_type: type[T]) -> T:
         reply = await self._get_session().send(request)
         try:
             return msgspec.json.decode(reply.body, type=document_type)
@@ -329,10 +339,10 @@ class AsyncClient:
                 f"{reply.url} did not answer {request.path} with a Forkline document: {error}"
             ) from None
 
-    def _get_session(self) -> Session:
+    def _get_session(self) -> ClientSession:
         loop = asyncio.get_running_loop()
         if self._session is None or self._loop is not loop:
-            self._session, self._loop = Session(self.urls, self._options), loop
+            self._session, self._loop = ClientSession(self.urls, self._options), loop
         return self._session
 
 

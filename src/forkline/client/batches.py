@@ -1,13 +1,16 @@
-"""Encoding of records as request bodies of bounded size."""
+"""Records as request bodies of bounded size, and the window of those in flight to one run."""
 
+import asyncio
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
 
-from forkline.errors import InvalidRecordError
+from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
 from forkline.records import Record
 from forkline.records.validation import prefix_error
 from forkline.schema import NDJSON_TYPE
@@ -15,6 +18,10 @@ from forkline.schema import NDJSON_TYPE
 RecordLike: TypeAlias = Record | Mapping[str, Any]
 
 MAX_BATCH_BYTES = 2**19
+DEFAULT_CONCURRENCY = 12
+# A batch that takes longer halves the window, so a slow uplink or a busy cluster does not push
+# batches past their deadline.
+TARGET_LATENCY_SECONDS = 1.0
 
 _Finite = Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
 
@@ -36,11 +43,11 @@ class _PlainRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tru
 
 
 @dataclass(frozen=True)
-class Batch:
+class RequestBatch:
     """The body of one submission, and the number of records in it."""
 
     body: bytes
-    record_count: int
+    record_count: int | None  # None: the body has not been parsed
     content_type: str = NDJSON_TYPE
 
 
@@ -64,7 +71,7 @@ def _has_ordered_lineage(record: object) -> bool:
     return isinstance(record, dict) and isinstance(record.get("lineage", ()), list | tuple)
 
 
-def encode_batches(records: Iterable[RecordLike]) -> Iterator[Batch]:
+def encode_batches(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
     """Encode each record as soon as `records` yields it, so the caller may reuse the object."""
     if isinstance(records, Record | Mapping | str | bytes):
         raise InvalidRecordError(
@@ -81,9 +88,12 @@ def _encode_lines(records: Iterable[RecordLike]) -> Iterator[bytes]:
             raise _add_index(error, index) from None
 
 
-def join_lines(lines: Iterable[bytes]) -> Iterator[Batch]:
+def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
     """Group JSON records into batches of about `MAX_BATCH_BYTES`."""
-    return (Batch(b"\n".join(group), len(group)) for group in group_by_size(lines, MAX_BATCH_BYTES))
+    return (
+        RequestBatch(b"\n".join(group), len(group))
+        for group in group_by_size(lines, MAX_BATCH_BYTES)
+    )
 
 
 def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]]:
@@ -100,8 +110,8 @@ def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]
         yield group
 
 
-def locate_invalid_record(
-    error: InvalidRecordError, batch: Batch, first_index: int
+def _locate_invalid_record(
+    error: InvalidRecordError, batch: RequestBatch, first_index: int
 ) -> InvalidRecordError:
     """Restate a node's rejection of `batch` with the record's index in the caller's sequence."""
     lines = batch.body.splitlines() if batch.content_type == NDJSON_TYPE else []
@@ -118,3 +128,81 @@ def locate_invalid_record(
 
 def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
     return prefix_error(error, f"record {index}", index=index)
+
+
+class BatchWindow:
+    """Sends up to `concurrency` batches at once and collects their replies in order."""
+
+    def __init__(
+        self,
+        run_id: str,
+        send: Callable[[RequestBatch, int], Awaitable[list[str]]],
+        concurrency: int,
+    ) -> None:
+        """`send` receives a batch and the index of its first record."""
+        if concurrency < 1:
+            raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency!r}")
+        self._run_id = run_id
+        self._send = send
+        self._concurrency = concurrency
+        self._window_limit = 1
+        self._window: deque[tuple[RequestBatch, asyncio.Task[list[str]]]] = deque()
+        self._sent_count = 0
+        self._record_ids: list[str] = []
+        self._late_record_ids: list[str] = []
+
+    async def add(self, batch: RequestBatch) -> int:
+        """Start sending `batch` once the window has room. Return the acknowledged record count."""
+        while self._window and (
+            len(self._window) >= self._window_limit or self._window[0][1].done()
+        ):
+            await self._collect_oldest()
+        self._window.append((batch, asyncio.create_task(self._send_timed(batch, self._sent_count))))
+        self._sent_count += batch.record_count or 0
+        await asyncio.sleep(0)
+        return len(self._record_ids)
+
+    async def drain(self) -> int:
+        """Wait for every batch in flight. Return the acknowledged record count."""
+        while self._window:
+            await self._collect_oldest()
+        return len(self._record_ids)
+
+    async def cancel(self) -> None:
+        """Abandon the batches in flight."""
+        replies = [reply for _, reply in self._window]
+        self._window.clear()
+        for reply in replies:
+            reply.cancel()
+        await asyncio.gather(*replies, return_exceptions=True)
+
+    def get_record_ids(self) -> list[str]:
+        """Return all record IDs in order, or raise `RunSealedError` with all the late ones."""
+        if late_record_ids := list(dict.fromkeys(self._late_record_ids)):
+            raise RunSealedError(
+                f"run {self._run_id!r} is sealed: {len(late_record_ids)} of "
+                f"{len(self._record_ids)} records are stored as late records, outside its result",
+                record_ids=self._record_ids,
+                late_record_ids=late_record_ids,
+            )
+        return self._record_ids
+
+    async def _send_timed(self, batch: RequestBatch, first_index: int) -> list[str]:
+        started_at = time.monotonic()
+        try:
+            return await self._send(batch, first_index)
+        finally:
+            is_prompt = time.monotonic() - started_at < TARGET_LATENCY_SECONDS
+            limit = self._window_limit + 1 if is_prompt else self._window_limit // 2
+            self._window_limit = min(max(1, limit), self._concurrency)
+
+    async def _collect_oldest(self) -> None:
+        batch, reply = self._window.popleft()
+        try:
+            self._record_ids += await reply
+        except RunSealedError as error:
+            # The remaining records are still sent, so that every late record is stored.
+            self._record_ids += error.details["record_ids"]
+            self._late_record_ids += error.late_record_ids
+        except InvalidRecordError as error:
+            raise _locate_invalid_record(error, batch, len(self._record_ids)) from None

@@ -1,20 +1,66 @@
-"""The blocking client."""
+"""The blocking client. Those of a process share one event loop on a daemon thread."""
 
+import asyncio
 import atexit
 import functools
+import os
+import sys
+import threading
 import weakref
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable
+from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
 from forkline.client.async_client import AsyncClient, decode_records
-from forkline.client.background_loop import run_blocking, schedule_cleanup
-from forkline.client.batches import Batch, RecordLike, encode_batches
-from forkline.client.options import ClientArguments
-from forkline.client.submission import DEFAULT_CONCURRENCY
+from forkline.client.batches import DEFAULT_CONCURRENCY, RecordLike, RequestBatch, encode_batches
+from forkline.client.client_options import ClientArguments
 from forkline.records import Record
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+_lock = threading.Lock()
+_loop: asyncio.AbstractEventLoop | None = None
+
+
+def _run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
+    """Run `coroutine` on the loop and return its result. An interrupt cancels it."""
+    future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
+    try:
+        return future.result()
+    finally:
+        future.cancel()
+
+
+def _schedule_cleanup(cleanup: Callable[[], Coroutine[Any, Any, None]]) -> Future[None] | None:
+    """Start `cleanup` if the loop exists. Unlike `_run_blocking`, this is safe in a finalizer."""
+    return asyncio.run_coroutine_threadsafe(cleanup(), _loop) if _loop else None
+
+
+def _get_loop() -> asyncio.AbstractEventLoop:
+    global _loop
+    with _lock:
+        if _loop is None:
+            # Not the application's loop policy. Windows' select() handles too few sockets.
+            if sys.platform == "win32":
+                _loop = asyncio.ProactorEventLoop()
+            else:
+                _loop = asyncio.SelectorEventLoop()
+            threading.Thread(target=_loop.run_forever, name="forkline-client", daemon=True).start()
+        return _loop
+
+
+def _reset_after_fork() -> None:
+    """Forget the loop, whose thread does not exist in a forked process.
+
+    It must not be closed: its epoll object and its connections are shared with the parent.
+    """
+    global _lock, _loop
+    _lock, _loop = threading.Lock(), None
+
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork
+    os.register_at_fork(after_in_child=_reset_after_fork)
 
 
 def _wrap_method(
@@ -22,7 +68,7 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method, assigned=("__name__", "__doc__", "__annotations__"))
     def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return run_blocking(method(self._client, *args, **kwargs))
+        return _run_blocking(method(self._client, *args, **kwargs))
 
     return call
 
@@ -34,7 +80,7 @@ def _wrap_generator(
     def iterate(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Generator[T, None, None]:
         # If this generator is abandoned, the event loop's finalizer hook closes `items`.
         items = method(self._client, *args, **kwargs)
-        while (item := run_blocking(_get_next(items))) is not None:
+        while (item := _run_blocking(_get_next(items))) is not None:
             yield item
 
     return iterate
@@ -56,7 +102,7 @@ class Client:
     ) -> None:
         self._client = AsyncClient(urls, **options)
         self.urls = self._client.urls
-        weakref.finalize(self, schedule_cleanup, self._client.close).atexit = False
+        weakref.finalize(self, _schedule_cleanup, self._client.close).atexit = False
         _open_clients.add(self)
 
     def __enter__(self) -> Self:
@@ -67,7 +113,7 @@ class Client:
 
     def close(self) -> None:
         """Close all connections. A later request opens new ones."""
-        if closing := schedule_cleanup(self._client.close):
+        if closing := _schedule_cleanup(self._client.close):
             closing.result()
 
     create_run = _wrap_method(AsyncClient.create_run)
@@ -109,7 +155,7 @@ class Client:
     def submit_batches(
         self,
         run_id: str,
-        batches: Iterable[Batch],
+        batches: Iterable[RequestBatch],
         *,
         concurrency: int = DEFAULT_CONCURRENCY,
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
@@ -118,10 +164,10 @@ class Client:
         submission = self._client.start_submission(run_id, concurrency)
         try:
             for batch in batches:
-                on_progress(run_blocking(submission.add(batch)))
-            on_progress(run_blocking(submission.drain()))
+                on_progress(_run_blocking(submission.add(batch)))
+            on_progress(_run_blocking(submission.drain()))
         finally:
-            run_blocking(submission.cancel())
+            _run_blocking(submission.cancel())
         return submission.get_record_ids()
 
     def export_records(self, run_id: str, *, late: bool = False) -> Generator[Record, None, None]:

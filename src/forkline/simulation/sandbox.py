@@ -12,8 +12,8 @@ from collections.abc import Iterator
 import msgspec
 
 from forkline.client import AsyncClient
-from forkline.client.batches import Batch
-from forkline.client.options import ClientOptions
+from forkline.client.batches import RequestBatch
+from forkline.client.client_options import ClientOptions
 from forkline.errors import ForklineError
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.tasks import run_concurrently
@@ -58,7 +58,7 @@ class _Sender:
 
     async def _send_until_exhausted(self, lines: Iterator[bytes]) -> None:
         while batch_lines := list(itertools.islice(lines, self._job.traffic.batch_size)):
-            batch = Batch(b"\n".join(batch_lines), len(batch_lines))
+            batch = RequestBatch(b"\n".join(batch_lines), len(batch_lines))
             started_at = time.perf_counter()
             record_ids = await self._client.submit_batch(self._job.run_id, batch)
             self._report.latencies_seconds.append(time.perf_counter() - started_at)

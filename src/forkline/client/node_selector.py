@@ -6,41 +6,53 @@ import random
 import time
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any
 
 import msgspec
 
-from forkline.client.failures import Failure
-from forkline.client.options import normalize_url
-from forkline.client.request import Request, build_run_path
-from forkline.client.transport import Reply, Transport
+from forkline.client.client_options import normalize_url
+from forkline.client.connection_pool import ApiReply, ConnectionPool
+from forkline.client.exchange import ApiRequest, AttemptFailure, build_run_path
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import InvalidRequestError
 from forkline.schema import RunInfo
 
 MAX_CACHED_RUNS = 4096
-RECOVERY_PROBE_INTERVAL_SECONDS = 2.0
+RECOVERY_PROBE_INTERVAL_SECONDS = 0.5
+# A node can pass probes and still fail requests, so each relapse doubles its time as a suspect.
+MAX_RELAPSE_COUNT = 5
+RELAPSE_WINDOW_SECONDS = 30.0
+# A node is suspected once hedges have overtaken it this often within about 50 of its replies.
+MAX_LOST_RACES = 2.5
+LOST_RACE_DECAY = 0.98
 VERIFICATION_INTERVAL_SECONDS = 60.0
 PROBE_TIMEOUT_SECONDS = 2.0
 
 
 @dataclass
-class _Health:
-    is_suspected: bool = False
+class _NodeHealth:
+    suspected_at: float | None = None
+    failed_at: float = -math.inf
+    cleared_at: float = -math.inf
+    relapse_count: int = 0
+    lost_races: float = 0.0
     replied_at: float = -math.inf
     next_probe_at: float = -math.inf
-    liveness_probe: asyncio.Task[Reply | None] | None = None
+    liveness_probe: asyncio.Task[None] | None = None
 
 
-class NodeDirectory:
-    """Orders the nodes for each request. Probes run in the background and delay no request."""
+class NodeSelector:
+    """Orders the nodes for each request. Probes run in the background and delay no request.
 
-    def __init__(self, urls: list[str], transport: Transport) -> None:
+    A suspected node is tried last, never excluded. Each node has a bounded number of probes in
+    flight, whatever the number of requests.
+    """
+
+    def __init__(self, urls: list[str], pool: ConnectionPool) -> None:
         self.has_reached_node = False
         self._urls = list(urls)
         self._allows_plain_http = any(url.startswith("http://") for url in urls)
-        self._transport = transport
-        self._health: defaultdict[str, _Health] = defaultdict(_Health)
+        self._pool = pool
+        self._health: defaultdict[str, _NodeHealth] = defaultdict(_NodeHealth)
         self._urls_by_run: dict[str, frozenset[str]] = {}
         # Sandboxes forked from one snapshot must not all start at the same node.
         self._rotation = random.SystemRandom().getrandbits(32)
@@ -57,7 +69,7 @@ class NodeDirectory:
         run_urls = self._urls_by_run.get(run_id or "", frozenset())
         tiers: list[list[str]] = [[], [], []]
         for url in self._urls:
-            if self._health[url].is_suspected:
+            if self._health[url].suspected_at is not None:
                 tiers[2].append(url)
                 if self._claim_probe(url, RECOVERY_PROBE_INTERVAL_SECONDS):
                     self._tasks.start(self._probe_recovery(url))
@@ -66,33 +78,44 @@ class NodeDirectory:
         self._rotation += 1
         return [url for tier in tiers for url in _rotate(tier, self._rotation)]
 
-    def record_reply(self, url: str) -> None:
-        """Note that the node at `url` answered a request."""
+    def has_failed_since(self, url: str, sent_at: float) -> bool:
+        """Return whether the node is suspected, and failed a probe or a request after `sent_at`."""
+        health = self._health[url]
+        return health.suspected_at is not None and health.failed_at > sent_at
+
+    def record_reply(self, url: str, sent_at: float) -> None:
+        """Note that the node at `url` answered a request that was sent at `sent_at`."""
         self.has_reached_node = True
         health = self._health[url]
-        health.is_suspected = False
         health.replied_at = time.monotonic()
+        health.lost_races *= LOST_RACE_DECAY
+        # A slow node's reply to an earlier request is no sign of recovery.
+        if health.suspected_at is not None and sent_at >= health.suspected_at:
+            health.suspected_at, health.cleared_at, health.lost_races = None, health.replied_at, 0
+
+    def record_lost_race(self, url: str) -> None:
+        """Note that another node answered first, although it received the request later."""
+        health = self._health[url]
+        health.lost_races += 1
+        if health.lost_races > MAX_LOST_RACES:
+            self.suspect(url)
 
     def suspect(self, url: str) -> None:
         """Try the node at `url` last until it answers a request or reports that it is ready."""
-        health = self._health[url]
-        health.is_suspected = True
-        health.next_probe_at = time.monotonic() + RECOVERY_PROBE_INTERVAL_SECONDS
+        health, now = self._health[url], time.monotonic()
+        health.failed_at = now
+        if health.suspected_at is None:
+            is_relapse = now - health.cleared_at < RELAPSE_WINDOW_SECONDS
+            health.relapse_count = min(health.relapse_count + 1, MAX_RELAPSE_COUNT) * is_relapse
+            health.suspected_at = now
+            health.next_probe_at = now + RECOVERY_PROBE_INTERVAL_SECONDS * 2**health.relapse_count
 
-    async def check_liveness(
-        self, url: str, timeout_seconds: float, attempt: asyncio.Task[Any]
-    ) -> bool:
-        """Return whether the node answered lately, or a probe or `attempt` ends in time."""
+    def watch_liveness(self, url: str, timeout_seconds: float) -> None:
+        """Probe a node that has been silent for `timeout_seconds`; suspect it if it stays so."""
         health = self._health[url]
-        if time.monotonic() - health.replied_at < timeout_seconds:
-            return True
-        if health.liveness_probe is None or health.liveness_probe.done():
-            health.liveness_probe = self._tasks.start(self._probe(url, "/healthz"))
-        probe = health.liveness_probe
-        await asyncio.wait(
-            [probe, attempt], timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
-        )
-        return attempt.done() or (probe.done() and probe.result() is not None)
+        is_probing = health.liveness_probe is not None and not health.liveness_probe.done()
+        if not is_probing and time.monotonic() - health.replied_at >= timeout_seconds:
+            health.liveness_probe = self._tasks.start(self._probe_liveness(url, timeout_seconds))
 
     def add_run(self, run: RunInfo) -> None:
         """Prefer the nodes of `run`. A URL that the caller did not give is verified first."""
@@ -130,17 +153,26 @@ class NodeDirectory:
         except ValueError:
             return None
 
-    async def _probe_recovery(self, url: str) -> None:
-        if await self._probe(url, "/readyz"):
-            self.record_reply(url)
+    async def _probe_liveness(self, url: str, timeout_seconds: float) -> None:
+        sent_at = time.monotonic()
+        await self._probe(url, "/healthz", timeout_seconds)
+        if self._health[url].replied_at < sent_at:
+            self.suspect(url)
 
-    async def _probe(self, url: str, path: str) -> Reply | None:
+    async def _probe_recovery(self, url: str) -> None:
+        sent_at = time.monotonic()
+        if await self._probe(url, "/readyz"):
+            self.record_reply(url, sent_at)
+
+    async def _probe(
+        self, url: str, path: str, timeout_seconds: float = PROBE_TIMEOUT_SECONDS
+    ) -> ApiReply | None:
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                outcome = await self._transport.send(normalize_url(url), Request("GET", path))
+            async with asyncio.timeout(timeout_seconds):
+                outcome = await self._pool.send(normalize_url(url), ApiRequest("GET", path))
         except (TimeoutError, InvalidRequestError):
             return None
-        if isinstance(outcome, Failure):
+        if isinstance(outcome, AttemptFailure):
             return None
         self._health[url].replied_at = time.monotonic()
         return outcome

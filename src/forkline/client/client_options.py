@@ -26,6 +26,8 @@ class ClientArguments(TypedDict, total=False):
     connect_timeout_seconds: float | None
     failover_seconds: float
     use_run_nodes: bool
+    max_concurrency: int
+    use_proxy: bool
 
 
 @dataclass(kw_only=True)
@@ -42,10 +44,13 @@ class ClientOptions:
             silence within an export.
         connect_timeout_seconds: A shorter deadline that applies while this client has never
             reached any node, so that an interactive tool reports a wrong URL promptly.
-        failover_seconds: A request that is unanswered for this long triggers a liveness probe.
-            If the probe is also unanswered for this long, the request goes to another node too.
+        failover_seconds: The time scale of failover. A request that is unanswered for this long
+            triggers a liveness probe, and none goes to a second node in less than half of it.
         use_run_nodes: Prefer the nodes that store a run, once they have proved reachable.
             False confines the client to the given URLs.
+        max_concurrency: Requests in flight. Further calls wait in the client until their deadline.
+            One run gets three quarters; results, seals and exports get a further quarter.
+        use_proxy: Honour `HTTP_PROXY`, `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY`.
     """
 
     token: str | None = field(default=None, repr=False)
@@ -55,6 +60,8 @@ class ClientOptions:
     connect_timeout_seconds: float | None = None
     failover_seconds: float = 0.1
     use_run_nodes: bool = True
+    max_concurrency: int = 200
+    use_proxy: bool = True
 
     def __post_init__(self) -> None:
         if self.token is None:
@@ -64,6 +71,10 @@ class ClientOptions:
         if not re.fullmatch(_VISIBLE_ASCII, self.token):
             raise InvalidRequestError("token must be printable ASCII without spaces")
         self.ca_file = self.ca_file or os.environ.get("FORKLINE_CA_FILE") or None
+        if not (isinstance(self.max_concurrency, int) and self.max_concurrency >= 1):
+            raise InvalidRequestError(
+                f"max_concurrency must be an integer of at least 1, got {self.max_concurrency!r}"
+            )
         for name, value in vars(self).items():
             if name.endswith("_seconds") and value is not None and not 0 < value < math.inf:
                 raise InvalidRequestError(f"{name} must be finite and positive, got {value!r}")

@@ -5,6 +5,7 @@ most of its cost. journal/client-transport.md has the comparison.
 """
 
 import asyncio
+import ssl
 from typing import cast
 
 import httptools
@@ -12,7 +13,7 @@ import httptools
 MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slows the sender
 
 
-class Connection(asyncio.Protocol):
+class HttpConnection(asyncio.Protocol):
     """Carries one exchange at a time. Every failure is an `OSError`."""
 
     _transport: asyncio.Transport
@@ -45,6 +46,19 @@ class Connection(asyncio.Protocol):
         if self._transport.is_closing():
             raise ConnectionError("the connection was closed")
         self._transport.write(head + body)
+
+    async def read_head(self, timeout_seconds: float) -> None:
+        """Wait until `status` and `headers` are set."""
+        while not self.status:
+            await self._wait_for_data(timeout_seconds)
+
+    async def start_tls(self, context: ssl.SSLContext, host: str) -> None:
+        """Continue with TLS to `host`, after a proxy has accepted CONNECT."""
+        # The reply to CONNECT has no length, so the parser would take all that follows as its body.
+        self._parser = httptools.HttpResponseParser(self)
+        self._is_reply_complete = True
+        tunnel = await self._loop.start_tls(self._transport, self, context, server_hostname=host)
+        self._transport = cast(asyncio.Transport, tunnel)
 
     async def read_chunk(self, timeout_seconds: float) -> bytes:
         """Return the next part of the reply's body, or b"" at its end."""

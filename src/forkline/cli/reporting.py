@@ -1,0 +1,46 @@
+"""Runs a command, and translates its errors into messages and exit codes. Does not load Typer."""
+
+import atexit
+import gc
+import io
+import sys
+from collections.abc import Callable
+
+from forkline.cli.exit_codes import ExitCode, get_exit_code
+from forkline.cli.text import print_notice
+from forkline.errors import ForklineError, SupersededError, UnauthenticatedError, UnreachableError
+
+HINTS: dict[type[Exception], str] = {
+    UnreachableError: "set --url or FORKLINE_URL, or start nodes with `forkline cluster up`",
+    UnauthenticatedError: "set --token or FORKLINE_TOKEN to the output of `forkline token create`",
+}
+
+
+def run_command(command: Callable[[], object]) -> None:
+    """Call `command`, and exit if it fails. Only a defect prints a traceback."""
+    # Collecting every module at exit is a quarter of a short command's time, and frees nothing
+    # that the end of the process would not.
+    atexit.register(gc.freeze)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # for a locale that is not UTF-8
+    try:
+        command()
+    except (ForklineError, OSError) as error:
+        print_notice(_describe_error(error), "error")
+        for note in getattr(error, "__notes__", ()):
+            print_notice(note)
+        if hint := HINTS.get(type(error)):
+            print_notice(hint, "hint")
+        sys.exit(get_exit_code(error))
+    except SupersededError as error:
+        print_notice(str(error), "error")
+        sys.exit(ExitCode.SUPERSEDED)
+    except Exception:
+        sys.excepthook(*sys.exc_info())
+        sys.exit(ExitCode.UNEXPECTED)
+
+
+def _describe_error(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)

@@ -1,0 +1,67 @@
+"""`forkline-submit`: the command of a sandbox. It needs only the client's dependencies."""
+
+import argparse
+import asyncio
+import os
+import sys
+from contextlib import nullcontext
+
+from forkline.cli.reporting import run_command
+from forkline.cli.text import format_count, print_json
+from forkline.client import AsyncClient
+from forkline.client.batches import RequestBatch
+from forkline.errors import LimitExceededError
+from forkline.records.files import convert_to_utf8
+from forkline.records.limits import MAX_BODY_SIZE
+
+
+def main(arguments: list[str] | None = None) -> None:
+    """Send one file in one request. The node validates it, and stores all records or none."""
+    run_command(lambda: asyncio.run(_submit_file(_build_parser().parse_args(arguments))))
+
+
+def _build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="forkline-submit",
+        description="Submit records to a run. Repeating the same command is harmless.",
+    )
+    parser.add_argument("run_id", metavar="RUN", help="The run ID.")
+    parser.add_argument("file", metavar="FILE", help="JSON or JSON Lines; - for standard input.")
+    parser.add_argument("--url", help="Comma-separated node URLs. Default: FORKLINE_URL.")
+    parser.add_argument("--token", help="Default: FORKLINE_TOKEN.")
+    parser.add_argument("--ca-file", help="CA of the nodes (PEM). Default: FORKLINE_CA_FILE.")
+    parser.add_argument(
+        "--timeout",
+        type=float,
+        default=os.environ.get("FORKLINE_TIMEOUT") or "30",
+        metavar="SECONDS",
+        help="Deadline, retries included. Default: FORKLINE_TIMEOUT, or else 30.",
+    )
+    parser.add_argument("--json", action="store_true", help="Print the record IDs as JSON.")
+    return parser
+
+
+async def _submit_file(arguments: argparse.Namespace) -> None:
+    batch = RequestBatch(_read_body(arguments.file), record_count=None)
+    async with AsyncClient(
+        arguments.url,
+        token=arguments.token,
+        ca_file=arguments.ca_file,
+        timeout_seconds=arguments.timeout,
+    ) as client:
+        record_ids = sorted(set(await client.submit_batch(arguments.run_id, batch)))
+    if arguments.json:
+        print_json({"run_id": arguments.run_id, "record_ids": record_ids})
+    else:
+        count = format_count(len(record_ids), "distinct record")
+        print(f"Submitted {count} to {arguments.run_id}.")
+
+
+def _read_body(path: str) -> bytes:
+    with nullcontext(sys.stdin.buffer) if path == "-" else open(path, "rb") as file:
+        content = file.read(MAX_BODY_SIZE + 1)
+    if len(content) > MAX_BODY_SIZE:
+        raise LimitExceededError(
+            f"{path} exceeds the limit of {MAX_BODY_SIZE} bytes; use `forkline runs submit`"
+        )
+    return b"".join(convert_to_utf8(iter([content])))

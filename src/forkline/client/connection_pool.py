@@ -1,0 +1,188 @@
+"""One HTTP exchange with one node, over pooled connections."""
+
+import asyncio
+import time
+import weakref
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
+from dataclasses import dataclass
+from urllib.parse import SplitResult, urlsplit
+
+from forkline.client.client_options import ClientOptions
+from forkline.client.exchange import (
+    ApiRequest,
+    AttemptFailure,
+    classify_connect_error,
+    classify_exchange_error,
+    classify_reply,
+)
+from forkline.client.http_connection import HttpConnection
+from forkline.client.proxies import select_proxy
+from forkline.errors import UnavailableError
+
+CONNECT_TIMEOUT_SECONDS = 5.0
+# Longer than a node's default request deadline, so its 503 normally arrives first.
+READ_TIMEOUT_SECONDS = 15.0
+MAX_IDLE_SECONDS = 60.0  # A node closes a connection that is idle for 75 s.
+
+
+@dataclass(frozen=True)
+class ApiReply:
+    """A 2xx reply. For a streamed request, `body` is the first chunk and `stream` has the rest."""
+
+    url: str
+    body: bytes
+    stream: HttpConnection | None = None
+
+    async def iterate_lines(self, timeout_seconds: float) -> AsyncGenerator[bytes, None]:
+        """Yield the body in chunks of whole lines. Raises `UnavailableError` if it is cut short."""
+        assert self.stream is not None
+        chunk, pending = self.body, list[bytes]()
+        try:
+            while chunk:
+                if end := chunk.rfind(b"\n") + 1:
+                    yield b"".join((*pending, memoryview(chunk)[:end]))
+                    pending.clear()
+                pending.append(chunk[end:])
+                chunk = await self.stream.read_chunk(timeout_seconds)
+            if any(pending):
+                raise ConnectionError("it ends within a line")
+        except OSError as error:
+            raise UnavailableError(f"the reply from {self.url} is incomplete: {error}") from None
+        finally:
+            self.stream.abort()
+
+
+class _NodeRoute:
+    """The way to one node, direct or through a proxy, and the idle connections that lead there."""
+
+    def __init__(self, url: str, options: ClientOptions) -> None:
+        self.base = urlsplit(url)
+        self.proxy = select_proxy(self.base) if options.use_proxy else None
+        self.is_tunneled = self.base.scheme == "https"
+        self.idle: deque[tuple[HttpConnection, float]] = deque()  # oldest first
+        self._target_prefix = self.base.path
+        self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline\r\n"
+        if options.token:
+            self._headers += f"Authorization: Bearer {options.token}\r\n"
+        if self.proxy and not self.is_tunneled:
+            self._target_prefix = url
+            self._headers += self.proxy.authorization_header
+
+    def encode_head(self, request: ApiRequest) -> bytes:
+        content_type = f"Content-Type: {request.content_type}\r\n" if request.body else ""
+        length = "" if request.method == "GET" else f"Content-Length: {len(request.body)}\r\n"
+        return (
+            f"{request.method} {self._target_prefix}{request.path} HTTP/1.1\r\n"
+            f"{self._headers}{content_type}{length}\r\n"
+        ).encode("ascii")
+
+    def take_idle_connection(self) -> HttpConnection | None:
+        while self.idle:
+            connection, idle_since = self.idle.pop()
+            if connection.is_reusable and time.monotonic() - idle_since < MAX_IDLE_SECONDS:
+                return connection
+            connection.abort()
+        return None
+
+
+class ConnectionPool:
+    """Keep-alive connections to any number of nodes, bound to the running event loop.
+
+    The caller bounds the requests in flight. At most `max_concurrency` further connections idle.
+    """
+
+    def __init__(self, options: ClientOptions) -> None:
+        self._options = options
+        self._connections: weakref.WeakSet[HttpConnection] = weakref.WeakSet()
+        self._routes: dict[str, _NodeRoute] = {}
+
+    async def close(self) -> None:
+        """Close every connection."""
+        self._routes.clear()
+        for connection in list(self._connections):
+            connection.abort()
+        await asyncio.sleep(0)  # The loop closes the sockets in its next iteration.
+
+    async def send(
+        self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
+    ) -> ApiReply | AttemptFailure:
+        """Send `request` to the node at `url` once. `on_send` precedes its first byte."""
+        if (route := self._routes.get(url)) is None:
+            route = self._routes[url] = _NodeRoute(url, self._options)
+        try:
+            connection = route.take_idle_connection() or await self._connect(url, route)
+        except OSError as error:
+            return classify_connect_error(url, error, route.proxy and route.proxy.name)
+        if isinstance(connection, AttemptFailure):
+            return connection
+        on_send(url)
+        try:
+            return await self._exchange(connection, url, route, request)
+        except BaseException as error:
+            connection.abort()
+            if not isinstance(error, OSError):
+                raise
+            if connection.status >= 300:  # A proxy that refuses an upload may reset it.
+                return classify_reply(url, connection.status, connection.headers, b"")
+            return classify_exchange_error(url, error)
+
+    async def _exchange(
+        self, connection: HttpConnection, url: str, route: _NodeRoute, request: ApiRequest
+    ) -> ApiReply | AttemptFailure:
+        seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
+        connection.send_request(route.encode_head(request), request.body)
+        chunks = [await connection.read_chunk(seconds)]
+        is_success = connection.status < 300
+        if is_success and request.is_streamed:
+            return ApiReply(url, chunks[0], connection)
+        while chunks[-1]:
+            chunks.append(await connection.read_chunk(seconds))
+        if connection.is_reusable:
+            route.idle.append((connection, time.monotonic()))
+        else:
+            connection.abort()
+        if is_success:
+            return ApiReply(url, b"".join(chunks))
+        return classify_reply(url, connection.status, connection.headers, b"".join(chunks))
+
+    async def _connect(self, url: str, route: _NodeRoute) -> HttpConnection | AttemptFailure:
+        self._trim_idle_connections()
+        first_hop = route.proxy.url if route.proxy else route.base
+        tls_context = self._options.tls_context if first_hop.scheme == "https" else None
+        async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+            _, connection = await asyncio.get_running_loop().create_connection(
+                HttpConnection, str(first_hop.hostname), _get_port(first_hop), ssl=tls_context
+            )
+            self._connections.add(connection)
+            if not (route.proxy and route.is_tunneled):
+                return connection
+            try:
+                await self._open_tunnel(connection, route.base, route.proxy.authorization_header)
+            except BaseException:
+                connection.abort()
+                if 300 <= connection.status < 500:
+                    return classify_reply(url, connection.status, connection.headers, b"")
+                raise
+        return connection
+
+    async def _open_tunnel(
+        self, connection: HttpConnection, base: SplitResult, authorization_header: str
+    ) -> None:
+        target = base.netloc if base.port else f"{base.netloc}:{_get_port(base)}"
+        head = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{authorization_header}\r\n"
+        connection.send_request(head.encode("ascii"), b"")
+        await connection.read_head(CONNECT_TIMEOUT_SECONDS)
+        if connection.status >= 300:
+            raise ConnectionError(f"it answered CONNECT with HTTP {connection.status}")
+        await connection.start_tls(self._options.tls_context, str(base.hostname))
+
+    def _trim_idle_connections(self) -> None:
+        """Make room for a new connection, so that traffic that moves leaves no pool behind."""
+        pools = [route.idle for route in self._routes.values()]
+        for _ in range(sum(map(len, pools)) - self._options.max_concurrency):
+            max(pools, key=len).popleft()[0].abort()
+
+
+def _get_port(url: SplitResult) -> int:
+    return url.port or (443 if url.scheme == "https" else 80)

@@ -1,0 +1,313 @@
+"""Delivery of one request: admission, failover, hedging, backoff and the deadline."""
+
+import asyncio
+import time
+from typing import NamedTuple, NoReturn
+
+from forkline.client.client_options import ClientOptions
+from forkline.client.connection_pool import ApiReply, ConnectionPool
+from forkline.client.exchange import ApiRequest, AttemptFailure, RetryScope
+from forkline.client.flow_control import CongestionWindow, HedgeBudget, draw_backoff_seconds
+from forkline.client.node_selector import NodeSelector
+from forkline.errors import ForklineError, OverloadedError, UnavailableError, UnreachableError
+
+MAX_ATTEMPTS_IN_FLIGHT = 3  # of one request: five replicas tolerate two silent nodes
+MAX_NODES_PER_ROUND = 5
+# A node that answers probes is hedged after this long even if the budget is spent.
+HEDGE_DELAY_SECONDS = 1.0
+LONG_HEDGE_DELAY_SECONDS = 10.0
+NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
+LARGE_BODY_BYTES = 2**16
+MIN_REMAINING_SECONDS = 0.05  # of a call that leaves a queue
+
+
+class ClientSession:
+    """The connections, node health and flow control of a client in one event loop.
+
+    A request is in flight only while it holds a slot of two windows. Its run's window reacts to
+    refusals, so that one run cannot delay the others. The cluster's window reacts to rounds that no
+    node answers, so that an outage costs the same for any number of runs. Requests that wait for a
+    reduce have windows of their own, and never delay a submission.
+    """
+
+    def __init__(self, urls: list[str], options: ClientOptions) -> None:
+        self.options = options
+        self.pool = ConnectionPool(options)
+        self.nodes = NodeSelector(urls, self.pool)
+        self.small_body_hedges, self.large_body_hedges = HedgeBudget(), HedgeBudget()
+        self._sizes = {False: options.max_concurrency, True: options.max_concurrency // 4}
+        self._cluster_windows = {key: CongestionWindow(size) for key, size in self._sizes.items()}
+        self._run_windows: dict[tuple[str | None, bool], CongestionWindow] = {}
+
+    async def close(self) -> None:
+        """Stop probing and close every connection."""
+        await self.nodes.close()
+        await self.pool.close()
+
+    async def send(self, request: ApiRequest) -> ApiReply:
+        """Return the first 2xx reply to `request` from any node.
+
+        Raises:
+            UnreachableError: No node accepted a connection, so nothing was sent.
+            OverloadedError: The request was refused unprocessed, or never left the client's queue.
+            UnavailableError: The deadline passed, and the request may have taken effect.
+            ForklineError: A node rejected the request.
+        """
+        key = (request.run_id, request.is_long)
+        if (window := self._run_windows.get(key)) is None:
+            window = CongestionWindow(self._sizes[request.is_long] * 3 // 4)
+            self._run_windows[key] = window
+        window.user_count += 1
+        try:
+            cluster_window = self._cluster_windows[request.is_long]
+            return await _Delivery(self, request, window, cluster_window).run()
+        finally:
+            window.user_count -= 1
+            if not window.user_count:
+                del self._run_windows[key]
+
+
+class _Attempt(NamedTuple):
+    url: str
+    sent_at: float
+
+
+class _Delivery:
+    """The attempts of one request, in rounds over the nodes. A node has at most one in flight."""
+
+    def __init__(
+        self,
+        session: ClientSession,
+        request: ApiRequest,
+        run_window: CongestionWindow,
+        cluster_window: CongestionWindow,
+    ) -> None:
+        self._session = session
+        self._nodes = session.nodes
+        self._options = session.options
+        self._request = request
+        self._run_window = run_window
+        self._cluster_window = cluster_window
+        self._is_large = len(request.body) > LARGE_BODY_BYTES
+        self._hedges = session.large_body_hedges if self._is_large else session.small_body_hedges
+        self._started_at = time.monotonic()
+        self._attempts: dict[asyncio.Task[ApiReply | AttemptFailure], _Attempt] = {}
+        self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
+        self._unanswered_urls: set[str] = set()  # of attempts that got past connecting
+        self._has_ambiguous_failure = False
+        self._round_count = 0
+        self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
+
+    @property
+    def _is_outcome_unknown(self) -> bool:
+        return self._has_ambiguous_failure or bool(self._unanswered_urls)
+
+    @property
+    def _is_refused(self) -> bool:
+        """Whether a node answered 429 in this round. The others write to the same replicas."""
+        failure = self._round_failure
+        return failure is not None and isinstance(failure.error, OverloadedError)
+
+    async def run(self) -> ApiReply:
+        options, request = self._options, self._request
+        seconds = options.reduce_timeout_seconds if request.is_long else options.timeout_seconds
+        try:
+            async with asyncio.timeout(seconds):
+                while (reply := await self._run_admitted(seconds)) is None:
+                    await asyncio.sleep(self._draw_backoff_seconds())
+                return reply
+        except TimeoutError:
+            self._raise_deadline_error()
+        finally:
+            for attempt in self._attempts:
+                attempt.cancel()
+                attempt.add_done_callback(_release_reply)
+
+    async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
+        """Hold a slot of both windows for as long as any attempt is in flight."""
+        reply_seconds = max(self._hedges.unusual_seconds, MIN_REMAINING_SECONDS)
+        latest_start = self._started_at + timeout_seconds - min(reply_seconds, timeout_seconds / 4)
+        await self._run_window.acquire(latest_start)
+        try:
+            await self._cluster_window.acquire(latest_start)
+            try:
+                reply = await self._run_round()
+                while reply is None and self._attempts:
+                    reply = await self._wait_for_reply(self._draw_backoff_seconds())
+                    reply = reply or await self._run_round()
+                return reply
+            finally:
+                self._cluster_window.release()
+        finally:
+            self._run_window.release()
+
+    async def _run_round(self) -> ApiReply | None:
+        self._round_count += 1
+        self._round_failure, sent_at = None, time.monotonic()
+        for url in self._select_urls():
+            if self._is_refused or len(self._attempts) >= MAX_ATTEMPTS_IN_FLIGHT:
+                break
+            if reply := await self._try_node(url):
+                return reply
+        if self._has_exceeded_connect_timeout():
+            self._raise_deadline_error()
+        self._report_failed_round(sent_at)
+        return None
+
+    def _select_urls(self) -> list[str]:
+        urls = self._nodes.order_urls(self._request.run_id)
+        if self._round_count == 1:
+            return urls[:MAX_NODES_PER_ROUND]
+        failed = {url: f for url, f in self._failures.items() if f.retry is RetryScope.OTHER_NODE}
+        urls = [url for url in urls if url not in failed]
+        if not urls:
+            if self._is_outcome_unknown and not any(f.is_outcome_unknown for f in failed.values()):
+                self._raise_deadline_error()
+            raise max(failed.values(), key=lambda failure: failure.is_outcome_unknown).error
+        busy_urls = {attempt.url for attempt in self._attempts.values()}
+        return [url for url in urls if url not in busy_urls][:MAX_NODES_PER_ROUND]
+
+    async def _try_node(self, url: str) -> ApiReply | None:
+        """Start an attempt. Return None once it fails or stalls; a stalled one stays in flight."""
+        send = self._session.pool.send(url, self._request, self._unanswered_urls.add)
+        attempt, sent_at = asyncio.create_task(send), time.monotonic()
+        self._attempts[attempt] = _Attempt(url, sent_at)
+        # A large body takes longer, and on a slow uplink a probe queues behind it.
+        upload_seconds = len(self._request.body) / NOMINAL_UPLOAD_BYTES_PER_SECOND
+        failover_seconds = self._options.failover_seconds + upload_seconds
+        elapsed_seconds = 0.0
+        while True:
+            # A node that has been busy for long is checked less often, and given longer.
+            interval_seconds = max(failover_seconds, elapsed_seconds / 4)
+            reply = await self._collect_replies(interval_seconds / 2)
+            if reply or attempt not in self._attempts:
+                return reply
+            elapsed_seconds = time.monotonic() - sent_at
+            if self._should_hedge(url, sent_at, failover_seconds, upload_seconds):
+                return None
+            if elapsed_seconds >= failover_seconds:
+                self._nodes.watch_liveness(url, interval_seconds)
+
+    def _should_hedge(
+        self, url: str, sent_at: float, failover_seconds: float, upload_seconds: float
+    ) -> bool:
+        elapsed_seconds = time.monotonic() - sent_at
+        if self._nodes.has_failed_since(url, sent_at):
+            return True
+        if self._request.is_long:
+            return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
+        overdue_seconds = max(HEDGE_DELAY_SECONDS + 10 * upload_seconds, 3 * failover_seconds)
+        # Before the first reply nothing is known about the latency, or the speed of the uplink.
+        initial_seconds = overdue_seconds if self._is_large else 3 * failover_seconds
+        if elapsed_seconds < (self._hedges.unusual_seconds or initial_seconds):
+            return False
+        return elapsed_seconds >= overdue_seconds or self._hedges.take_hedge()
+
+    async def _wait_for_reply(self, timeout_seconds: float) -> ApiReply | None:
+        """Sleep for `timeout_seconds` unless an attempt in flight succeeds first."""
+        resume_at = time.monotonic() + timeout_seconds
+        while (remaining_seconds := resume_at - time.monotonic()) > 0:
+            if not self._attempts:
+                await asyncio.sleep(remaining_seconds)
+            elif reply := await self._collect_replies(remaining_seconds):
+                return reply
+        return None
+
+    async def _collect_replies(self, timeout_seconds: float) -> ApiReply | None:
+        done, _ = await asyncio.wait(
+            self._attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+        )
+        for task in done:
+            attempt, outcome = self._attempts.pop(task), task.result()
+            if isinstance(outcome, ApiReply):
+                self._report_answer(attempt)
+                return outcome
+            self._handle_failure(attempt, outcome)
+        return None
+
+    def _report_answer(self, winner: _Attempt) -> None:
+        """Note a reply that ends the call: a success, or a node's final rejection."""
+        self._nodes.record_reply(winner.url, winner.sent_at)
+        self._run_window.record_success()
+        self._cluster_window.record_success()
+        if not self._request.is_long:
+            overtaken = [
+                attempt.url
+                for task, attempt in self._attempts.items()
+                if attempt.sent_at < winner.sent_at and not task.done()
+            ]
+            for url in overtaken:
+                self._nodes.record_lost_race(url)
+            latency_seconds = time.monotonic() - winner.sent_at
+            self._hedges.record_reply(latency_seconds, has_overtaken=bool(overtaken))
+
+    def _handle_failure(self, attempt: _Attempt, failure: AttemptFailure) -> None:
+        if failure.retry is RetryScope.NOWHERE:
+            self._report_answer(attempt)
+            raise failure.error
+        self._failures[attempt.url] = failure
+        self._unanswered_urls.discard(attempt.url)
+        self._has_ambiguous_failure |= failure.is_outcome_unknown
+        if not self._is_refused and (failure.is_reply or self._round_failure is None):
+            self._round_failure = failure
+        if isinstance(failure.error, OverloadedError):
+            self._nodes.record_reply(attempt.url, attempt.sent_at)
+        else:
+            self._nodes.suspect(attempt.url)
+
+    def _report_failed_round(self, sent_at: float) -> None:
+        if (failure := self._round_failure) is None:
+            return
+        if failure.is_reply:
+            self._cluster_window.record_success()
+            self._run_window.record_failure(failure.error, sent_at, failure.retry_after_seconds)
+        elif not self._attempts:
+            self._cluster_window.record_failure(failure.error, sent_at)
+
+    def _draw_backoff_seconds(self) -> float:
+        min_seconds = self._round_failure.retry_after_seconds if self._round_failure else 0.0
+        return draw_backoff_seconds(self._round_count, min_seconds)
+
+    def _has_exceeded_connect_timeout(self) -> bool:
+        timeout_seconds = self._options.connect_timeout_seconds
+        return (
+            timeout_seconds is not None
+            and not (self._nodes.has_reached_node or self._is_outcome_unknown)
+            and time.monotonic() - self._started_at >= timeout_seconds
+        )
+
+    def _raise_deadline_error(self) -> NoReturn:
+        errors = [failure.error for failure in self._failures.values()]
+        if not self._round_count:
+            errors = [self._get_queue_error()]
+        causes = [*map(str, errors), *(f"no reply from {a.url}" for a in self._attempts.values())]
+        summary = (
+            f"{self._request.method} {self._request.path} failed after "
+            f"{time.monotonic() - self._started_at:.1f} s: {'; '.join(dict.fromkeys(causes))}"
+        )
+        if self._is_outcome_unknown:
+            is_read = self._request.method == "GET"
+            advice = "" if is_read else ". The outcome is unknown; a retry is safe"
+            raise UnavailableError(summary + advice) from None
+        for error_class in (OverloadedError, UnavailableError):
+            if any(isinstance(error, error_class) for error in errors):
+                raise error_class(summary) from None
+        raise UnreachableError(summary) from None
+
+    def _get_queue_error(self) -> ForklineError:
+        """Return the reason why a call was never sent: the failure of the calls ahead of it."""
+        return (
+            self._cluster_window.last_error
+            or self._run_window.last_error
+            or OverloadedError(
+                f"it waited behind the client's max_concurrency of "
+                f"{self._options.max_concurrency} requests, and was not sent"
+            )
+        )
+
+
+def _release_reply(attempt: asyncio.Task[ApiReply | AttemptFailure]) -> None:
+    """Free the connection of a streamed reply that lost the race."""
+    outcome = None if attempt.cancelled() or attempt.exception() else attempt.result()
+    if isinstance(outcome, ApiReply) and outcome.stream:
+        outcome.stream.abort()

@@ -1,0 +1,165 @@
+"""A request of the HTTP API as a value, and the classification of an attempt that failed."""
+
+import enum
+import json
+import re
+import ssl
+from collections.abc import Mapping
+from dataclasses import dataclass
+from urllib.parse import urlencode
+
+import msgspec
+
+from forkline import errors
+from forkline.documents import build_pooling_options
+from forkline.errors import (
+    ForklineError,
+    InvalidRequestError,
+    OverloadedError,
+    UnavailableError,
+    UnreachableError,
+)
+from forkline.schema import RUN_ID_PATTERN
+
+TRANSIENT_STATUSES = frozenset({408, 502, 503, 504})
+# For a reply that a proxy or another server produced: the error class, and the meaning.
+_FOREIGN_ERRORS: dict[int, tuple[type[ForklineError], str]] = {
+    401: (errors.UnauthenticatedError, "it requires other credentials"),
+    403: (errors.ForbiddenError, "it forbids the request"),
+    404: (errors.NotFoundError, "check the URL's host, port and path prefix"),
+    407: (errors.UnauthenticatedError, "put the proxy's credentials in the proxy variable's URL"),
+    413: (errors.LimitExceededError, "the request body exceeds its size limit"),
+}
+
+
+@dataclass(frozen=True)
+class ApiRequest:
+    """Every request is idempotent, so it can be repeated and hedged.
+
+    `run_id` selects the preferred nodes. `is_long` marks a request that waits for a reduce.
+    """
+
+    method: str
+    path: str
+    body: bytes = b""
+    content_type: str = "application/json"
+    run_id: str | None = None
+    is_long: bool = False
+    is_streamed: bool = False
+
+
+def build_run_path(run_id: str, suffix: str = "") -> str:
+    """Return the path of a run. The characters of a valid `run_id` need no escaping."""
+    if not (isinstance(run_id, str) and re.fullmatch(RUN_ID_PATTERN, run_id)):
+        raise InvalidRequestError(
+            "run_id must be 1 to 200 letters, digits or any of '._:@+=-', and start with a letter "
+            f"or digit, got {run_id!r}"
+        )
+    return f"/v1/runs/{run_id}{suffix}"
+
+
+def build_options_query(options: Mapping[str, object], **parameters: str | None) -> str:
+    """Return the query string of `parameters` and of those `PoolingOptions` that are not None."""
+    validated = build_pooling_options(**options)
+    values = {name: getattr(validated, name) for name in options if options[name] is not None}
+    texts = {
+        name: value if isinstance(value, str) else msgspec.json.encode(value).decode()
+        for name, value in values.items()
+    }
+    return build_query(**texts, **parameters)
+
+
+def build_query(**parameters: str | int | None) -> str:
+    """Return the query string of the parameters that are not None."""
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return query and f"?{query}"
+
+
+class RetryScope(enum.Enum):
+    """Where a failed request can still succeed."""
+
+    ANY_NODE = enum.auto()
+    OTHER_NODE = enum.auto()
+    NOWHERE = enum.auto()
+
+
+@dataclass(frozen=True)
+class AttemptFailure:
+    """An attempt that did not return a 2xx reply. `is_reply` is False if it returned none."""
+
+    error: ForklineError
+    retry: RetryScope
+    is_reply: bool = False
+    retry_after_seconds: float = 0.0
+
+    @property
+    def is_outcome_unknown(self) -> bool:
+        return self.error.status >= 500 and not isinstance(self.error, UnreachableError)
+
+
+def classify_connect_error(url: str, error: OSError, proxy_name: str | None) -> AttemptFailure:
+    """Classify an error that occurred before the request was sent."""
+    if isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError):
+        message = f"TLS with {url} failed: {error}"
+        return AttemptFailure(UnreachableError(message), RetryScope.OTHER_NODE)
+    is_refused = isinstance(error, ConnectionRefusedError)
+    cause = "connection refused" if is_refused else str(error) or type(error).__name__
+    route = f" through the proxy {proxy_name}" if proxy_name else ""
+    message = f"cannot connect to {url}{route}: {cause}"
+    return AttemptFailure(UnreachableError(message), RetryScope.ANY_NODE)
+
+
+def classify_exchange_error(url: str, error: OSError) -> AttemptFailure:
+    """Classify an error that occurred after the node may have received the request."""
+    return AttemptFailure(UnavailableError(f"no reply from {url}: {error}"), RetryScope.ANY_NODE)
+
+
+def classify_reply(
+    url: str, status: int, headers: Mapping[bytes, bytes], body: bytes
+) -> AttemptFailure:
+    """Classify a reply whose status is not 2xx."""
+    problem = _decode_problem(body)
+    error = problem or _describe_foreign_reply(url, status, headers)
+    if status == 429:
+        retry_after = headers.get(b"retry-after", b"").strip()
+        seconds = float(retry_after) if retry_after.replace(b".", b"", 1).isdigit() else 0.0
+        return AttemptFailure(OverloadedError(str(error)), RetryScope.ANY_NODE, True, seconds)
+    if status in TRANSIENT_STATUSES:
+        # Another node may have a quorum, so a Retry-After from this one delays nothing.
+        if not isinstance(error, UnavailableError):
+            error = UnavailableError(str(error))
+        return AttemptFailure(error, RetryScope.ANY_NODE, problem is not None)
+    is_final = problem is not None and status != 500
+    return AttemptFailure(error, RetryScope.NOWHERE if is_final else RetryScope.OTHER_NODE, True)
+
+
+def _decode_problem(body: bytes) -> ForklineError | None:
+    """Rebuild a node's error from its RFC 9457 document. Return None for any other body."""
+    try:
+        # Unlike msgspec, json accepts the lone surrogates that a message may quote.
+        problem = dict(json.loads(body))
+        code, message = str(problem.pop("code")), str(problem.pop("detail"))
+    except (ValueError, TypeError, KeyError):
+        return None
+    for name in ("type", "title", "status", "instance", "message"):
+        problem.pop(name, None)
+    error = errors.build_error(code, message, problem)
+    return error if error.code == code else None
+
+
+def _describe_foreign_reply(url: str, status: int, headers: Mapping[bytes, bytes]) -> ForklineError:
+    from http.client import responses  # slow to import, and only this rare path needs it
+
+    summary = f"HTTP {status} {responses.get(status, '')}".rstrip()
+    summary += f" from a proxy or another server at {url}"
+    if status < 400:
+        # Following it would send the token and the records to a host that the caller never named.
+        location = headers.get(b"location", b"").decode("latin-1")
+        return InvalidRequestError(
+            f"{summary}: it redirects to {location!r}; use that address as the URL",
+            http_status=status,
+            location=location,
+        )
+    default_class = InvalidRequestError if status < 500 else ForklineError
+    error_class, meaning = _FOREIGN_ERRORS.get(status, (default_class, "no Forkline error code"))
+    return error_class(f"{summary}: {meaning}", http_status=status)
