@@ -33,6 +33,7 @@ ARCHIVE_TIMEOUT_SECONDS = 3600
 # An archiver has the lowest priority, so it may miss pings on a busy node.
 MAX_EXPORT_SILENCE_SECONDS = 2
 PROGRESS_RETRY_SECONDS = 1.5  # after a restart, the addresses of a node are briefly outdated
+MAX_PROGRESS_SILENCE_SECONDS = 1
 PROGRESS_TIMEOUT_SECONDS = 6
 _OPTIONAL_PAGE: Any = ExportPage | None
 
@@ -55,16 +56,22 @@ class ReducerClient:
             groups.setdefault(tuple(endpoints), []).append(selection)
         progress_by_id: dict[str, Progress | None] = {}
 
-        async def count_group(group: list[Selection]) -> None:
+        async def count_group(endpoints: tuple[Endpoint, ...], group: list[Selection]) -> None:
             with contextlib.suppress(ForklineError):
-                reply = await retry_while_unavailable(
-                    lambda: self._call_root(group[0], CountProgress(group), list[Progress | None]),
+                _, reply = await retry_while_unavailable(
+                    lambda: self._dispatcher.call_any(
+                        group[0].stream,
+                        list(endpoints),
+                        CountProgress(group),
+                        list[Progress | None],
+                        MAX_PROGRESS_SILENCE_SECONDS,
+                    ),
                     PROGRESS_RETRY_SECONDS,
                     timeout_seconds=PROGRESS_TIMEOUT_SECONDS,
                 )
                 progress_by_id.update(zip((item.run_id for item in group), reply, strict=True))
 
-        await asyncio.gather(*map(count_group, groups.values()))
+        await asyncio.gather(*itertools.starmap(count_group, groups.items()))
         return [progress_by_id.get(selection.run_id) for selection in selections]
 
     async def read_roster(self, selection: Selection) -> bytes:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Callable, Iterable
 
 from forkline.context import NodeContext
@@ -67,9 +68,17 @@ class Dispatcher:
         return endpoints
 
     async def call_any(
-        self, stream: Stream, endpoints: list[Endpoint], request: Request, reply_type: type[R]
+        self,
+        stream: Stream,
+        endpoints: list[Endpoint],
+        request: Request,
+        reply_type: type[R],
+        max_silence_seconds: float = math.inf,
     ) -> tuple[Endpoint, R]:
-        """Return the first of `endpoints` to reply, and its reply."""
+        """Return the first of `endpoints` to reply, and its reply.
+
+        Fails once all that remain have answered no ping for `max_silence_seconds`.
+        """
         untried, failures = list(endpoints), []
         calls: dict[asyncio.Future[R], Endpoint] = {}
         while untried or calls:
@@ -91,6 +100,10 @@ class Dispatcher:
                     failures.append(str(error))
             for endpoint in calls.values():
                 self._monitor.probe_endpoint(endpoint)
+            silences = map(self._monitor.get_silence_seconds, calls.values())
+            if not untried and min(silences, default=0) > max_silence_seconds:
+                failures.append("the others answer no ping")
+                break
         raise UnavailableError(f"no node answered {type(request).__name__}: {'; '.join(failures)}")
 
     async def call_while_responsive(
