@@ -4,6 +4,7 @@ import contextlib
 import io
 import re
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,7 @@ from forkline.client import Client
 from forkline.documents import build_pooling_options
 from forkline.errors import (
     ConflictError,
+    CorruptDataError,
     InvalidRecordError,
     InvalidRequestError,
     RunIncompleteError,
@@ -30,7 +32,7 @@ from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import Comparison, Explanation, Result
-from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunInfo
+from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
 FILE_SUFFIXES = (
@@ -59,7 +61,7 @@ def is_file_argument(argument: str) -> bool:
     return is_record_file or not re.fullmatch(RUN_ID_PATTERN, argument)
 
 
-def get_run_arguments(run: RunInfo) -> dict[str, Any]:
+def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
     """Return the options of the method that `run` has, as keyword arguments of `pool`."""
     arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
     return {name: value for name, value in arguments.items() if value is not None}
@@ -96,12 +98,26 @@ def _require_sealed(run: RunInfo) -> RunInfo:
     return run
 
 
+def _describe_gap(result: Result, labels: dict[str, str]) -> str | None:
+    """Return what a sealed run lacks, as the predicate of a sentence."""
+    if result.lost_disks:
+        return f"may lack records from the lost disks of {', '.join(result.lost_disks)}"
+    if result.is_incomplete:
+        present_count = (result.expected_workers or 0) - count_missing_workers(result)
+        return f"was sealed with {present_count} of {result.expected_workers} workers"
+    return labels.get(GAP_LABEL) and f"is marked as partial ({labels[GAP_LABEL]})"
+
+
 class FileSource:
     """Files that are pooled in this process. Use it as a context manager."""
 
     def __init__(self, paths: Sequence[str | Path], options: ImportOptions) -> None:
         self.name = format_names(paths)
         self.files = FileSet(paths, options, print_notice)
+        self.gaps = self.files.gaps
+        self._configs: list[RunConfig] = []
+        for path in paths:
+            self._add_archive_description(path)
 
     def __enter__(self) -> "FileSource":
         return self
@@ -109,13 +125,13 @@ class FileSource:
     def __exit__(self, *_: object) -> None:
         self.files.__exit__()
 
-    def get_declared_arguments(self) -> dict[str, Any]:
-        """Return the options of the method that the logs declare."""
-        return self.files.get_pooling_arguments()
+    def list_declarations(self) -> list[dict[str, Any]]:
+        """Return the options of the method that the logs declare, and those of each archive."""
+        return [self.files.get_pooling_arguments(), *map(get_run_arguments, self._configs)]
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` for a failed or partial log, unless that is allowed."""
-        gaps = self.files.gaps
+        gaps = self.gaps
         if gaps and not allow_incomplete:
             others = f" (and {len(gaps) - 1:,} more gaps)" if len(gaps) > 1 else ""
             raise RunIncompleteError(
@@ -158,8 +174,25 @@ class FileSource:
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result`, marked as incomplete if a log is, or if a file is empty."""
-        is_incomplete = bool(self.files.gaps or self.files.empty_file_names)
+        is_incomplete = bool(self.gaps or self.files.empty_file_names)
         return msgspec.structs.replace(result, is_incomplete=is_incomplete)
+
+    def _add_archive_description(self, path: str | Path) -> None:
+        """If `path` is the archive of a run, adopt the run's options and its gap."""
+        from forkline.records.archive import read_description
+        from forkline.records.archive_description import decode_description
+
+        try:
+            description = (
+                decode_description(read_description(path)) if Path(path).is_file() else None
+            )
+        except CorruptDataError:
+            return  # Not an archive, or a damaged one, which reading its records reports.
+        if description is not None and description.content == "records":
+            self._configs.append(description.config)
+            result = msgspec.json.decode(description.result, type=Result | None)
+            if result and (gap := _describe_gap(result, description.config.labels)):
+                self.gaps.append(f"{path}: the run {gap}")
 
 
 class RunSource:
@@ -169,22 +202,16 @@ class RunSource:
         self.name, self.client, self.run = run.run_id, client, run
         self.result = client.get_result(run.run_id)
 
-    def get_declared_arguments(self) -> dict[str, Any]:
+    def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the run was created with."""
-        return get_run_arguments(self.run)
+        return [get_run_arguments(self.run)]
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise a `ConflictError` unless the run is sealed, with all of its workers and samples."""
         run, result = _require_sealed(self.run), self.result
         if not result.record_count:
             raise RunIncompleteError(f"run {self.name!r} has no records")
-        gap = run.labels.get(GAP_LABEL) and f"is marked as partial ({run.labels[GAP_LABEL]})"
-        if result.is_incomplete:
-            present_count = (run.expected_workers or 0) - count_missing_workers(result)
-            gap = f"was sealed with {present_count} of {run.expected_workers} workers"
-        if result.lost_disks:
-            gap = f"may lack records from the lost disks of {', '.join(result.lost_disks)}"
-        if gap and not allow_incomplete:
+        if (gap := _describe_gap(result, run.labels)) and not allow_incomplete:
             raise RunIncompleteError(
                 f"run {self.name!r} {gap}, which may bias it; "
                 "pass --allow-incomplete to decide on it anyway"
@@ -200,14 +227,10 @@ class RunSource:
             yield from parse_body(b"".join(lines))
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
-        """Return the run's own result, or pool it again if `arguments` differ from its options."""
-        if arguments == self.get_declared_arguments():
+        """Return the run's own result, or a new one if `arguments` differ from its options."""
+        if arguments == get_run_arguments(self.run):
             return self.result
-        from forkline.pooling.pool import pool_stored
-
-        options = build_pooling_options(**arguments)
-        result = pool_stored(self.iterate_records(), options.confidence, options.fixed_kinds)
-        return self.add_source_fields(result)
+        return self.client.get_result(self.name, **arguments)
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result` with the fields that only the run knows."""
@@ -230,8 +253,8 @@ Source = FileSource | RunSource
 def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[str, Any]:
     """Return the `given` options of the method, and for the others what the `sources` declare."""
     declared: dict[str, Any] = {}
-    for source in sources:
-        for name, value in source.get_declared_arguments().items():
+    for declaration in chain.from_iterable(item.list_declarations() for item in sources):
+        for name, value in declaration.items():
             first = declared.setdefault(name, value)
             if isinstance(first, dict) and isinstance(value, dict):  # ranges by metric
                 value, first = first | value, value | first
@@ -239,7 +262,7 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
             if first != value and name not in given:
                 option = "--" + name.replace("_", "-").removesuffix("s")
                 raise InvalidRequestError(
-                    f"the two sides have the {name} {first!r} and {value!r}; choose with {option}"
+                    f"the inputs have the {name} {first!r} and {value!r}; choose with {option}"
                 )
     # --metric may give a log's metric by another name, such as that of its scorer.
     log_metrics = {log.metric for log in _list_logs(sources)}
@@ -247,7 +270,9 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
 
 
 def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any]) -> Comparison:
-    """Return the difference between two sources."""
+    """Return the difference between two sources. Two runs are compared by their cluster."""
+    if isinstance(source_a, RunSource) and isinstance(source_b, RunSource):
+        return source_a.client.compare(source_a.name, source_b.name, **arguments)
     from forkline.pooling.comparison import compare_stored
 
     options = build_pooling_options(**arguments)

@@ -101,7 +101,7 @@ def _create_run(
     """Create a run that pools the files as `forkline pool` does."""
     from forkline.cli.sources import GAP_LABEL, MODEL_LABEL, get_run_arguments
 
-    logs, gaps = source.files.logs, source.files.gaps
+    logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
     labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
     labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
