@@ -1,5 +1,6 @@
 """The command tree."""
 
+import sys
 from collections.abc import Callable
 from typing import Annotated
 
@@ -17,7 +18,7 @@ from forkline.cli import (
     tokens,
     transfer,
 )
-from forkline.cli.options import expand_option_groups
+from forkline.cli.options import expand_option_groups, join_range_arguments
 from forkline.cli.reporting import run_command
 
 
@@ -97,4 +98,9 @@ def _declare_global_options(
 
 def main(arguments: list[str] | None = None) -> None:
     """Run the command line and exit."""
-    run_command(lambda: app(arguments, prog_name="forkline"))
+    run_command(
+        lambda: app(
+            join_range_arguments(sys.argv[1:] if arguments is None else arguments),
+            prog_name="forkline",
+        )
+    )
