@@ -10,6 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any, Self
 
 from forkline import Record
+from forkline.records.partial_format import PARTIAL_MAGIC, split_partial
 
 
 @dataclass
@@ -46,7 +47,10 @@ def reply_with_stream(*chunks: bytes, is_complete: bool = True) -> Handler:
 
 
 def acknowledge(request: ReceivedRequest) -> bytes:
-    records = [Record.from_dict(json.loads(line)) for line in request.body.splitlines()]
+    if request.body.startswith(PARTIAL_MAGIC):
+        records = [*map(Record.from_stored, split_partial(request.body))]
+    else:
+        records = [Record.from_dict(json.loads(line)) for line in request.body.splitlines()]
     return encode_reply(200, {"record_ids": [record.record_id for record in records]})
 
 

@@ -26,6 +26,8 @@ FIELDS = generate_records(1)[0]
         {"evidence": {"b", "a"}, "lineage": ("root",)},
         {"evidence": {"prompt": ("p",)}, "metadata": {"nested": {"list": [1, None]}, "flag": True}},
         {"worker_id": "line\nbreak \u2028", "metadata": {"attempt": 2, "ratio": 2.0}},
+        {"scores": {"a": True, "b": [1, 0.5], "c": {"cost": (2, 3)}}, "tags": {"a": {"k": "v"}}},
+        {"scores": {"a": np.float32(0.5), "b": np.array([1, 0])}, "estimate": None},
     ],
 )
 def test_encoding_preserves_the_record(changes):
@@ -46,6 +48,8 @@ def test_encoding_preserves_the_record(changes):
         ({"evidence": "one-id"}, "evidence"),
         ({"lineage": {"a", "b"}}, "lineage"),
         ({"worker_id": "\ud800"}, "worker_id"),
+        ({"scores": {"a": [1, math.nan]}}, r"scores\['a'\]\[1\].*nan"),
+        ({"scores": {7: 1}}, "a key of scores"),
         ({"estimat": 1.0}, "estimat"),
     ],
 )
@@ -95,6 +99,15 @@ def test_batches_are_concurrent_and_record_ids_keep_their_order(start_node, monk
     assert record_ids == [Record.from_dict(fields).record_id for fields in records]
     assert progress == sorted(progress)
     assert progress[-1] == 12
+
+
+def test_record_ids_keep_their_order_with_copies_and_mixed_forms(start_node):
+    mappings = generate_records(30)
+    records = [Record.from_dict(fields) for fields in mappings]
+    expected = [*records, *records[:5], *records[::-1]]
+    with Client(start_node(acknowledge).url, use_run_nodes=False) as client:
+        record_ids = client.submit_many("r1", [*expected[:40], mappings[-6], *expected[41:]])
+    assert record_ids == [record.record_id for record in expected]
 
 
 def test_slow_batches_are_sent_one_at_a_time(start_node, monkeypatch):

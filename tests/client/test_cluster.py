@@ -103,3 +103,12 @@ def test_tls_tokens_and_faults(start_cluster, tls_settings, run_id):
             sandbox.seal(run_id)
         assert_pools(operator.seal(run_id), RECORDS)
         assert len(list(operator.export_records(run_id))) == len(RECORDS)
+
+
+def test_refused_score_is_located_among_record_objects(cluster, run_id):
+    records = [Record(f"w{index}", scores={"a": 1, "b": 2 * (index == 13)}) for index in range(20)]
+    with Client(cluster.urls) as client:
+        client.create_run(run_id, score_range=(0, 1))
+        with pytest.raises(forkline.InvalidRecordError, match="score_range") as raised:
+            client.submit_many(run_id, records)
+    assert raised.value.details["index"] == 13

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import json
 import os
 import sys
 from contextlib import nullcontext
@@ -10,8 +11,7 @@ from forkline.cli.reporting import run_command
 from forkline.cli.text import format_count, print_json
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
-from forkline.errors import LimitExceededError
-from forkline.records.files import convert_to_utf8
+from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records.limits import MAX_BODY_SIZE
 
 
@@ -50,6 +50,8 @@ async def _submit_file(arguments: argparse.Namespace) -> None:
         timeout_seconds=arguments.timeout,
     ) as client:
         record_ids = sorted(set(await client.submit_batch(arguments.run_id, batch)))
+    if not record_ids:
+        raise InvalidRecordError(f"no records in {arguments.file}")
     if arguments.json:
         print_json({"run_id": arguments.run_id, "record_ids": record_ids})
     else:
@@ -64,4 +66,7 @@ def _read_body(path: str) -> bytes:
         raise LimitExceededError(
             f"{path} exceeds the limit of {MAX_BODY_SIZE} bytes; use `forkline runs submit`"
         )
-    return b"".join(convert_to_utf8(iter([content])))
+    try:  # Redirection in Windows PowerShell writes UTF-16.
+        return content.decode(json.detect_encoding(content)).encode()
+    except UnicodeError as error:
+        raise InvalidRecordError(f"{path} is not JSON text: {error}") from None

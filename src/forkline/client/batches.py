@@ -1,6 +1,7 @@
 """Records as request bodies of bounded size, and the window of those in flight to one run."""
 
 import asyncio
+import itertools
 import sys
 import time
 from collections import deque
@@ -12,18 +13,23 @@ import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
 from forkline.records import Record
+from forkline.records.encoding import deduplicate_records
+from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.records.validation import prefix_error
 from forkline.schema import NDJSON_TYPE
 
 RecordLike: TypeAlias = Record | Mapping[str, Any]
 
-MAX_BATCH_BYTES = 2**19
+MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
 DEFAULT_CONCURRENCY = 12
 # A batch that takes longer halves the window, so a slow uplink or a busy cluster does not push
 # batches past their deadline.
 TARGET_LATENCY_SECONDS = 1.0
 
 _Finite = Annotated[float, msgspec.Meta(ge=-sys.float_info.max, le=sys.float_info.max)]
+_Score: TypeAlias = bool | int | _Finite
+_Repeats: TypeAlias = _Score | list[_Score]
 
 
 class _PlainRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
@@ -39,7 +45,19 @@ class _PlainRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tru
     sample_count: int
     evidence: list[str] | dict[str, list[str]]
     lineage: list[str] = []
-    metadata: dict[str, str | int | _Finite | bool | None] | None = None
+    metadata: dict[str, str | _Score | None] | None = None
+
+
+class _PlainScoredRecord(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    worker_id: str
+    scores: dict[str, _Repeats | dict[str, _Repeats]]
+    tags: dict[str, dict[str, str]] | None = None
+    estimate: _Finite | None = None
+    precision: _Finite | None = None
+    sample_count: int | None = None
+    evidence: list[str] | dict[str, list[str]] | None = None
+    lineage: list[str] = []
+    metadata: dict[str, str | _Score | None] | None = None
 
 
 @dataclass(frozen=True)
@@ -49,6 +67,13 @@ class RequestBatch:
     body: bytes
     record_count: int | None  # None: the body has not been parsed
     content_type: str = NDJSON_TYPE
+    # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
+    body_indexes: list[int] | None = None
+
+    def restore_order(self, record_ids: list[str]) -> list[str]:
+        """Return the IDs of the caller's records, given those of the body's."""
+        indexes = self.body_indexes
+        return record_ids if indexes is None else [record_ids[index] for index in indexes]
 
 
 _ENCODER = msgspec.json.Encoder()
@@ -59,7 +84,8 @@ def encode_json(record: RecordLike) -> bytes:
     if not isinstance(record, Record):
         try:
             if _has_ordered_lineage(record):
-                return _ENCODER.encode(msgspec.convert(record, _PlainRecord))
+                plain_type = _PlainScoredRecord if "scores" in record else _PlainRecord
+                return _ENCODER.encode(msgspec.convert(record, plain_type))
         except (ValueError, TypeError, OverflowError):
             pass
         record = Record.from_dict(record)
@@ -77,11 +103,35 @@ def encode_batches(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
         raise InvalidRecordError(
             f"records must be an iterable of records, got one {type(records).__name__}"
         )
-    return join_lines(_encode_lines(records))
+    return _encode_groups(records)
 
 
-def _encode_lines(records: Iterable[RecordLike]) -> Iterator[bytes]:
-    for index, record in enumerate(records):
+def _encode_groups(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
+    """Send `Record` objects in the encoding that they hold, until the first mapping appears."""
+    items = enumerate(records)
+    first_mapping: list[tuple[int, RecordLike]] = []
+
+    def iterate_stored() -> Iterator[bytes]:
+        for index, record in items:
+            if not isinstance(record, Record):
+                first_mapping.append((index, record))
+                return
+            yield record.to_stored()
+
+    yield from map(build_partial_batch, group_by_size(iterate_stored(), MAX_BATCH_BYTES))
+    yield from join_lines(_encode_lines(itertools.chain(first_mapping, items)))
+
+
+def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
+    """Return an encoded Partial, which is half the size of JSON, and is sorted and distinct."""
+    distinct = deduplicate_records(stored_records)
+    indexes_by_id = {stored[:RECORD_ID_SIZE]: index for index, stored in enumerate(distinct)}
+    indexes = [indexes_by_id[stored[:RECORD_ID_SIZE]] for stored in stored_records]
+    return RequestBatch(encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes)
+
+
+def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
+    for index, record in items:
         try:
             yield encode_json(record)
         except InvalidRecordError as error:
@@ -122,8 +172,12 @@ def _locate_invalid_record(
             return _add_index(local_error, first_index + offset)
         except msgspec.DecodeError:
             break
-    index = first_index + error.details.get("index", 0)
-    return type(error)(f"batch that starts at record {first_index}: {error}", index=index)
+    offset = error.details.get("index", 0)
+    index = first_index + (batch.body_indexes.index(offset) if batch.body_indexes else offset)
+    return type(error)(
+        f"record {index}, in the batch that starts at record {first_index}: {error}",
+        **error.details | {"index": index},
+    )
 
 
 def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
@@ -199,10 +253,10 @@ class BatchWindow:
     async def _collect_oldest(self) -> None:
         batch, reply = self._window.popleft()
         try:
-            self._record_ids += await reply
+            self._record_ids += batch.restore_order(await reply)
         except RunSealedError as error:
             # The remaining records are still sent, so that every late record is stored.
-            self._record_ids += error.details["record_ids"]
+            self._record_ids += batch.restore_order(error.details["record_ids"])
             self._late_record_ids += error.late_record_ids
         except InvalidRecordError as error:
             raise _locate_invalid_record(error, batch, len(self._record_ids)) from None

@@ -11,6 +11,7 @@ from typing import cast
 import httptools
 
 MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slows the sender
+MAX_COPIED_BODY_BYTES = 2**16
 
 
 class HttpConnection(asyncio.Protocol):
@@ -45,7 +46,11 @@ class HttpConnection(asyncio.Protocol):
         self.status, self.headers, self._is_reply_complete = 0, {}, False
         if self._transport.is_closing():
             raise ConnectionError("the connection was closed")
-        self._transport.write(head + body)
+        if len(body) <= MAX_COPIED_BODY_BYTES:
+            self._transport.write(head + body)
+        else:
+            self._transport.write(head)
+            self._transport.write(memoryview(body))  # so that a partial send slices without a copy
 
     async def read_head(self, timeout_seconds: float) -> None:
         """Wait until `status` and `headers` are set."""
