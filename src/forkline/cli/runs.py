@@ -184,8 +184,8 @@ def watch_run(
     as_json: Annotated[bool, typer.Option("--json", help="Print results as JSON Lines.")] = False,
 ) -> None:
     """Show a run's progress until it is sealed, then print its result."""
+    from forkline.cli.progress_bar import show_progress
     from forkline.cli.result_views import summarize_result
-    from forkline.cli.terminal import show_progress
 
     started_at, digest = time.monotonic(), None
     with connection.open_client() as client:

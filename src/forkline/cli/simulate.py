@@ -101,7 +101,7 @@ def simulate_run(
     """Send a synthetic run to a cluster, seal it and check it."""
     import asyncio
 
-    from forkline.cli.terminal import show_progress
+    from forkline.cli.progress_bar import show_progress
     from forkline.client import AsyncClient
     from forkline.simulation.sandbox import SandboxJob
     from forkline.simulation.scenario import Scenario
@@ -145,7 +145,7 @@ def run_demo(
     import asyncio
     import tempfile
 
-    from forkline.cli.terminal import show_progress
+    from forkline.cli.progress_bar import show_progress
     from forkline.client import AsyncClient
     from forkline.node.local_cluster import LocalCluster
     from forkline.simulation import demo

@@ -11,8 +11,8 @@ from typing import Any
 import msgspec
 
 from forkline.cli.options import Connection, ImportSelection
+from forkline.cli.progress_bar import show_progress
 from forkline.cli.result_views import count_missing_workers
-from forkline.cli.terminal import show_progress
 from forkline.cli.text import print_notice
 from forkline.client import Client
 from forkline.documents import build_pooling_options

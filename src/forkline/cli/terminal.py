@@ -1,12 +1,10 @@
-"""Tables and progress bars. No string passes through Rich's markup parser."""
+"""Tables. No string passes through Rich's markup parser."""
 
-import contextlib
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from typing import TypeAlias
 
 from rich.console import Console, RenderableType
-from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 from rich.table import Table
 from rich.text import Text
 
@@ -53,21 +51,3 @@ def print_sections(*sections: RenderableType) -> None:
             console.print(build_text(section) if isinstance(section, str) else section)
     # Rich pads every row of a table to the same width.
     print("\n".join(line.rstrip() for line in capture.get().splitlines()), flush=True)
-
-
-@contextlib.contextmanager
-def show_progress(description: str, total: int | None = None) -> Iterator[Callable[[int], None]]:
-    """Show a bar on standard error if it is a terminal. Yields a setter of the record count."""
-    count_format = "{task.completed:,.0f}" + (f" of {total:,}" if total else "")
-    with Progress(
-        TextColumn("{task.description}", markup=False),
-        BarColumn(),
-        TextColumn(f"{count_format} records"),
-        TimeElapsedColumn(),
-        console=Console(stderr=True, markup=False, emoji=False, highlight=False),
-        disable=not sys.stderr.isatty(),
-        transient=True,
-        redirect_stdout=False,
-    ) as progress:
-        task = progress.add_task(escape_text(description), total=total)
-        yield lambda count: progress.update(task, completed=count)

@@ -58,9 +58,9 @@ def submit_files(
     as_json: JsonFlag = False,
 ) -> None:
     """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
+    from forkline.cli.progress_bar import show_progress
     from forkline.cli.sources import FileSource, get_run_arguments, resolve_arguments
     from forkline.cli.spool import spool_records
-    from forkline.cli.terminal import show_progress
 
     given = method.build_arguments()
     with connection.open_client() as client, contextlib.ExitStack() as stack:
