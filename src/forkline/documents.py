@@ -1,20 +1,24 @@
 """Validation of a run's configuration and other small request documents."""
 
+import contextlib
 import json
+import math
 import numbers
 import re
 import reprlib
 from collections.abc import Iterable, Mapping, Sequence
+from datetime import UTC, datetime
 from typing import TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.schema import MethodOptions, PoolingOptions, RunConfig, RunInfo
+from forkline.schema import MethodOptions, PoolingOptions, RunConfig, RunFilter, RunInfo
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
 _MAX_FIELD_DEPTH = 2  # a bound in `score_range` by metric
+_TIME_FIELDS = ("created_after", "created_before")
 _ERROR_LOCATION = re.compile(r"(?P<reason>.*) - at (?:`key` in )?`\$\.(?P<field>\w+)\S*`")
 
 
@@ -94,6 +98,32 @@ def resolve_pooling_options(
             )
         fields[name] = values[0]
     return build_pooling_options(**fields)
+
+
+def build_run_filter(**fields: object) -> RunFilter:
+    """Validate the filters of the run list. None selects a default.
+
+    A time is Unix seconds, or an ISO 8601 date or time as an object or as text. It is in UTC unless
+    it has an offset.
+    """
+    times = {name: _parse_time(name, fields.get(name)) for name in _TIME_FIELDS}
+    return convert_document(fields | times, RunFilter)
+
+
+def _parse_time(field: str, value: object) -> float | None:
+    if value is None:
+        return None
+    with contextlib.suppress(ValueError):
+        if re.match(r"\d{4}-|\d{8}(T|$)", str(value)):
+            time = datetime.fromisoformat(str(value))
+            return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
+        if math.isfinite(seconds := float(str(value))):
+            return seconds
+    raise InvalidRequestError(
+        f"invalid {field}={reprlib.repr(value)}: expected a date such as 2027-01-31, a time such "
+        "as 2027-01-31T08:00:00Z, or Unix seconds",
+        field=field,
+    )
 
 
 def _convert_value(value: object, depth: int = 0) -> object:

@@ -6,8 +6,11 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr
 
+from forkline.results import Interval
+
 EvidenceKind = Literal["test_case", "prompt", "observation", "base_model"]
 RunState = Literal["open", "sealing", "sealed", "deleted"]
+RunOrder = Literal["id", "newest"]
 
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
@@ -123,6 +126,8 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     received_count: int | None  # distinct records; this and the next two are None if unknown
     worker_count: int | None = None  # distinct workers
     missing_worker_count: int | None = None  # of `expected_workers`, by ID if there is a roster
+    estimate: float | None = None  # this and `interval` are of the sealed result
+    interval: Interval | None = None
     has_late_records: bool
     roster_digest: str | None = None  # None without a roster
     lost_disks: list[str] = []  # as in a result, but for the late records too
@@ -139,8 +144,25 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
         return self.expected_workers - self.missing_worker_count
 
 
+class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The body of `PATCH /v1/runs/{run_id}`."""
+
+    labels: dict[str, str | None] = {}  # null removes a label; one that is not named stays
+
+
+class RunFilter(msgspec.Struct, frozen=True, kw_only=True):
+    """Which runs to list, and their order. `forkline.documents.build_run_filter` validates one."""
+
+    state: RunState | None = None  # None: any but deleted
+    labels: dict[str, str] = {}  # a run must have them all
+    prefix: str = ""  # of the run ID
+    created_after: float | None = None  # Unix seconds, inclusive
+    created_before: float | None = None  # exclusive
+    order: RunOrder = "id"
+
+
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):
-    """Runs in run ID order. Pass `next_cursor` as `cursor` to continue."""
+    """Some of the runs that match a filter. Pass `next_cursor` as `cursor` to continue."""
 
     runs: list[RunInfo]
     next_cursor: str | None

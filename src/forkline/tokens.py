@@ -10,6 +10,7 @@ import hmac
 import json
 import math
 import re
+import time
 from dataclasses import dataclass
 from typing import Literal
 
@@ -42,7 +43,8 @@ class Claims:
     def check_expiry(self, now: float) -> None:
         """Raise `UnauthenticatedError` if the token has expired at Unix time `now`."""
         if self.expires_at is not None and now >= self.expires_at:
-            raise UnauthenticatedError(f"the token expired at Unix time {self.expires_at:.0f}")
+            expiry = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(max(self.expires_at, 0)))
+            raise UnauthenticatedError(f"the token expired at {expiry} UTC")
 
     def check_permission(self, permission: Permission, run_id: str | None) -> None:
         """Raise `ForbiddenError` unless the token has `permission` on `run_id` (None: all runs)."""

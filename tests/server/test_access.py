@@ -20,9 +20,10 @@ READ_RUN = {
     "compare_runs",
     "export_records",
     "export_late_records",
+    "count_late_records",
 }
 READ = READ_RUN | {"list_runs", "get_cluster", "get_metrics", "get_openapi"}
-OPERATE_RUN = READ_RUN | {"create_run", "submit_records", "seal_run"}
+OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run"}
 
 
 @pytest.fixture(scope="module")

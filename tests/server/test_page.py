@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 from statistics import NormalDist
 
 import httpx
@@ -14,6 +15,7 @@ from tests.server.harness import make_record
 
 SECRET = "0123456789abcdef0123456789abcdef"
 MARKUP = '<img src=x onerror="document.title=1"></td>'
+LONG_PREFIX = "tests/integration/" * 8
 BROWSER_ARGUMENTS = [
     "--disable-gpu",
     "--disable-quic",
@@ -83,8 +85,8 @@ def test_run_is_followed_from_empty_to_sealed_and_users_text_stays_text(cluster,
     call_api(cluster, "POST", f"{run_id}/records", [make_shared_record(i) for i in range(36)])
     expect(page.get_by_text("Provisional estimate")).to_be_visible()
     result = call_api(cluster, "POST", f"{run_id}/seal", {"allow_incomplete": True})
-    call_api(cluster, "POST", f"{run_id}/records", make_shared_record(99))
-    expect(get_card(page, "Late records (1)")).to_contain_text(f"{MARKUP}99")
+    call_api(cluster, "POST", f"{run_id}/records", [make_shared_record(i) for i in range(90, 120)])
+    expect(get_card(page, "Late records (30)")).to_contain_text(MARKUP)
     expect(page.get_by_text("Sealed with 36 of 40 expected workers")).to_be_visible()
 
     honest_bounds, honest_pixels = read_plotted_interval(page, "honest")
@@ -113,15 +115,48 @@ def test_extreme_runs_are_plotted(cluster, page, run_id):
         assert not re.search("NaN|Infinity|undefined|null|∞", page.locator("main").inner_html())
 
 
-def test_run_list_is_paged(cluster, page, run_id):
+def test_run_list_is_paged_newest_first_in_the_url(cluster, page, run_id):
     for index in range(26):
         call_api(cluster, "PUT", f"{run_id}-{index:02}")
     page.goto(cluster.urls[0])
     page.get_by_label("Run ID prefix").fill(run_id)
-    expect(page.locator("tbody a").first).to_have_text(f"{run_id}-00")
-    page.get_by_role("button", name="Next").click()
-    expect(page.locator("tbody a")).to_have_text([f"{run_id}-25"])
-    expect(page.get_by_role("button", name="Next")).to_be_disabled()
+    expect(page.locator("td.name").first).to_have_text(f"{run_id}-25")
+    page.get_by_role("link", name="Older").click()
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-00"])
+    page.reload()
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-00"])
+    expect(page.get_by_role("link", name="Older")).to_have_count(0)
+    page.get_by_role("link", name="Newer").click()
+    expect(page.locator("td.name")).to_have_count(25)
+
+
+def test_poll_keeps_focus_and_scroll_position(cluster, page, run_id):
+    page.set_viewport_size({"width": 800, "height": 800})
+    call_api(cluster, "PUT", f"{run_id}-1", {"expected_workers": 5})
+    page.goto(f"{cluster.urls[0]}/#/?prefix={run_id}")
+    link = page.get_by_role("link", name=f"{run_id}-1")
+    link.focus()
+    page.evaluate(
+        """document.querySelector("main").style.width = "300px";
+        document.querySelector(".scroll").scrollLeft = 40"""
+    )
+    call_api(cluster, "POST", f"{run_id}-1/records", make_record())
+    call_api(cluster, "PUT", f"{run_id}-2")
+    expect(page.locator("tbody tr").nth(1)).to_contain_text("1 / 5")
+    expect(link).to_be_focused()
+    assert page.evaluate("document.querySelector('.scroll').scrollLeft") == 40
+
+
+def test_malformed_url_is_explained(cluster, page):
+    for fragment, message in {
+        "/runs/%E0%A4%A": "No such page",
+        "/?label=novalue": "NAME=VALUE",
+        "/unknown/page": "No such page",
+        "/?from=yesterday": "invalid created_after",
+        "/runs/a b": "run_id must match",
+    }.items():
+        page.goto(f"{cluster.urls[0]}/#{fragment}")
+        expect(page.locator("body")).to_contain_text(message)
 
 
 def test_foreign_page_cannot_submit_to_a_node_without_secret(cluster, page, run_id):
@@ -151,13 +186,28 @@ def test_tokens_are_honoured_and_a_lost_node_is_shown(start_cluster, page):
     expect(page.get_by_role("alert")).to_contain_text("malformed")
     sign_in(create_token(SECRET, "submit", "r1"))
     expect(page.get_by_role("alert")).to_contain_text("lacks permission")
+    sign_in(create_token(SECRET, "read", "r1", expires_at=86_400))
+    expect(page.get_by_role("alert")).to_contain_text("expired at 1970-01-02 00:00:00 UTC")
+    page.goto(f"{cluster.urls[0]}/#/runs/r2")
     sign_in(create_token(SECRET, "read", "r1"))
+    expect(page.get_by_role("alert")).to_contain_text("valid only for run 'r1'")
+    assert page.url.endswith("#/runs/r2")
+    page.get_by_role("link", name="Open it").click()
     expect(page.get_by_role("heading", name="r1")).to_be_visible()
     page.get_by_role("link", name="Cluster").click()
     sign_in(create_token(SECRET, "read"))
     expect(page.get_by_text("3 of 3 nodes ready")).to_be_visible()
     cluster.kill_node(2)
     expect(page.locator("tr", has_text="node-2")).to_contain_text("unreachable")
+
+    cluster.nodes[0].send_signal(signal.SIGSTOP)
+    expect(page.get_by_role("alert")).to_contain_text("Stale")
+    expect(page.locator("main")).not_to_contain_text(re.compile("ready|healthy"))
+    other_node = page.get_by_role("alert").get_by_role("link", name=cluster.urls[1])
+    expect(other_node).to_have_attribute("href", f"{cluster.urls[1]}/#/cluster")
+    cluster.nodes[0].send_signal(signal.SIGCONT)
+    expect(page.get_by_role("alert")).to_be_hidden()
+    expect(page.get_by_text("2 of 3 nodes ready")).to_be_visible()
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
     expect(page.locator("main")).to_be_empty()

@@ -58,6 +58,7 @@ app.add_typer(
         explain=runs.explain_run,
         export=transfer.export_run,
         amend=amend.amend_run,
+        label=runs.edit_labels,
         delete=runs.delete_run,
     ),
     name="runs",

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from rich.console import RenderableType
 from rich.filesize import decimal as format_size
 
+from forkline.cli.result_views import NumberFormat
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.schema import ClusterStatus, NodeStatus, RunInfo
 
@@ -23,6 +24,7 @@ def render_runs(runs: Iterable[RunInfo]) -> RenderableType:
     rows = [
         (
             run.run_id,
+            _format_score(run),
             _describe_state(run),
             format_progress(run),
             _format_time(run.created_at),
@@ -30,7 +32,9 @@ def render_runs(runs: Iterable[RunInfo]) -> RenderableType:
         )
         for run in runs
     ]
-    return build_table(["Run", "State", "Workers>", "Created (UTC)", "Labels"], rows)
+    return build_table(
+        ["Run", "Sealed score", "State", "Workers>", "Created (UTC)", "Labels"], rows
+    )
 
 
 def render_run(run: RunInfo) -> RenderableType:
@@ -92,6 +96,13 @@ def _build_node_row(node: NodeStatus) -> list[Cell]:
 
 def _describe_state(run: RunInfo) -> str:
     return f"{run.state}, late records" if run.has_late_records else run.state
+
+
+def _format_score(run: RunInfo) -> str:
+    if run.estimate is None or run.interval is None:
+        return "-"
+    numbers = NumberFormat(run.interval)
+    return f"{numbers.format_value(run.estimate)} {numbers.format_interval(run.interval)}"
 
 
 def _format_labels(run: RunInfo) -> str:

@@ -30,6 +30,11 @@ MAX_TABLE_ROWS = 1000
 MAX_NAMED_WORKERS = 5
 
 
+class Order(StrEnum):
+    NEWEST = "newest"
+    ID = "id"
+
+
 class State(StrEnum):
     OPEN = "open"
     SEALING = "sealing"
@@ -100,19 +105,32 @@ def list_runs(
     connection: Connection,
     state: Annotated[State | None, typer.Option(help="List only runs in this state.")] = None,
     labels: Labels = None,
+    prefix: Annotated[str | None, typer.Option(help="List only run IDs that start so.")] = None,
+    since: Annotated[
+        str | None,
+        typer.Option(metavar="TIME", help="Created at or after this date or time (UTC)."),
+    ] = None,
+    before: Annotated[str | None, typer.Option(metavar="TIME", help="Created before it.")] = None,
+    order: Annotated[Order, typer.Option(help="Newest first, or by run ID.")] = Order.NEWEST,
     limit: Annotated[
         int | None, typer.Option(min=1, help=f"Default: {MAX_TABLE_ROWS}; all with --json.")
     ] = None,
     as_json: JsonFlag = False,
 ) -> None:
-    """List runs in run ID order, optionally only those with the given labels."""
+    """List the runs that match every filter, with the scores of the sealed ones."""
     from forkline.cli.cluster_views import render_runs
     from forkline.cli.terminal import print_sections
 
-    required = parse_assignments("--label", labels).items()
+    required = parse_assignments("--label", labels)
     with connection.open_client() as client:
-        all_runs = client.list_runs(state.value if state else None)
-        matches = (run for run in all_runs if required <= run.labels.items())
+        matches = client.list_runs(
+            state.value if state else None,
+            labels=required,
+            prefix=prefix,
+            created_after=since,
+            created_before=before,
+            order=order.value,
+        )
         runs = list(islice(matches, limit or (None if as_json else MAX_TABLE_ROWS)))
         if next(matches, None):
             print_notice(f"more runs match than these {len(runs):,}; raise --limit to list them")
@@ -234,6 +252,20 @@ def explain_run(
     with connection.open_client() as client:
         explanation = client.get_explanation(run_id, **method.build_arguments(where))
     print_explanation(explanation, as_json)
+
+
+def edit_labels(
+    run_id: RunId,
+    connection: Connection,
+    labels: Annotated[list[str] | None, typer.Argument(metavar="[NAME=VALUE]...")] = None,
+    remove: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Repeatable.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Set or remove labels of a run, which may be sealed."""
+    changes = dict.fromkeys(remove or ()) | parse_assignments("a label", labels)
+    with connection.open_client() as client:
+        run = client.edit_labels(run_id, changes)
+    print_outcome(f"Labels of {run_id}: {run.labels}", run, as_json)
 
 
 def delete_run(

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
+from datetime import date
 from typing import Self, TypedDict, TypeVar, Unpack
 from urllib.parse import quote
 
@@ -19,7 +20,7 @@ from forkline.client.batches import (
 from forkline.client.client_options import ClientArguments, ClientOptions, parse_urls
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
-from forkline.documents import convert_document
+from forkline.documents import build_run_filter, convert_document
 from forkline.errors import (
     ForklineError,
     InvalidRequestError,
@@ -34,7 +35,9 @@ from forkline.schema import (
     LossAcceptance,
     MissingWorkers,
     Roster,
+    RunEdit,
     RunInfo,
+    RunOrder,
     RunPage,
     RunRequest,
     RunState,
@@ -131,16 +134,50 @@ class AsyncClient:
             ApiRequest("GET", path, run_id=run_id, is_long=True), MissingWorkers
         )
 
-    async def list_runs(self, state: RunState | None = None) -> AsyncGenerator[RunInfo, None]:
-        """Yield the runs in run ID order, fetching pages as needed."""
+    async def list_runs(
+        self,
+        state: RunState | None = None,
+        *,
+        labels: Mapping[str, str] | None = None,
+        prefix: str | None = None,
+        created_after: date | str | float | None = None,
+        created_before: date | str | float | None = None,
+        order: RunOrder = "id",
+    ) -> AsyncGenerator[RunInfo, None]:
+        """Yield the runs that match every filter, fetching pages as needed.
+
+        Args:
+            state: The default is any state but deleted.
+            labels: A run must have them all.
+            prefix: The start of the run ID.
+            created_after: Inclusive. A date or time, in UTC if it has no offset, or Unix seconds.
+            created_before: Exclusive.
+            order: By run ID, or "newest" first.
+        """
+        run_filter = build_run_filter(
+            state=state,
+            labels=labels,
+            prefix=prefix,
+            created_after=created_after,
+            created_before=created_before,
+            order=order,
+        )
+        parameters = msgspec.structs.asdict(run_filter)
+        parameters["label"] = msgspec.json.encode(parameters.pop("labels")).decode()
         cursor = None
         while True:
-            path = "/v1/runs" + build_query(state=state, limit=RUNS_PER_PAGE, cursor=cursor)
+            path = "/v1/runs" + build_query(**parameters, limit=RUNS_PER_PAGE, cursor=cursor)
             page = await self._fetch(ApiRequest("GET", path), RunPage)
             for run in page.runs:
                 yield run
             if (cursor := page.next_cursor) is None:
                 return
+
+    async def edit_labels(self, run_id: str, labels: Mapping[str, str | None]) -> RunInfo:
+        """Set `labels` on a run, which may be sealed. None removes a label; the others stay."""
+        body = msgspec.json.encode(convert_document({"labels": labels}, RunEdit))
+        request = ApiRequest("PATCH", build_run_path(run_id), body, run_id=run_id)
+        return await self._fetch(request, RunInfo)
 
     async def delete_run(self, run_id: str) -> None:
         """Delete a run and its records permanently. Its ID cannot be used again."""

@@ -121,6 +121,7 @@ class Client:
     get_roster = _wrap_method(AsyncClient.get_roster)
     get_missing_workers = _wrap_method(AsyncClient.get_missing_workers)
     list_runs = _wrap_generator(AsyncClient.list_runs)
+    edit_labels = _wrap_method(AsyncClient.edit_labels)
     delete_run = _wrap_method(AsyncClient.delete_run)
     submit = _wrap_method(AsyncClient.submit)
     submit_batch = _wrap_method(AsyncClient.submit_batch)

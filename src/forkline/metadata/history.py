@@ -40,6 +40,7 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
         or (
             later.version >= earlier.version
             and later.pin_version >= earlier.pin_version
+            and later.label_version >= earlier.label_version
             and list_facts(later) >= list_facts(earlier)
         )
     )
@@ -92,8 +93,11 @@ def choose_run(
         chosen = next((run for run in candidates if list_facts(run) >= required_facts), None)
     if chosen is None:
         return None
+    labelled = max(candidates, key=lambda run: run.label_version)
     chosen = replace(
         chosen,
+        edited_labels=None if chosen.is_deleted else labelled.edited_labels,
+        label_version=labelled.label_version,
         version=max(run.version for run in candidates),
         pin_version=candidates[0].pin_version,
     )

@@ -102,8 +102,15 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     result: bytes | None = None  # the sealed reply, byte for byte
     version: int = 0  # `Registry` increases it at every commit
     pin_version: int = 0  # increases at every pin and unpin, so it is odd while the run is pinned
+    # `config` keeps the labels of the creation, so that repeating that request still succeeds.
+    edited_labels: dict[str, str] | None = None
+    label_version: int = 0  # increases at every edit
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
+
+    @property
+    def labels(self) -> dict[str, str]:
+        return self.config.labels if self.edited_labels is None else self.edited_labels
 
     @property
     def is_pinned(self) -> bool:

@@ -14,7 +14,7 @@ from forkline.documents import decode_document
 from forkline.errors import ForklineError, InvalidRequestError, OverloadedError, UnavailableError
 from forkline.records.roster import encode_roster
 from forkline.replication.reducers import Selection
-from forkline.schema import NDJSON_TYPE, LossAcceptance, RunConfig, RunRequest, RunState
+from forkline.schema import NDJSON_TYPE, LossAcceptance, RunConfig, RunEdit, RunRequest
 from forkline.server.limits import MAX_CONCURRENT_EXPORTS, SMALL_BODY_BYTES
 from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.responses import (
@@ -47,12 +47,6 @@ class Backend:
     roster_lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # one is decoded at a time
 
 
-class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    state: RunState | None = None
-    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
-    cursor: Annotated[str, Meta(max_length=256)] | None = None
-
-
 class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
 
@@ -61,6 +55,10 @@ class SealOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The body of `POST /v1/runs/{run_id}/seal`."""
 
     allow_incomplete: bool = False
+
+
+class RecordCount(msgspec.Struct, frozen=True):
+    record_count: int
 
 
 class Status(msgspec.Struct, frozen=True):
@@ -97,10 +95,17 @@ async def get_missing_workers(backend: Backend, request: Request, body: bytes) -
     return Response(await backend.runs.get_missing_workers(request.resource_id, limit))
 
 
+async def edit_run(backend: Backend, request: Request, body: bytes) -> Response:
+    """Set or remove labels of a run, which may be sealed."""
+    edit = decode_document(body, RunEdit)
+    return build_json_response(await backend.runs.edit_labels(request.resource_id, edit.labels))
+
+
 async def list_runs(backend: Backend, request: Request, body: bytes) -> Response:
-    """List one page of runs in run ID order."""
-    query: RunListQuery = request.query
-    return build_json_response(await backend.runs.list_runs(query.state, query.limit, query.cursor))
+    """List one page of the runs that match every filter, with the scores of the sealed ones."""
+    query = request.query
+    page = await backend.runs.list_runs(query.parse_filter(), query.limit, query.cursor)
+    return build_json_response(page)
 
 
 async def delete_run(backend: Backend, request: Request, body: bytes) -> Response:
@@ -150,6 +155,13 @@ async def export_records(backend: Backend, request: Request, body: bytes) -> Res
 async def export_late_records(backend: Backend, request: Request, body: bytes) -> Response:
     """Export the records that arrived after the seal, as NDJSON."""
     return await _start_export(backend, request, is_late=True)
+
+
+async def count_late_records(backend: Backend, request: Request, body: bytes) -> Response:
+    """Count the distinct records that arrived after the seal."""
+    return build_json_response(
+        RecordCount(await backend.runs.count_late_records(request.resource_id))
+    )
 
 
 async def get_cluster(backend: Backend, request: Request, body: bytes) -> Response:

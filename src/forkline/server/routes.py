@@ -11,6 +11,7 @@ from forkline.schema import (
     LossAcceptance,
     MissingWorkers,
     Roster,
+    RunEdit,
     RunInfo,
     RunPage,
     RunRequest,
@@ -18,7 +19,7 @@ from forkline.schema import (
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
-from forkline.server.pooling_query import PoolingQuery, ResultQuery
+from forkline.server.query_parameters import PoolingQuery, ResultQuery, RunListQuery
 from forkline.server.record_schema import RecordsBody
 from forkline.server.routing import Route
 
@@ -46,9 +47,11 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", f"{_RUN}/missing_workers", handlers.get_missing_workers, "read",
           query_type=handlers.MissingWorkersQuery, response_type=MissingWorkers,
           errors=(*_MISSING_RUN, errors.ConflictError)),
+    Route("PATCH", _RUN, handlers.edit_run, "operate",
+          body_type=RunEdit, response_type=RunInfo, errors=_MISSING_RUN),
     Route("DELETE", _RUN, handlers.delete_run, "admin", statuses=(204,), errors=_MISSING_RUN),
     Route("GET", "/v1/runs", handlers.list_runs, "read",
-          query_type=handlers.RunListQuery, response_type=RunPage),
+          query_type=RunListQuery, response_type=RunPage),
     Route("GET", f"{_RUN}/result", handlers.get_result, "read",
           query_type=ResultQuery, response_type=Result, errors=_MISSING_RUN),
     Route("POST", f"{_RUN}/seal", handlers.seal_run, "operate",
@@ -63,6 +66,8 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
           media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records", handlers.export_late_records, "read",
           media_type=NDJSON_TYPE, errors=_MISSING_RUN),
+    Route("GET", f"{_RUN}/late_records/count", handlers.count_late_records, "read",
+          response_type=handlers.RecordCount, errors=_MISSING_RUN),
     Route("GET", "/v1/cluster", handlers.get_cluster, "read", response_type=ClusterStatus),
     Route("PUT", f"{_NODE}/drain", handlers.drain_node, "admin",
           statuses=(204,), errors=(errors.NotFoundError, errors.ConflictError)),

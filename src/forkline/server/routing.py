@@ -85,16 +85,16 @@ def match_route(
 def parse_query(query: str, query_type: type[msgspec.Struct]) -> Any:
     """Return `query` as a `query_type`. A parameter with an empty value counts as absent.
 
-    Only `where` can be repeated; of any other parameter, the last value counts.
+    `where` and `label` can be repeated; of any other parameter, the last value counts.
     """
     if not query:
         return query_type()
     pairs = parse_qsl(query)
     parameters: dict[str, object] = dict(pairs)
     for name, value in dict(pairs).items():
-        if name == "cursor":  # a run ID can hold "+", but no space
+        if name in ("cursor", "prefix"):  # a run ID can hold "+", but no space
             parameters[name] = value.replace(" ", "+")
-        elif name == "where":
+        elif name in ("where", "label"):
             parameters[name] = [item for key, item in pairs if key == name]
     try:
         return msgspec.convert(parameters, query_type, strict=False)

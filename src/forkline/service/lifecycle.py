@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
+from forkline.documents import convert_document
 from forkline.errors import (
     LimitExceededError,
     RunDeletedError,
@@ -116,6 +117,20 @@ class Lifecycle:
 
         require_live(await self.runs.modify_run(run_id, change_pin))
 
+    async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> Run:
+        """Set the labels in `changes`, and remove those whose value is None."""
+
+        def apply_changes(run: Run) -> Run:
+            labels = {
+                name: value for name, value in (run.labels | changes).items() if value is not None
+            }
+            if labels == run.labels:
+                return run
+            convert_document({"labels": labels}, RunConfig)
+            return replace(run, edited_labels=labels, label_version=run.label_version + 1)
+
+        return require_live(await self.runs.modify_run(run_id, apply_changes))
+
     async def delete_run(self, run_id: str, *, pin_version: int | None = None) -> None:
         """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
 
@@ -126,7 +141,7 @@ class Lifecycle:
             if pin_version not in (None, run.pin_version):
                 return run
             streams = tuple(replace(stream, manifest=None) for stream in run.streams)
-            run = replace(run, config=RunConfig(), result=None, streams=streams)
+            run = replace(run, config=RunConfig(), edited_labels=None, result=None, streams=streams)
             return replace(run, is_deleted=True, is_unconfirmed=True)
 
         run = await self.runs.modify_run(run_id, erase_run)

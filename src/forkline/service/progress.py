@@ -9,9 +9,15 @@ from forkline.context import NodeContext
 from forkline.metadata.model import Run
 from forkline.replication.messages import Survey, SurveyItem, SurveyReply
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
+from forkline.results import Interval
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunInfo
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS
+
+
+class _Score(msgspec.Struct):
+    estimate: float | None = None
+    interval: Interval | None = None
 
 
 async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run]) -> list[RunInfo]:
@@ -33,10 +39,11 @@ async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run
 
 
 def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> RunInfo:
+    score = msgspec.json.decode(run.result or b"{}", type=_Score)
     return RunInfo(
         run_id=run.run_id,
         state=run.state,
-        **msgspec.structs.asdict(run.config),
+        **msgspec.structs.asdict(msgspec.structs.replace(run.config, labels=run.labels)),
         created_at=run.created_at,
         sealed_at=run.sealed_at,
         nodes=list(run.streams[0].replicas),
@@ -44,6 +51,8 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         received_count=progress.record_count if progress else run.record_count,
         worker_count=progress.worker_count if progress else None,
         missing_worker_count=progress.count_missing_workers(run.config) if progress else None,
+        estimate=score.estimate,
+        interval=score.interval,
         has_late_records=bool(run.late_streams),
         lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
     )

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import aclosing, asynccontextmanager
+from contextlib import asynccontextmanager
 from types import MappingProxyType
 from typing import TypeVar
 
@@ -18,11 +18,19 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
-from forkline.schema import AcceptedLosses, LossAcceptance, RunConfig, RunInfo, RunPage, RunState
+from forkline.schema import (
+    AcceptedLosses,
+    LossAcceptance,
+    RunConfig,
+    RunFilter,
+    RunInfo,
+    RunPage,
+)
 from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_runs
 from forkline.service.roster import RosterWriter, require_stored_roster
+from forkline.service.run_listing import find_runs
 from forkline.service.submissions import Submissions, build_score_policy
 
 T = TypeVar("T")
@@ -67,14 +75,26 @@ class RunService:
         [info] = await describe_runs(self._context, self._reducers, [run])
         return info
 
-    async def list_runs(self, state: RunState | None, limit: int, cursor: str | None) -> RunPage:
-        """List runs in `state`, or all that are not deleted."""
-        runs = await self._retry(lambda: self._find_runs(state, limit + 1, cursor or ""))
-        await self._retry(self._lifecycle.runs.audit.require_any)
-        return RunPage(
-            runs=await describe_runs(self._context, self._reducers, runs[:limit]),
-            next_cursor=runs[limit - 1].run_id if len(runs) > limit else None,
+    async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
+        registry = self._context.registry
+        runs, next_cursor = await self._retry(
+            lambda: find_runs(registry, run_filter, limit, cursor)
         )
+        descriptions = await describe_runs(self._context, self._reducers, runs)
+        return RunPage(runs=descriptions, next_cursor=next_cursor)
+
+    async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> RunInfo:
+        run = await self._retry(lambda: self._lifecycle.edit_labels(run_id, changes))
+        [info] = await describe_runs(self._context, self._reducers, [run])
+        return info
+
+    async def count_late_records(self, run_id: str) -> int:
+        async def count_records() -> int:
+            selections = await self._select_export(run_id, late=True)
+            counts = [await self._reducers.count_records(selection) for selection in selections]
+            return sum(count.record_count for count in counts)
+
+        return await self._retry(count_records)
 
     async def get_score_policy(self, run_id: str) -> ScorePolicy:
         run = self._submissions.open_runs.get(run_id)
@@ -158,20 +178,6 @@ class RunService:
             settings.request_timeout_seconds,
             timeout_seconds=settings.reduce_timeout_seconds,
         )
-
-    async def _find_runs(self, state: RunState | None, limit: int, after: str) -> list[Run]:
-        registry = self._context.registry
-        if state in ("open", "sealing"):
-            active_runs, _ = await registry.list_active_runs()
-            return [run for run in active_runs if run.state == state and run.run_id > after][:limit]
-        runs = []
-        async with aclosing(registry.iterate_runs(after)) as all_runs:
-            async for run in all_runs:
-                if run.state == state or (state is None and not run.is_deleted):
-                    runs.append(run)
-                if len(runs) == limit:
-                    break
-        return runs
 
     @asynccontextmanager
     async def _select_records(self, run_id: str) -> AsyncIterator[tuple[Run, Selection]]:

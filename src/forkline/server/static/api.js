@@ -1,6 +1,11 @@
 // Requests to the node that served the page. The page only reads.
 
 const TOKEN_KEY = "forkline.token";
+const REQUEST_TIMEOUT_MS = 15000;
+export const REDUCE_TIMEOUT_MS = 130000;
+
+// Of every node that a reply has named. The page links to them when its own node stops answering.
+export const nodeUrls = new Set();
 
 export class ApiError extends Error {
   constructor(status, detail) {
@@ -13,7 +18,6 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 export const getRunPath = (runId) => `v1/runs/${encodeURIComponent(runId)}`;
-export const getRunLink = (runId) => `#/runs/${encodeURIComponent(runId)}`;
 
 /** Returns the only run that the token is valid for, or null. Only the node verifies claims. */
 export function getTokenRunId() {
@@ -25,22 +29,34 @@ export function getTokenRunId() {
   }
 }
 
-export async function fetchResponse(path, signal) {
+async function fetchResponse(path, signal, timeoutMs) {
   // Encoding leaves a valid token as it is, and keeps a mistyped one a valid header value.
   const headers = getToken() ? { Authorization: `Bearer ${encodeURIComponent(getToken())}` } : {};
+  signal = AbortSignal.any([signal, AbortSignal.timeout(timeoutMs)]);
   const response = await fetch(path, { headers, signal });
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: `HTTP ${response.status}` }));
   throw new ApiError(response.status, problem.detail);
 }
 
-export async function fetchJson(path, signal) {
-  return (await fetchResponse(path, signal)).json();
+export async function fetchJson(path, signal, timeoutMs = REQUEST_TIMEOUT_MS) {
+  return (await fetchResponse(path, signal, timeoutMs)).json();
+}
+
+export function rememberNodes(urls) {
+  for (const url of urls) if (/^https?:\/\//.test(url)) nodeUrls.add(url);
+}
+
+export async function fetchCluster(signal) {
+  const cluster = await fetchJson("v1/cluster", signal);
+  nodeUrls.clear();
+  rememberNodes(cluster.nodes.map((node) => node.url));
+  return cluster;
 }
 
 /** Returns the first `maxCount` documents of an NDJSON export, without reading the rest. */
 export async function fetchFirstLines(path, maxCount, signal) {
-  const response = await fetchResponse(path, signal);
+  const response = await fetchResponse(path, signal, REDUCE_TIMEOUT_MS);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   const lines = [];
   let partialLine = "";

@@ -1,65 +1,123 @@
-// Routing, polling and sign-in. A view is {title, element, refresh(signal)}.
+// Routing, polling and sign-in. A view is {title, element, refresh(signal), markStale?()}.
 
-import { ApiError, clearToken, getRunLink, getToken, getTokenRunId, setToken } from "./api.js";
+import {
+  ApiError,
+  clearToken,
+  fetchCluster,
+  getToken,
+  getTokenRunId,
+  nodeUrls,
+  setToken,
+} from "./api.js";
 import { createClusterView } from "./cluster_view.js";
-import { createRunListView } from "./run_list_view.js";
+import { createComparisonView } from "./comparison_view.js";
+import { createCard, createElement, createRegion } from "./dom.js";
+import { getRunLink, parseRoute } from "./routes.js";
+import { createRunListView, createTrendView } from "./run_list_view.js";
 import { createRunView } from "./run_view.js";
 
-const MIN_POLL_DELAY_MS = 2000;
-// A provisional explanation costs a reduce, so a tab keeps the cluster busy 1/5 of the time at most.
-const POLL_DELAY_FACTOR = 4;
+const POLL_DELAY_MS = 2000;
+// What the page shows counts as stale once a refresh has taken this long.
+const STALE_AFTER_MS = 3000;
 
 const main = document.querySelector("main");
 const errorBanner = document.getElementById("error");
 const signInForm = document.getElementById("sign-in");
 const signOutButton = document.getElementById("sign-out");
 const tokenInput = document.getElementById("token");
+const errorRegion = createRegion((...content) => createElement("div", {}, content));
+errorBanner.append(errorRegion.element);
 let polling = new AbortController();
 
 function createView() {
-  const [, section, name] = location.hash.split("/");
-  if (section === "cluster") return createClusterView();
-  if (section === "runs" && name) return createRunView(decodeURIComponent(name));
-  return createRunListView(startPolling);
+  try {
+    const { section, name, parameters } = parseRoute();
+    if (section === "runs" && name) return createRunView(name, parameters);
+    const create = new Map([
+      ["", createRunListView],
+      ["runs", createRunListView],
+      ["trend", createTrendView],
+      ["compare", createComparisonView],
+      ["cluster", createClusterView],
+    ]).get(section);
+    if (create && !name) return create(parameters, startPolling);
+  } catch (error) {
+    if (!(error instanceof URIError)) throw error;
+  }
+  const link = createElement("a", { href: "#/" }, "Show all runs");
+  const element = createCard("No such page", `${location.hash} names no page.`, link);
+  return { title: "No such page", element, refresh: async () => {} };
 }
 
 function showRoute() {
-  const isCluster = location.hash === "#/cluster";
-  document.getElementById("cluster-link").ariaCurrent = isCluster ? "page" : null;
-  document.getElementById("runs-link").ariaCurrent = isCluster ? null : "page";
+  const links = [...document.querySelectorAll("nav a")];
+  const current = links.findLast((link) => location.hash.startsWith(link.hash)) ?? links[0];
+  for (const link of links) link.ariaCurrent = link === current ? "page" : null;
   signOutButton.hidden = !getToken();
   signInForm.hidden = true;
-  errorBanner.hidden = true;
+  clearError();
   const view = createView();
   document.title = `${view.title} · Forkline`;
   main.replaceChildren(view.element);
   startPolling(view);
+  // A token for one run may not list the nodes. That run's description names some.
+  if (nodeUrls.size === 0) fetchCluster(polling.signal).catch(() => {});
 }
 
 async function startPolling(view) {
   polling.abort();
   polling = new AbortController();
   const { signal } = polling;
+  let updatedAt = null;
   while (!signal.aborted) {
-    const startTime = performance.now();
+    const showStale = (cause) => signal.aborted || showStaleView(view, cause, updatedAt);
+    const timer = setTimeout(showStale, STALE_AFTER_MS, "The node has not answered yet.");
     try {
       await view.refresh(signal);
-      errorBanner.hidden = true;
+      updatedAt = new Date();
+      if (!signal.aborted) clearError();
     } catch (error) {
-      if (!signal.aborted) showError(error);
+      if (error instanceof ApiError && error.status < 500 && error.status !== 429) {
+        if (!signal.aborted) showRefusal(error);
+      } else {
+        showStale(`The last request failed: ${error.message}.`);
+      }
     }
-    const delay = Math.max(MIN_POLL_DELAY_MS, POLL_DELAY_FACTOR * (performance.now() - startTime));
+    clearTimeout(timer);
     // A hidden tab gets no animation frame, and so does not poll.
-    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), delay));
+    await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), POLL_DELAY_MS));
   }
 }
 
-function showError(error) {
-  const status = error instanceof ApiError ? error.status : null;
-  errorBanner.textContent = status ? error.message : `The page is not updating: ${error.message}`;
+function clearError() {
+  errorBanner.hidden = true;
+  main.classList.remove("stale");
+}
+
+function showError(...content) {
+  errorRegion.update(content);
+  errorBanner.hidden = false;
+}
+
+function showStaleView(view, cause, updatedAt) {
+  const links = [...nodeUrls]
+    .filter((url) => url !== location.origin)
+    .map((url) => [" ", createElement("a", { href: `${url}/${location.hash}` }, url)]);
+  showError(
+    updatedAt && `Stale: this page was last updated at ${updatedAt.toLocaleTimeString()}. `,
+    cause,
+    links.length > 0 && [" Open it on another node:", links],
+  );
+  main.classList.add("stale");
+  view.markStale?.();
+}
+
+function showRefusal({ status, message }) {
+  const runId = status === 403 && getTokenRunId();
+  showError(message, runId && [" ", createElement("a", { href: getRunLink(runId) }, "Open it")]);
   errorBanner.hidden = status === 401 && !getToken();
-  // Polling continues after a 404, because a run may be opened before it is created.
-  if ([401, 403, 410, 422].includes(status)) {
+  // Polling continues otherwise: a run may be opened before it is created, or a filter corrected.
+  if ([401, 403, 410].includes(status)) {
     main.replaceChildren();
     polling.abort();
   }
@@ -73,7 +131,9 @@ signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(tokenInput.value.trim().replace(/^Bearer /i, ""));
   tokenInput.value = "";
-  if (getTokenRunId()) history.replaceState(null, "", getRunLink(getTokenRunId()));
+  // A token for one run opens that run, unless the URL asks for something in particular.
+  if (getTokenRunId() && ["", "#/"].includes(location.hash))
+    history.replaceState(null, "", getRunLink(getTokenRunId()));
   showRoute();
 });
 signOutButton.addEventListener("click", () => {

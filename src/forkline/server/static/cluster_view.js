@@ -1,5 +1,12 @@
-import { fetchJson } from "./api.js";
-import { createBadge, createCard, createElement, createRegion, createTable } from "./dom.js";
+import { fetchCluster } from "./api.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createRegion,
+  createTable,
+  createWarning,
+} from "./dom.js";
 import { MISSING, formatBytes, formatCount } from "./format.js";
 
 function createReplicaColumn(heading, field, format = formatCount) {
@@ -25,24 +32,39 @@ const COLUMNS = [
   createReplicaColumn("Checksum failures", "corruption_count"),
 ];
 
-function renderCluster(cluster) {
+const renderNodes = (nodes) => createTable(COLUMNS, nodes, (node) => node.name);
+
+function renderCluster(cluster, isStale) {
+  if (isStale) {
+    const nodes = cluster.nodes.map((node) => ({ ...node, state: "unknown" }));
+    return [
+      createElement("h1", {}, "Cluster", createBadge("unknown")),
+      createCard("Nodes", "As of the last update.", renderNodes(nodes)),
+    ];
+  }
   const readyCount = cluster.nodes.filter((node) => node.state === "ready").length;
-  const isHealthy = readyCount === cluster.nodes.length && cluster.is_metadata_available;
+  const isHealthy = cluster.problems.length === 0 && cluster.is_metadata_available;
   const metadata = cluster.is_metadata_available
     ? "The metadata store is available."
     : "The metadata store is unavailable, so runs cannot be created or sealed.";
   return [
     createElement("h1", {}, "Cluster", createBadge(isHealthy ? "healthy" : "degraded")),
+    cluster.problems.map((text) => createWarning(text)),
     createCard(
-      `${readyCount} of ${cluster.nodes.length} nodes ready`,
-      `Each run is stored on ${cluster.replication_factor} nodes. ${metadata}`,
-      createTable(COLUMNS, cluster.nodes),
+      "Nodes",
+      `${readyCount} of ${cluster.nodes.length} nodes ready. Each run is stored on ${cluster.replication_factor} nodes. ${metadata}`,
+      renderNodes(cluster.nodes),
     ),
   ];
 }
 
 export function createClusterView() {
   const region = createRegion(renderCluster);
-  const refresh = async (signal) => region.update(await fetchJson("v1/cluster", signal));
-  return { title: "Cluster", element: region.element, refresh };
+  let cluster = null;
+  async function refresh(signal) {
+    cluster = await fetchCluster(signal);
+    region.update(cluster, false);
+  }
+  const markStale = () => cluster && region.update(cluster, true);
+  return { title: "Cluster", element: region.element, refresh, markStale };
 }

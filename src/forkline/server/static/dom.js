@@ -5,9 +5,9 @@ const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") element.addEventListener(name, value);
-    else element.setAttribute(name, value);
+    else if (value !== null) element.setAttribute(name, value);
   }
-  element.append(...children.flat().filter((child) => child !== null && child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
   return element;
 }
 
@@ -21,62 +21,116 @@ export function createSvgElement(tag, attributes = {}, ...children) {
 }
 
 export function createCard(title, note, ...children) {
-  const noteElement = note ? createNote(note) : null;
+  // The numbers in a title change while the card stays the same.
+  const attributes = { class: "card", "data-key": title.replace(/[\d,.]+/g, "") };
   const heading = createElement("h2", {}, title);
-  return createElement("section", { class: "card" }, heading, noteElement, ...children);
+  return createElement("section", attributes, heading, note && createNote(note), children);
 }
 
-export function createNote(text) {
-  return createElement("p", { class: "note" }, text);
+export function createColumns(key, ...cards) {
+  return createElement("div", { class: "columns", "data-key": key }, cards);
+}
+
+export function createNote(...content) {
+  return createElement("p", { class: "note" }, content);
+}
+
+export function createWarning(...content) {
+  return createElement("p", { class: "warning" }, content);
 }
 
 export function createBadge(state) {
   return createElement("span", { class: `badge ${state}` }, state.replaceAll("_", " "));
 }
 
-/** Returns an identifier that is cut to its column's width, with the whole text as a tooltip. */
+/** Returns an identifier. It wraps rather than being cut, so that two never look the same. */
 export function createIdentifier(text) {
-  return createElement("bdi", { class: "identifier", title: text }, text);
-}
-
-export function createLabels(labels) {
-  return Object.entries(labels).map(([name, value]) =>
-    createElement("bdi", { class: "label", title: `${name}=${value}` }, `${name}=${value}`),
-  );
+  return createElement("bdi", { class: "identifier" }, text);
 }
 
 export function createBar(fraction) {
   return createElement("progress", { max: 1, value: Math.min(1, fraction) });
 }
 
-/** Returns a table. Each column is [heading, function from item to content, optional class]. */
-export function createTable(columns, items) {
-  const createRow = (tag, getContent) =>
+/** Returns a row of figures. Each is [name, value, detail]. */
+export function createStatistics(...figures) {
+  const createFigure = ([name, value, detail]) =>
     createElement(
-      "tr",
-      {},
-      columns.map((column) => createElement(tag, { class: column[2] ?? "" }, getContent(column))),
+      "div",
+      { class: "card" },
+      createElement("dt", {}, name),
+      createElement("dd", {}, value, createElement("small", {}, detail)),
     );
-  const head = createElement(
-    "thead",
-    {},
-    createRow("th", (column) => column[0]),
-  );
-  const rows = items.map((item) => createRow("td", (column) => column[1](item)));
-  const table = createElement("table", {}, head, createElement("tbody", {}, rows));
-  return createElement("div", { class: "scroll" }, table);
+  return createElement("dl", { class: "statistics" }, figures.filter(Boolean).map(createFigure));
 }
 
-/** Returns a container that renders only when its data changes, so a poll keeps any selection. */
+/**
+ * Returns a table. Each column is [heading, function from item to content, optional class].
+ * `getKey` identifies an item across updates. On a narrow screen, each row is a list of its cells.
+ */
+export function createTable(columns, items, getKey = () => null) {
+  const headings = columns.map(([heading, , name]) =>
+    createElement("th", { class: name ?? null }, heading),
+  );
+  const createRow = (item) =>
+    createElement(
+      "tr",
+      { "data-key": getKey(item) },
+      columns.map(([heading, getContent, name]) =>
+        createElement("td", { class: name ?? null, "data-heading": heading }, getContent(item)),
+      ),
+    );
+  const head = createElement("thead", {}, createElement("tr", {}, headings));
+  const table = createElement("table", {}, head, createElement("tbody", {}, items.map(createRow)));
+  return createElement("div", { class: "scroll", "data-key": "table" }, table);
+}
+
+const getKey = (node) => node.dataset?.key;
+
+function patchNode(node, model) {
+  if (node.nodeType === Node.TEXT_NODE) {
+    if (node.data !== model.data) node.data = model.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) {
+    if (!model.hasAttribute(name)) node.removeAttribute(name);
+  }
+  for (const { name, value } of model.attributes) {
+    if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  }
+  patchChildren(node, model);
+}
+
+/** Gives `parent` the children of `model`. A node that stays is neither replaced nor moved. */
+function patchChildren(parent, model) {
+  let next = parent.firstChild;
+  const removeUntil = (end) => {
+    while (next !== end) {
+      const removed = next;
+      next = next.nextSibling;
+      removed.remove();
+    }
+  };
+  for (const child of [...model.childNodes]) {
+    let match = next;
+    while (getKey(child) && match && getKey(match) !== getKey(child)) match = match.nextSibling;
+    if (match?.nodeName === child.nodeName && getKey(match) === getKey(child)) {
+      removeUntil(match);
+      patchNode(match, child);
+      next = match.nextSibling;
+    } else {
+      parent.insertBefore(child, next);
+    }
+  }
+  removeUntil(null);
+}
+
+/**
+ * Returns a container whose `update` changes only what differs from the last render, so that a poll
+ * keeps the focus, the scroll positions and any selection. `render` must attach no listener.
+ */
 export function createRegion(render) {
   const element = createElement("div", { class: "region" });
-  let renderedData = null;
-  function update(...data) {
-    const serialized = JSON.stringify(data);
-    if (serialized === renderedData) return;
-    element.replaceChildren();
-    fillElement(element, {}, [render(...data)]);
-    renderedData = serialized;
-  }
+  const update = (...data) => patchChildren(element, createElement("div", {}, render(...data)));
   return { element, update };
 }

@@ -3,22 +3,27 @@
 import {
   createBar,
   createCard,
+  createColumns,
   createElement,
   createIdentifier,
   createNote,
+  createStatistics,
   createTable,
+  createWarning,
 } from "./dom.js";
 import {
   MISSING,
   formatAtResolution,
   formatConfidence,
   formatCount,
+  formatEstimate,
   formatInterval,
   formatPercent,
   formatSignificant,
   getResolution,
 } from "./format.js";
-import { computeCriticalValue, renderIntervalPlot } from "./interval_plot.js";
+import { computeCriticalValue, renderIntervalPlot } from "./plots.js";
+import { renderMetrics, renderPassRates, renderSlices } from "./scores.js";
 
 const MAX_PLOTTED_BRANCHES = 30;
 const MAX_TABLE_ROWS = 8;
@@ -30,40 +35,60 @@ const VARIANCE_SOURCES = {
   fork_effects: "Fork effects",
 };
 
-function renderStatistic(name, value, detail) {
-  const children = [
-    createElement("dt", {}, name),
-    createElement("dd", {}, value, createElement("small", {}, detail)),
-  ];
-  return createElement("div", { class: "card" }, children);
+const WARNINGS = {
+  unknown_spread: "All scores are equal, so the width is not measured. Declare a score_range.",
+  shared_private_difference:
+    "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
+  missing_cluster_tag: "Some tests lack the tag of cluster_by, and count as independent.",
+  missing_metric: "No record has this metric.",
+};
+
+function listWarnings(result) {
+  const missingCount = result.missing_worker_count ?? result.expected_workers - result.worker_count;
+  const [reported, expected] = [
+    result.expected_workers - missingCount,
+    result.expected_workers,
+  ].map(formatCount);
+  return [
+    result.state === "sealed" &&
+      result.is_incomplete &&
+      `Sealed with ${reported} of ${expected} expected workers. Missing workers can bias the estimate.`,
+    result.unscored_record_count > 0 &&
+      result.unscored_record_count < result.record_count &&
+      `${formatCount(result.unscored_record_count)} records have no per-test scores, so all are pooled as means.`,
+    result.lost_disks?.length > 0 &&
+      `An operator accepted the loss of the disks of ${result.lost_disks.join(", ")}. Acknowledged records may be missing.`,
+    result.tag_conflict_count > 0 &&
+      `The records disagree on ${formatCount(result.tag_conflict_count)} tags.`,
+    ...(result.warnings ?? []).map((name) => WARNINGS[name] ?? name),
+  ].filter(Boolean);
 }
 
 function renderSummary(result) {
   const { interval, disagreement } = result;
   const factor = result.limiting_factor.replaceAll("_", " ");
-  return createElement(
-    "dl",
-    { class: "statistics" },
-    renderStatistic(
-      result.state === "sealed" ? "Estimate" : "Provisional estimate",
-      formatAtResolution(result.estimate, getResolution(interval)),
+  const metric = Object.keys(result.metrics ?? {}).length > 1 ? ` of ${result.metric}` : "";
+  return createStatistics(
+    [
+      `${result.state === "sealed" ? "Estimate" : "Provisional estimate"}${metric}`,
+      formatEstimate(result),
       `${formatConfidence(interval.confidence)} interval ${formatInterval(interval)}`,
-    ),
-    renderStatistic(
+    ],
+    [
       "Effective workers",
       formatSignificant(result.effective_workers),
       `of ${formatCount(result.worker_count)} workers, ${formatCount(result.reexecuted_worker_count)} re-executed`,
-    ),
-    renderStatistic(
+    ],
+    [
       "Width limited by",
       factor[0].toUpperCase() + factor.slice(1),
-      `${formatCount(result.distinct_evidence.count)} distinct evidence IDs`,
-    ),
-    renderStatistic(
+      `${formatCount(result.distinct_evidence.count)} distinct ${result.metric ? "tests" : "evidence IDs"}`,
+    ],
+    disagreement && [
       "Disagreement I²",
       formatPercent(disagreement.i_squared),
       `Q ${formatSignificant(disagreement.q)}, expected ${formatSignificant(disagreement.expected_q)}`,
-    ),
+    ],
   );
 }
 
@@ -105,7 +130,7 @@ function renderIntervals(result) {
   return createCard(
     `${formatConfidence(interval.confidence)} intervals`,
     null,
-    renderIntervalPlot(rows, estimate, "Too narrow by"),
+    renderIntervalPlot(rows, estimate, ["Estimate", "Too narrow by"]),
   );
 }
 
@@ -140,8 +165,16 @@ function renderAdvice(recommendations) {
   return createCard("What would narrow the interval", null, createElement("ol", {}, items));
 }
 
-function renderBranches({ branches, branch_count, result }) {
-  const plotted = branches.slice(0, MAX_PLOTTED_BRANCHES).sort((a, b) => b.estimate - a.estimate);
+function renderBranches({ branches, deviating_branches = [], branch_count, result }) {
+  const byPath = new Map(
+    [...deviating_branches, ...branches].map((branch) => [JSON.stringify(branch.path), branch]),
+  );
+  const plotted = [...byPath.values()]
+    .slice(0, MAX_PLOTTED_BRANCHES)
+    .sort((a, b) => b.estimate - a.estimate);
+  if (plotted.length === 0) return null;
+  const hasDistinctNames =
+    new Set(plotted.map((branch) => branch.path.at(-1))).size === plotted.length;
   const maxWeight = Math.max(...plotted.map((branch) => branch.weight));
   const rows = plotted.map((branch) => ({
     className: "branch",
@@ -151,7 +184,7 @@ function renderBranches({ branches, branch_count, result }) {
         class: "identifier",
         title: `${branch.path.join(" / ")} (${formatCount(branch.record_count)} records)`,
       },
-      branch.path.at(-1) ?? MISSING,
+      (hasDistinctNames ? branch.path.at(-1) : branch.path.join(" / ")) || MISSING,
     ),
     estimate: branch.estimate,
     interval: branch.interval,
@@ -167,17 +200,19 @@ function renderBranches({ branches, branch_count, result }) {
     radius: 4,
   });
   const selection =
-    plotted.length < branch_count ? `The ${plotted.length} with the most weight. ` : "";
+    plotted.length < branch_count
+      ? `These ${plotted.length} deviate most or have the most weight. `
+      : "";
   return createCard(
     `Branches (${formatCount(branch_count)})`,
     `${selection}A branch's interval reflects its own declared evidence.`,
-    renderIntervalPlot(rows, result.estimate, "Weight"),
+    renderIntervalPlot(rows, result.estimate, ["Estimate", "Weight"]),
   );
 }
 
-function renderSharedEvidence({ most_shared_evidence, result }) {
+function renderSharedEvidence({ most_shared_evidence, shared_evidence_count, result }) {
   const columns = [
-    ["ID", (evidence) => createIdentifier(evidence.id), "wide"],
+    ["ID", (evidence) => createIdentifier(evidence.id)],
     ["Kind", (evidence) => evidence.kinds.join(", ") || MISSING],
     ["Records", (evidence) => formatCount(evidence.record_count), "number"],
     ["Share", (evidence) => formatPercent(evidence.record_count / result.record_count), "number"],
@@ -187,13 +222,16 @@ function renderSharedEvidence({ most_shared_evidence, result }) {
     .slice(0, MAX_TABLE_ROWS);
   const content =
     shared.length > 0 ? createTable(columns, shared) : createNote("No two records share evidence.");
-  return createCard("Most shared evidence", null, content);
+  const note =
+    shared.length > 0 && `IDs in more than one record: ${formatCount(shared_evidence_count)}`;
+  return createCard("Most shared evidence", note, content);
 }
 
 function renderInfluentialRecords({ influential_records, result }) {
+  if (influential_records.length === 0) return null;
   const resolution = getResolution(result.interval);
   const columns = [
-    ["Worker", (record) => createIdentifier(record.worker_id), "wide"],
+    ["Worker", (record) => createIdentifier(record.worker_id)],
     ["Estimate", (record) => formatAtResolution(record.estimate, resolution), "number"],
     ["Weight", (record) => formatPercent(record.weight), "number"],
     ["Moves the result by", (record) => formatSignificant(record.influence, 2), "number"],
@@ -205,30 +243,37 @@ function renderInfluentialRecords({ influential_records, result }) {
   );
 }
 
-export function renderExplanation(explanation) {
+export function renderExplanation(explanation, selection) {
   const { result } = explanation;
+  const warnings = listWarnings(result).map((text) => createWarning(text));
   if (result.record_count === 0)
     return createCard("No records yet", "The result appears with the first record.");
-  const createColumns = (...cards) => createElement("div", { class: "columns" }, cards);
-  const expected = formatCount(result.expected_workers);
-  const isSealedShort = result.state === "sealed" && result.is_incomplete;
+  if (!result.interval)
+    return [warnings, createCard("No scores", "No test has this metric and these tags.")];
+  const facts = [
+    `${formatCount(result.record_count)} distinct records`,
+    `method ${result.method}`,
+    result.score_model && `${result.score_model.replace("_", "/")} scores`,
+    `record set ${result.record_set_digest}`,
+  ];
   return [
-    isSealedShort &&
-      createElement(
-        "p",
-        { class: "warning" },
-        `Sealed with ${formatCount(result.worker_count)} of ${expected} expected workers. Missing workers can bias the estimate.`,
-      ),
+    warnings,
     renderSummary(result),
     renderIntervals(result),
+    renderMetrics(result, selection),
+    renderPassRates(result),
+    renderSlices(explanation, selection),
     createColumns(
+      "variance",
       renderVarianceSources(explanation.variance_shares),
       renderAdvice(explanation.recommendations),
     ),
     renderBranches(explanation),
-    createColumns(renderSharedEvidence(explanation), renderInfluentialRecords(explanation)),
-    createNote(
-      `${formatCount(result.record_count)} distinct records · method ${result.method} · record set ${result.record_set_digest}`,
+    createColumns(
+      "evidence",
+      renderSharedEvidence(explanation),
+      renderInfluentialRecords(explanation),
     ),
+    createNote(facts.filter(Boolean).join(" · ")),
   ];
 }

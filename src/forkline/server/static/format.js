@@ -3,7 +3,7 @@
 export const MISSING = "–";
 
 export function formatCount(count) {
-  return count === null ? MISSING : count.toLocaleString("en-US");
+  return count?.toLocaleString("en-US") ?? MISSING;
 }
 
 export function formatPercent(fraction) {
@@ -21,10 +21,13 @@ export function formatSignificant(value, digitCount = 3) {
   return value.toLocaleString("en-US", { maximumSignificantDigits: digitCount });
 }
 
+const getLastDigitExponent = (resolution) => Math.floor(Math.log10(resolution) + 1e-9);
+
 /** Formats `value` so that a difference of `resolution` shows in its last digit. */
 export function formatAtResolution(value, resolution) {
-  const exponent = Math.floor(Math.log10(resolution) + 1e-9);
-  if (exponent >= -8 && Math.abs(value) < 1e9) return value.toFixed(Math.max(0, -exponent));
+  const exponent = getLastDigitExponent(resolution);
+  if (exponent >= -8 && Math.abs(value) < 1e9)
+    return value.toFixed(Math.max(0, -exponent)).replace(/^-([0.]+)$/, "$1");
   if (value === 0) return "0";
   const digitCount = Math.floor(Math.log10(Math.abs(value))) - exponent;
   return value.toExponential(Math.min(16, Math.max(0, digitCount)));
@@ -32,12 +35,28 @@ export function formatAtResolution(value, resolution) {
 
 /** Returns the resolution that shows two digits of the half-width of `interval`. */
 export function getResolution(interval) {
-  return (interval.upper - interval.lower) / 20;
+  return (interval.upper - interval.lower || Math.abs(interval.upper) || 1) / 20;
 }
 
-export function formatInterval(interval, resolution = getResolution(interval)) {
-  const bounds = [interval.lower, interval.upper];
-  return `[${bounds.map((bound) => formatAtResolution(bound, resolution)).join(", ")}]`;
+/** Formats `bound`, rounded away from its interval: down if `direction` is -1, and up if it is 1. */
+function formatBound(bound, direction, resolution) {
+  const nearest = formatAtResolution(bound, resolution);
+  if (direction * (Number(nearest) - bound) >= 0) return nearest;
+  const outer = Number(nearest) + direction * 10 ** getLastDigitExponent(resolution);
+  return formatAtResolution(outer, resolution);
+}
+
+/** Formats `interval`, rounded outward, so that the text never claims more than the numbers. */
+export function formatInterval({ lower, upper }, resolution = getResolution({ lower, upper })) {
+  return `[${formatBound(lower, -1, resolution)}, ${formatBound(upper, 1, resolution)}]`;
+}
+
+export function formatEstimate({ estimate, interval }) {
+  return formatAtResolution(estimate, getResolution(interval));
+}
+
+export function formatSigned(text) {
+  return Number(text) > 0 ? `+${text}` : text;
 }
 
 export function formatBytes(size) {

@@ -1,141 +1,176 @@
-import { fetchJson, getRunLink, getRunPath } from "./api.js";
-import {
-  createBadge,
-  createBar,
-  createElement,
-  createLabels,
-  createNote,
-  createRegion,
-  createTable,
-} from "./dom.js";
-import {
-  MISSING,
-  formatAtResolution,
-  formatCount,
-  formatInterval,
-  formatTime,
-  getResolution,
-} from "./format.js";
+// The list of runs and the trend. Both show the runs that match the filters in the URL.
+
+import { fetchJson } from "./api.js";
+import { createCard, createElement, createNote, createRegion, createTable } from "./dom.js";
+import { MISSING, formatEstimate, formatInterval, formatTime } from "./format.js";
+import { renderTrendPlot } from "./plots.js";
+import { formatQuery, getComparisonLink, getLink, getRunLink } from "./routes.js";
+import { renderLabels, renderProgress, renderStates } from "./run_summary.js";
 
 const PAGE_SIZE = 25;
+const TREND_SIZE = 200;
 
-/** Shows the records received. Copies count until the seal, so an open run can pass its total. */
-export function renderProgress(run) {
-  const received = formatCount(run.received_count);
-  if (run.expected_workers === null || run.state === "sealed") return received;
-  const text = `${received} / ${formatCount(run.expected_workers)}`;
-  return [createBar(run.received_count / run.expected_workers), text];
+function renderScore(run) {
+  if (!run.interval) return MISSING;
+  return [createElement("strong", {}, formatEstimate(run)), ` ${formatInterval(run.interval)}`];
 }
 
-function renderResult(result) {
-  if (!result?.interval) return MISSING;
-  const estimate = formatAtResolution(result.estimate, getResolution(result.interval));
-  return [createElement("strong", {}, estimate), ` ${formatInterval(result.interval)}`];
-}
-
-function renderStates(run) {
-  const states = [
-    run.state,
-    run.result?.is_incomplete && "incomplete",
-    run.has_late_records && "late_records",
+function renderRuns(runs, section, renderComparisonLink) {
+  const columns = [
+    ["Run", (run) => createElement("a", { href: getRunLink(run.run_id) }, run.run_id), "name"],
+    ["Sealed score", renderScore, "number"],
+    ["State", renderStates, "badges"],
+    ["Workers", renderProgress, "number"],
+    ["Labels", (run) => renderLabels(run.labels, section)],
+    ["Created", (run) => formatTime(run.created_at), "number"],
+    ["", renderComparisonLink, "number"],
   ];
-  return states.filter(Boolean).map(createBadge);
+  return createTable(columns, runs, (run) => run.run_id);
 }
 
-const COLUMNS = [
-  ["Run", (run) => createElement("a", { href: getRunLink(run.run_id) }, run.run_id), "name"],
-  ["State", renderStates, "badges"],
-  ["Records", renderProgress, "number"],
-  ["Sealed estimate", (run) => renderResult(run.result), "number"],
-  ["Labels", (run) => createLabels(run.labels)],
-  ["Created", (run) => formatTime(run.created_at), "number"],
-];
-
-function renderRuns(runs, isFiltered) {
-  if (runs.length > 0) return createTable(COLUMNS, runs);
-  return createNote(
-    isFiltered ? "No run matches." : "No runs yet. Create one with: forkline runs create RUN_ID",
-  );
+/** Returns the start of the local day `dayOffset` days after `date`. The node refuses a bad one. */
+function getDayStart(date, dayOffset) {
+  const time = new Date(`${date}T00:00`);
+  time.setDate(time.getDate() + dayOffset);
+  return time.toJSON() ?? date;
 }
 
-/** Returns a cursor just before every run ID that starts with `prefix`. */
-function getPrefixCursor(prefix) {
-  if (!prefix) return "";
-  return `${prefix.slice(0, -1)}${String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1)}~`;
+function fetchRuns(parameters, options, signal) {
+  const query = formatQuery([
+    ...[...parameters].filter(([name]) => ["label", "prefix"].includes(name)),
+    ["created_after", parameters.get("from") && getDayStart(parameters.get("from"), 0)],
+    ["created_before", parameters.get("to") && getDayStart(parameters.get("to"), 1)],
+    ["order", "newest"],
+    ["cursor", parameters.getAll("cursor").at(-1)],
+    ...Object.entries(options),
+  ]);
+  return fetchJson(`v1/runs${query}`, signal);
 }
 
-export function createRunListView(restartPolling) {
-  const sealedResults = new Map();
-  let cursors = [""];
-  let nextCursor = null;
-
-  function showPage(newCursors) {
-    cursors = newCursors;
-    restartPolling(view);
+/** Returns the controls that edit `parameters`. They call `applyFilters` after each change. */
+function createFilters(section, parameters, applyFilters) {
+  function createControl(tag, name, attributes, ...children) {
+    const control = createElement(tag, attributes, children);
+    control.value = parameters.get(name) ?? "";
+    control.addEventListener("input", () => {
+      parameters.set(name, control.value.trim());
+      parameters.delete("cursor");
+      history.replaceState(null, "", getLink(section, parameters));
+      applyFilters();
+    });
+    return control;
   }
-  const applyFilters = () => showPage([getPrefixCursor(prefixInput.value.trim())]);
-  const prefixInput = createElement("input", {
+  const createDate = (name, text) =>
+    createElement("label", {}, text, createControl("input", name, { type: "date" }));
+  const getLabelLink = (labels) => {
+    const others = [...parameters].filter(([name]) => !["label", "cursor"].includes(name));
+    return getLink(section, [...labels.map((label) => ["label", label]), ...others]);
+  };
+  const labels = parameters.getAll("label");
+  const createRemoval = (label) => {
+    const link = createElement("a", { class: "label", href: "#/" }, `${label} ×`);
+    link.addEventListener("click", () => {
+      link.href = getLabelLink(labels.filter((other) => other !== label));
+    });
+    return link;
+  };
+  const labelInput = createElement("input", {
     type: "search",
-    maxlength: 200,
+    placeholder: "Label: name=value",
+    "aria-label": "Label",
+    pattern: ".*=.*",
+    title: "name=value",
+    change: () => {
+      if (labelInput.value && labelInput.reportValidity())
+        location.hash = getLabelLink([...labels, labelInput.value.trim()]);
+    },
+  });
+  const prefix = {
+    type: "search",
     placeholder: "Run ID starts with…",
     "aria-label": "Run ID prefix",
-    input: applyFilters,
-  });
-  const stateSelect = createElement(
-    "select",
-    { "aria-label": "State", change: applyFilters },
-    ["", "open", "sealing", "sealed"].map((value) =>
-      createElement("option", { value }, value || "All states"),
-    ),
+  };
+  const states = ["", "open", "sealing", "sealed"].map((value) =>
+    createElement("option", { value }, value || "All states"),
   );
-  const previousButton = createElement(
-    "button",
-    { click: () => showPage(cursors.slice(0, -1)) },
-    "Previous",
-  );
-  const nextButton = createElement(
-    "button",
-    { disabled: "", click: () => showPage([...cursors, nextCursor]) },
-    "Next",
-  );
-  const region = createRegion(renderRuns);
-
-  async function refresh(signal) {
-    const [prefix, state] = [prefixInput.value.trim(), stateSelect.value];
-    const query = new URLSearchParams({ limit: PAGE_SIZE, state, cursor: cursors.at(-1) });
-    const page = await fetchJson(`v1/runs?${query}`, signal);
-    const runs = page.runs.filter((run) => run.run_id.startsWith(prefix));
-    nextCursor = page.next_cursor?.startsWith(prefix) ? page.next_cursor : null;
-    previousButton.disabled = cursors.length === 1;
-    nextButton.disabled = nextCursor === null;
-    const showRuns = () =>
-      region.update(
-        runs.map((run) => ({ ...run, result: sealedResults.get(run.run_id) })),
-        prefix || state,
-      );
-    showRuns();
-    // A sealed result never changes, so it is fetched once. Open runs would each cost a reduce.
-    const newIds = runs
-      .filter((run) => run.state === "sealed" && !sealedResults.has(run.run_id))
-      .map((run) => run.run_id);
-    await Promise.all(
-      newIds.map(async (runId) =>
-        sealedResults.set(runId, await fetchJson(`${getRunPath(runId)}/result`, signal)),
-      ),
-    );
-    showRuns();
-  }
-
-  const toolbar = createElement(
+  return createElement(
     "div",
     { class: "toolbar" },
-    prefixInput,
-    stateSelect,
-    previousButton,
-    nextButton,
+    labelInput,
+    labels.map(createRemoval),
+    createControl("input", "prefix", { ...prefix, maxlength: 200 }),
+    section !== "trend" && createControl("select", "state", { "aria-label": "State" }, states),
+    createDate("from", "From"),
+    createDate("to", "To"),
   );
-  const card = createElement("section", { class: "card" }, toolbar, region.element);
-  const element = createElement("div", { class: "region" }, createElement("h1", {}, "Runs"), card);
-  const view = { title: "Runs", element, refresh };
+}
+
+function renderPageLinks(section, parameters, nextCursor) {
+  const entries = [...parameters];
+  const lastIndex = entries.findLastIndex(([name]) => name === "cursor");
+  const createLink = (text, linkEntries, linkSection = section) =>
+    createElement("a", { href: getLink(linkSection, linkEntries), "data-key": text }, text);
+  const filters = entries.filter(([name]) => !["cursor", "state"].includes(name));
+  return createElement(
+    "div",
+    { class: "toolbar links", "data-key": "links" },
+    lastIndex >= 0 && createLink("Newer", entries.toSpliced(lastIndex, 1)),
+    nextCursor && createLink("Older", [...entries, ["cursor", nextCursor]]),
+    section !== "trend" &&
+      parameters.has("label") &&
+      createLink("Plot the trend", filters, "trend"),
+  );
+}
+
+function createFilteredView(title, section, parameters, restartPolling, fetchPage, render) {
+  const region = createRegion((page) => [
+    render(page.runs),
+    renderPageLinks(section, parameters, page.next_cursor),
+  ]);
+  const filters = createFilters(section, parameters, () => restartPolling(view));
+  const heading = createElement("h1", {}, title);
+  const element = createElement("div", { class: "region" }, heading, filters, region.element);
+  const view = {
+    title,
+    element,
+    refresh: async (signal) => region.update(await fetchPage(signal)),
+  };
   return view;
+}
+
+export function createRunListView(parameters, restartPolling) {
+  const fetchPage = (signal) =>
+    fetchRuns(parameters, { limit: PAGE_SIZE, state: parameters.get("state") }, signal);
+  const renderComparisonLink = (run) =>
+    createElement("a", { href: getComparisonLink(run.run_id) }, "Compare");
+  function render(runs) {
+    const hint = formatQuery(parameters)
+      ? "No run matches."
+      : "No runs yet. Create one with: forkline runs create RUN_ID";
+    const content = runs.length > 0 ? renderRuns(runs, "", renderComparisonLink) : createNote(hint);
+    return createElement("section", { class: "card" }, content);
+  }
+  return createFilteredView("Runs", "", parameters, restartPolling, fetchPage, render);
+}
+
+export function createTrendView(parameters, restartPolling) {
+  const fetchPage = (signal) =>
+    fetchRuns(parameters, { limit: TREND_SIZE, state: "sealed" }, signal);
+  function render(sealedRuns) {
+    const runs = sealedRuns.filter((run) => run.interval);
+    if (runs.length === 0) return createNote("No sealed run matches.");
+    function renderComparisonLink(run) {
+      const previous = runs[runs.indexOf(run) + 1];
+      const href = previous && getComparisonLink(run.run_id, previous.run_id);
+      return href && createElement("a", { href }, "Compare with previous");
+    }
+    const note = parameters.has("label")
+      ? "Runs that share tests can differ although their intervals overlap. Compare them to decide."
+      : "These are all sealed runs. Choose a label to follow one model or benchmark.";
+    return [
+      createCard("Scores by creation time", note, renderTrendPlot(runs)),
+      createCard("Runs", null, renderRuns(runs, "trend", renderComparisonLink)),
+    ];
+  }
+  return createFilteredView("Trend", "trend", parameters, restartPolling, fetchPage, render);
 }

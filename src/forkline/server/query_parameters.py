@@ -1,12 +1,14 @@
-"""The options of the method as query parameters."""
+"""Query parameters: the options of the method, and the filters of the run list."""
 
 import json
 import reprlib
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
+from forkline.documents import build_run_filter
 from forkline.errors import InvalidRequestError
+from forkline.schema import RunFilter, RunOrder, RunState
 
 
 class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -30,24 +32,40 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
         if self.score_range:
             overrides["score_range"] = _parse_json("score_range", self.score_range)
-        return overrides | {"where": _parse_where(self.where)}
+        return overrides | {"where": _parse_assignments("where", self.where)}
 
 
 class ResultQuery(PoolingQuery, frozen=True):
     include: Literal["record_ids"] | None = None
 
 
-def _parse_where(texts: tuple[str, ...]) -> dict[str, object]:
-    where: dict[str, object] = {}
+class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    state: RunState | None = None
+    label: tuple[str, ...] = ()  # each is NAME=VALUE or a JSON object
+    prefix: str | None = None
+    created_after: str | None = None
+    created_before: str | None = None
+    order: RunOrder = "id"
+    limit: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 100
+    cursor: Annotated[str, msgspec.Meta(max_length=256)] | None = None
+
+    def parse_filter(self) -> RunFilter:
+        """Return the parameters that are the same on every page."""
+        fields = {name: getattr(self, name, None) for name in RunFilter.__struct_fields__}
+        return build_run_filter(**fields | {"labels": _parse_assignments("label", self.label)})
+
+
+def _parse_assignments(field: str, texts: tuple[str, ...]) -> dict[str, object]:
+    assignments: dict[str, object] = {}
     for text in texts:
         name, separator, value = text.partition("=")
-        tags = _parse_json("where", text) if text.startswith("{") else {name: value}
-        if not isinstance(tags, dict) or not (separator or text.startswith("{")):
-            raise _build_error("where", text, "expected NAME=VALUE or a JSON object")
-        for name, value in tags.items():
-            if where.setdefault(name, value) != value:
-                raise _build_error("where", text, f"{name!r} is also given as {where[name]!r}")
-    return where
+        values = _parse_json(field, text) if text.startswith("{") else {name: value}
+        if not isinstance(values, dict) or not (separator or text.startswith("{")):
+            raise _build_error(field, text, "expected NAME=VALUE or a JSON object")
+        for name, value in values.items():
+            if assignments.setdefault(name, value) != value:
+                raise _build_error(field, text, f"{name!r} is also given as {assignments[name]!r}")
+    return assignments
 
 
 def _parse_json(field: str, text: str) -> object:

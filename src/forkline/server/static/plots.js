@@ -1,0 +1,153 @@
+// Plots of intervals. Only the marks are SVG, at relative positions, so a plot fits any width.
+
+import { createElement, createSvgElement } from "./dom.js";
+import {
+  formatAtResolution,
+  formatEstimate,
+  formatInterval,
+  formatTime,
+  getResolution,
+} from "./format.js";
+import { getRunLink } from "./routes.js";
+
+const TARGET_TICK_COUNT = 5;
+
+/** Returns the z for which a standard normal lies in [-z, z] with probability `confidence`. */
+export function computeCriticalValue(confidence) {
+  let [low, high] = [0, 9];
+  while (high - low > 1e-12) {
+    const z = (low + high) / 2;
+    // P(|Z| < z) = 2 pdf(z) (z + z^3 / 3 + z^5 / (3 * 5) + ...)
+    let sum = 0;
+    for (let term = z, divisor = 3; sum + term !== sum; divisor += 2) {
+      sum += term;
+      term *= (z * z) / divisor;
+    }
+    if (Math.sqrt(2 / Math.PI) * Math.exp((-z * z) / 2) * sum < confidence) low = z;
+    else high = z;
+  }
+  return low;
+}
+
+function createAxis(intervals) {
+  const lower = Math.min(...intervals.map((interval) => interval.lower));
+  const upper = Math.max(...intervals.map((interval) => interval.upper));
+  // An interval can be narrower than the spacing of floats at its estimate.
+  const margin = Math.max(0.06 * (upper - lower), 1e-13 * Math.abs(upper)) || 1;
+  const [start, span] = [lower - margin, upper - lower + 2 * margin];
+  const magnitude = 10 ** Math.floor(Math.log10(span / TARGET_TICK_COUNT));
+  const step =
+    magnitude *
+    [1, 2, 5, 10].find((factor) => span / (factor * magnitude) <= TARGET_TICK_COUNT + 1);
+  const firstIndex = Math.ceil(start / step);
+  const tickCount = Math.floor((start + span) / step) - firstIndex + 1;
+  const ticks = Array.from({ length: tickCount }, (_, index) => (firstIndex + index) * step);
+  return {
+    ticks,
+    formatTick: (tick) => formatAtResolution(tick, step),
+    getX: (value) => `${(100 * (value - start)) / span}%`,
+    getY: (value) => `${100 - (100 * (value - start)) / span}%`,
+  };
+}
+
+function renderMarks(row, axis, reference) {
+  const createVertical = (value, className) =>
+    createSvgElement("line", {
+      class: className,
+      x1: axis.getX(value),
+      x2: axis.getX(value),
+      y1: 0,
+      y2: "100%",
+    });
+  const [x1, x2] = [axis.getX(row.interval.lower), axis.getX(row.interval.upper)];
+  return createSvgElement(
+    "svg",
+    { "aria-hidden": "true" },
+    axis.ticks.map((tick) => createVertical(tick, "grid")),
+    createVertical(reference, "reference"),
+    createSvgElement("line", { class: "range", x1, x2, y1: "50%", y2: "50%" }),
+    createSvgElement("circle", { cx: axis.getX(row.estimate), cy: "50%", r: row.radius ?? 3.5 }),
+  );
+}
+
+/**
+ * Returns a plot of `rows`, each {label, note, className, estimate, interval, radius}, with a
+ * vertical line at `reference`. `headings` name the estimate and the note.
+ */
+export function renderIntervalPlot(rows, reference, [estimateHeading, noteHeading]) {
+  const axis = createAxis([
+    ...rows.map((row) => row.interval),
+    { lower: reference, upper: reference },
+  ]);
+  const resolution = Math.min(...rows.map((row) => getResolution(row.interval)));
+  const createRow = (className, label, marks, ...numbers) =>
+    createElement(
+      "div",
+      { class: `plot-row ${className}` },
+      createElement("div", { class: "plot-label" }, label),
+      marks,
+      numbers.map((text) => createElement("div", { class: "number" }, text)),
+    );
+  const tickLabels = axis.ticks.map((tick) =>
+    createSvgElement("text", { x: axis.getX(tick), y: "60%" }, axis.formatTick(tick)),
+  );
+  const ticks = createSvgElement("svg", {}, tickLabels);
+  return createElement(
+    "div",
+    { class: "plot" },
+    createRow("axis", "", ticks, estimateHeading, "Interval", noteHeading),
+    rows.map((row) =>
+      createRow(
+        row.className ?? "thin",
+        row.label,
+        renderMarks(row, axis, reference),
+        formatAtResolution(row.estimate, resolution),
+        formatInterval(row.interval, resolution),
+        row.note,
+      ),
+    ),
+  );
+}
+
+/** Returns the intervals of sealed `runs`, which are newest first, over their creation times. */
+export function renderTrendPlot(runs) {
+  const scores = createAxis(runs.map((run) => run.interval));
+  const [first, last] = [runs.at(-1).created_at, runs[0].created_at];
+  const getX = (run) =>
+    `${last > first ? 3 + (94 * (run.created_at - first)) / (last - first) : 50}%`;
+  const createTick = (tick) => {
+    const y = scores.getY(tick);
+    return [
+      createSvgElement("line", { class: "grid", x1: 0, x2: "100%", y1: y, y2: y }),
+      createSvgElement("text", { class: "tick", x: -6, y }, scores.formatTick(tick)),
+    ];
+  };
+  const createMark = (run) => {
+    const [x, y1, y2] = [
+      getX(run),
+      scores.getY(run.interval.lower),
+      scores.getY(run.interval.upper),
+    ];
+    const className = run.missing_worker_count > 0 ? "mark incomplete" : "mark";
+    return createSvgElement(
+      "a",
+      { class: className, href: getRunLink(run.run_id), "data-key": run.run_id },
+      createSvgElement(
+        "title",
+        {},
+        `${run.run_id}: ${formatEstimate(run)} ${formatInterval(run.interval)}`,
+      ),
+      createSvgElement("line", { x1: x, x2: x, y1, y2 }),
+      createSvgElement("circle", { cx: x, cy: scores.getY(run.estimate), r: 4 }),
+    );
+  };
+  const times = [first, last].map((time) => createElement("span", {}, formatTime(time)));
+  const tickWidth = Math.max(...scores.ticks.map((tick) => scores.formatTick(tick).length));
+  return createElement(
+    "div",
+    { class: "trend" },
+    createElement("span", { "aria-hidden": "true" }, "0".repeat(tickWidth + 1)),
+    createSvgElement("svg", {}, scores.ticks.map(createTick), runs.map(createMark)),
+    createElement("div", { class: "times" }, times),
+  );
+}

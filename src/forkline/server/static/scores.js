@@ -1,0 +1,84 @@
+// Metrics and slices of per-test scores, for one run and for a comparison.
+
+import { createCard, createElement, createIdentifier, createTable } from "./dom.js";
+import { formatCount, formatEstimate, formatInterval } from "./format.js";
+import { renderIntervalPlot } from "./plots.js";
+
+/**
+ * Returns the metric and the slice that `parameters` select: their query `entries`, an `element`
+ * that shows them, and links to others. `getPageLink` turns entries into a link.
+ */
+export function createSelection(parameters, getPageLink) {
+  const entries = [...parameters].filter(([name]) => ["metric", "where"].includes(name));
+  const createLink = (text, linkEntries) =>
+    createElement("a", { href: getPageLink(linkEntries) }, createIdentifier(text));
+  const removals = entries.map((entry) => {
+    const href = getPageLink(entries.filter((other) => other !== entry));
+    return createElement("a", { class: "label", href }, `${entry.join(": ")} ×`);
+  });
+  return {
+    entries,
+    element: entries.length > 0 && createElement("div", { class: "toolbar" }, "Only", removals),
+    createMetricLink: (metric) =>
+      createLink(metric, [...entries.filter(([name]) => name !== "metric"), ["metric", metric]]),
+    createSliceLink({ tag, value }) {
+      const others = entries.filter(([, text]) => text !== `${tag}=${value}`);
+      return createLink(`${tag}=${value}`, [...others, ["where", `${tag}=${value}`]]);
+    },
+  };
+}
+
+const SUMMARY_COLUMNS = [
+  ["Estimate", formatEstimate, "number"],
+  ["Interval", (summary) => formatInterval(summary.interval), "number"],
+  ["Tests", (summary) => formatCount(summary.test_count), "number"],
+];
+
+export function renderMetrics({ metrics = {} }, selection) {
+  const rows = Object.entries(metrics).map(([name, summary]) => ({ name, ...summary }));
+  if (rows.length < 2) return null;
+  const columns = [["Metric", (row) => selection.createMetricLink(row.name)], ...SUMMARY_COLUMNS];
+  return createCard(
+    "Metrics",
+    null,
+    createTable(columns, rows, (row) => row.name),
+  );
+}
+
+export function renderPassRates({ repeated_pass_rates = [] }) {
+  if (repeated_pass_rates.length < 2) return null;
+  const formatSummary = (summary) =>
+    `${formatEstimate(summary)} ${formatInterval(summary.interval)}`;
+  const columns = [
+    ["Attempts", (rate) => `k = ${rate.k}`],
+    ["Any passes (pass@k)", (rate) => formatSummary(rate.pass_at_k), "number"],
+    ["All pass (pass^k)", (rate) => formatSummary(rate.pass_hat_k), "number"],
+  ];
+  return createCard("Repeated attempts", null, createTable(columns, repeated_pass_rates));
+}
+
+export function renderSlices(
+  { result, shared_tests, private_tests, slices = [], slice_count },
+  selection,
+) {
+  const createRow = (label, summary) => ({
+    label,
+    ...summary,
+    note: formatCount(summary.test_count),
+  });
+  const rows = slices.map((slice) => createRow(selection.createSliceLink(slice), slice));
+  if (shared_tests && private_tests)
+    rows.unshift(
+      createRow("Shared tests", shared_tests),
+      createRow("Private tests", private_tests),
+    );
+  if (rows.length === 0) return null;
+  const note =
+    slice_count > slices.length &&
+    `The ${slices.length} largest of ${formatCount(slice_count)} slices.`;
+  return createCard(
+    "Slices",
+    note,
+    renderIntervalPlot(rows, result.estimate, ["Estimate", "Tests"]),
+  );
+}
