@@ -49,7 +49,7 @@ for continuous scores. With 100 samples, rates 0.52 / 0.50 and r = 0.999:
 | 1/2 (chosen) | 0.986 | 0.035 |
 | 1 | 1.000 | 0.041 |
 
-## Limit
+## Outcome
 
-A run stores means, not scores, so two runs of one log each are still compared unpaired. The command
-says so. `tests/cli/test_paired_scores.py` holds the coverage tests.
+This path applied only to two log files, because a run stored means. Once records kept their scores, the
+per-test comparison covered logs, tables and runs alike, and the separate path was deleted.

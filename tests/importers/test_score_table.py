@@ -85,6 +85,12 @@ def test_options_name_the_columns(open_table):
     ]
 
 
+def test_long_text_can_name_a_test_or_a_cluster(open_table):
+    rows = "".join(f"{'q' * 2000}{index},1,{'p' * 2000}{index // 2}\n" for index in range(4))
+    (record,) = list_records(open_table(f"question,score,passage\n{rows}", cluster_by="passage"))
+    assert (len(record.scores), len({tags["passage"] for tags in record.tags.values()})) == (4, 2)
+
+
 def test_parquet_types_are_read(open_table):
     columns = {"test_id": [1.0, 2.0], "score": [[True, False], [True]], "lineage": [["s", "f"]] * 2}
     (record,) = list_records(open_table(pd.DataFrame(columns).to_parquet()))
@@ -136,6 +142,7 @@ def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
         ("test;score\na;1,250\n", "line 2: .*decimal comma or a thousands separator"),
         ("test,score\na,1\nb,1\nTotal,2\n", "line 4: the last row, 'Total', is a summary"),
         ("task,sample_id,score\na,1,1\nb,1,0\n", "--test-column 'task' --test-column 'sample_id'"),
+        ("id,task,trial,score\n1,a,0,1\n2,a,1,0\n", "'id' has several rows.*--test-column"),
         (CLEAN.encode("cp1252"), "line 4: the text is not UTF-8"),
         (gzip.compress(CLEAN.encode())[:-9], "gzip stream is damaged"),
         (b"PAR1 truncated", "not a readable Parquet file"),

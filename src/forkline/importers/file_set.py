@@ -201,17 +201,23 @@ class FileSet:
         tasks = {log.task for log in self.logs}
         if len(tasks) != len(self.logs):
             return
-        groups = [
+        all_groups = [
             group
             for group in (self.logs[0].groups if self.logs else ())
-            if group.tasks == tasks and all(group in log.groups for log in self.logs)
+            if all(group in log.groups for log in self.logs)
         ]
+        groups = [group for group in all_groups if group.tasks == tasks]
+        for group in all_groups if len(tasks) > 1 and not groups else ():
+            if group.tasks - group.absent_tasks == tasks:
+                names = format_names(sorted(group.absent_tasks))
+                self.logs[0].gaps.append(f"its group {group.name!r} lacks the files of {names}")
         scores: RepeatsByTest = defaultdict(list)
         for log in self.logs if groups else ():
             for test_id, repeats in log.scores[log.metric].items():
                 scores[test_id].append(compute_mean([repeats]))
         mean = compute_mean(scores.values())
-        if group := min(groups, key=lambda group: abs(group.score - mean), default=None):
+        if groups:
+            group = min(groups, key=lambda item: abs(item.score - mean))
             check_reported_score(
                 mean,
                 group.score,

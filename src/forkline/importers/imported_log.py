@@ -67,6 +67,7 @@ class ReportedGroup:
 
     name: str
     tasks: frozenset[str]
+    absent_tasks: frozenset[str]  # that have no samples file in the directory
     score: float
 
 
@@ -143,6 +144,13 @@ def format_tag_value(value: object) -> str | None:
     return str(value) or None if isinstance(value, str | int) else None
 
 
+def shorten_name(name: str) -> str:
+    """Return `name`, or if a record cannot hold it, its start and a hash."""
+    if len(name) <= limits.MAX_ID_LENGTH:
+        return name
+    return f"{name[:MAX_AUTOMATIC_TAG_LENGTH]}#{hash_content(name)[:16]}"
+
+
 def select_tags(
     fields_by_test: Mapping[str, Mapping[str, object]],
     required_names: Iterable[str | None],
@@ -173,5 +181,5 @@ def select_tags(
     tags: dict[str, dict[str, str]] = {}
     for name in names + [name for _, name in sorted(candidates)[: max(0, free_count)]]:
         for test_id, text in texts_by_name[name].items():
-            tags.setdefault(test_id, {})[name] = text
+            tags.setdefault(test_id, {})[name] = shorten_name(text)
     return tags

@@ -84,7 +84,9 @@ class LogScores:
         self._log, self._options, self._samples = log, options, log.samples or []
         self._is_truncated = is_truncated or any(item.invalidation for item in self._samples)
         self._score_values = {**_GRADES, **options.score_values}
-        self._declared_reducers = log.eval.config.epochs_reducer or ["mean"]
+        self._results: list[EvalScore] = log.results.scores if log.results else []
+        names = list(dict.fromkeys(item.reducer for item in self._results if item.reducer))
+        self._declared_reducers = names or log.eval.config.epochs_reducer or ["mean"]
         self.sources = _find_sources(self._samples)
         self.selected = self._select_source()
         self.reducer = options.reducer or self._select_reducer()
@@ -195,9 +197,8 @@ class LogScores:
         return sources_by_key[select_choice("score_key", options.score_key, keys)]
 
     def _reports_metric(self, source: ScoreSource, name: str) -> bool:
-        results = self._log.results.scores if self._log.results else []
         return name == source.scorer or any(
-            result.scorer == source.scorer and name in result.metrics for result in results
+            result.scorer == source.scorer and name in result.metrics for result in self._results
         )
 
     def _select_reducer(self) -> str:
@@ -258,10 +259,9 @@ class LogScores:
         return scores
 
     def _list_reported_metrics(self, source: ScoreSource) -> list[EvalMetric]:
-        results: list[EvalScore] = self._log.results.scores if self._log.results else []
         return [
             metric
-            for result in results
+            for result in self._results
             if result.scorer == source.scorer and self._has_reducer(result.reducer)
             for metric in result.metrics.values()
             # `aggregate(key=...)` reports one key of the values under the scorer's name.

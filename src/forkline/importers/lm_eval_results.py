@@ -35,6 +35,7 @@ class TaskResults:
     is_task_certain: bool = False  # False if `task` is only the stem of a renamed file
     file_name: str = ""  # of the results file
     _document: _ResultsDocument = field(default_factory=_ResultsDocument)
+    _present_tasks: frozenset[str | None] = frozenset()  # that have a file in the directory
 
     def get_score(self, metric: str, filter_name: str, task: str | None = None) -> float | None:
         """Return the reported score of this task, or of the task or group named `task`."""
@@ -63,11 +64,12 @@ class TaskResults:
 
     def list_groups(self, metric: str, filter_name: str) -> list[ReportedGroup]:
         """Return the groups that have a score."""
-        return [
-            ReportedGroup(name, self._find_leaf_tasks(name, frozenset()), score)
-            for name, subtasks in self._document.group_subtasks.items()
-            if subtasks and (score := self.get_score(metric, filter_name, name)) is not None
-        ]
+        groups = []
+        for name, subtasks in self._document.group_subtasks.items():
+            if subtasks and (score := self.get_score(metric, filter_name, name)) is not None:
+                tasks = self._find_leaf_tasks(name, frozenset())
+                groups.append(ReportedGroup(name, tasks, tasks - self._present_tasks, score))
+        return groups
 
     def _find_leaf_tasks(self, name: str, ancestors: frozenset[str]) -> frozenset[str]:
         subtasks = set(self._document.group_subtasks.get(name, ())) - ancestors - {name}
@@ -83,8 +85,26 @@ def _read_document(path: Path) -> _ResultsDocument:
         raise InvalidRecordError(f"the results file {path} is not readable: {error}") from None
 
 
-def _match_task(stem: str, document: _ResultsDocument, path: Path) -> str | None:
+def _parse_file_name(path: Path) -> tuple[str, str | None]:
+    """Return the task, or whatever stands in its position, and the date."""
+    match = _SAMPLES_FILE_NAME.fullmatch(path.name)
+    assert match is not None
+    return match["task"], match["date"]
+
+
+def _list_present_tasks(path: Path, document: _ResultsDocument) -> frozenset[str | None]:
+    if not any(document.group_subtasks.values()):
+        return frozenset()
+    date = _parse_file_name(path)[1]
+    return frozenset(
+        _match_task(item, document) for item in path.parent.glob(f"*{date or ''}.jsonl*")
+    )
+
+
+def _match_task(path: Path, document: _ResultsDocument) -> str | None:
     """Return the task of the file `path`. Release 0.4.2 names it `{model_args}_{task}.jsonl`."""
+    if (stem := _parse_file_name(path)[0]) in document.results:
+        return stem
     tasks = [name for name in document.results if not document.group_subtasks.get(name)]
     if matches := [name for name in tasks if f"_{stem}".endswith(f"_{name}")]:
         return max(matches, key=len)
@@ -96,18 +116,16 @@ def find_task_results(path: Path | None) -> TaskResults:
     """Return the results of the samples file `path`, from the results file of the same run."""
     if path is None or not path.is_file():
         return TaskResults()
-    match = _SAMPLES_FILE_NAME.fullmatch(path.name)
-    assert match is not None
-    stem, date = match["task"], match["date"]
+    stem, date = _parse_file_name(path)
     # The files of one run have the same date in their names. --output_path may rename `results`.
     patterns = [f"*_{date}.json", "results.json"] if date else ["results*.json"]
     for pattern in patterns:
         paths = [item for item in path.parent.glob(pattern) if not item.match("samples_*")]
         documents = {item: _read_document(item) for item in paths if item != path}
         matches = [
-            TaskResults(task, True, item.name, document)
+            TaskResults(task, True, item.name, document, _list_present_tasks(path, document))
             for item, document in documents.items()
-            if (task := _match_task(stem, document, path))
+            if (task := _match_task(path, document))
         ]
         if len(matches) == 1:
             return matches[0]

@@ -17,9 +17,10 @@ from forkline.importers.imported_log import (
     format_tag_value,
     hash_content,
     select_tags,
+    shorten_name,
 )
 from forkline.importers.table_cells import Table, normalize_column_name
-from forkline.importers.table_columns import REPEAT_NAMES, SCOPE_NAMES, find_columns
+from forkline.importers.table_columns import REPEAT_NAMES, SCOPE_NAMES, TEST_NAMES, find_columns
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.validation import build_field_error, prefix_error
 
@@ -95,6 +96,7 @@ class _TableImport:
         self._columns = columns = find_columns(table.header, options)
         self._workers: dict[_WorkerKey, _Worker] = defaultdict(_Worker)
         self._fields_by_test: dict[str, dict[int, str | None]] = {}
+        self._row_count = 0
         self._varying_columns: set[int] = set()  # whose cell differs between a test's rows
         self._field_columns = [*columns.tags.values(), *columns.others]
         self._metrics = {index: self._header[index] for index in columns.scores}
@@ -129,6 +131,7 @@ class _TableImport:
             )
         elif metric not in metrics:
             raise InvalidRecordError(f"no row has a score in column {metric!r}")
+        self._check_test_column()
         tags = self._select_tags()
         return [self._build_log(key, item, metric, tags) for key, item in self._workers.items()]
 
@@ -146,7 +149,10 @@ class _TableImport:
         for name, value in self._options.where.items():
             if self._get_text(cells, columns.tags[name]) != value:
                 return None
-        test_id = "/".join(self._require_text(cells, index) for index in columns.tests)
+        test_id = shorten_name(
+            "/".join(self._require_text(cells, index) for index in columns.tests)
+        )
+        self._row_count += 1
         self._add_fields(test_id, cells)
         worker = self._workers[
             None if columns.worker is None else self._require_text(cells, columns.worker),
@@ -184,6 +190,23 @@ class _TableImport:
                     + (f"; if not, pass --test-column {test_name!r}" if is_scope else "")
                 )
             self._varying_columns.add(index)
+
+    def _check_test_column(self) -> None:
+        """Refuse a default test column that numbers the rows of a table with repeats."""
+        if self._options.test_columns or self._row_count > len(self._fields_by_test):
+            return
+        if not any(
+            normalize_column_name(self._header[i]) in TEST_NAMES for i in self._columns.others
+        ):
+            return
+        for index in self._columns.others:
+            values = {fields[index] for fields in self._fields_by_test.values()}
+            if normalize_column_name(self._header[index]) in REPEAT_NAMES and len(values) > 1:
+                raise InvalidRecordError(
+                    f"column {self._header[index]!r} has several values, but no "
+                    f"{self._header[self._columns.tests[0]]!r} has several rows, so it may "
+                    "name attempts; pass --test-column with the column that names the test"
+                )
 
     def _select_tags(self) -> dict[str, dict[str, str]]:
         columns = self._columns

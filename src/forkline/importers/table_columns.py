@@ -9,7 +9,7 @@ from forkline.importers.table_cells import normalize_column_name
 
 _TEST_NOUNS = ("test", "test_case", "instance", "sample", "question", "problem", "doc", "example")
 # In order of precedence: beside `sample_id`, a `task` is a group of tests.
-_TEST_NAMES = (
+TEST_NAMES = (
     *(f"{noun}_id" for noun in (*_TEST_NOUNS, "case", "item", "task")),
     *("test", "test_case", "test_name", "id", "instance", "problem", "question", "task"),
 )
@@ -48,7 +48,7 @@ def count_known_columns(cells: list[str], options: ImportOptions) -> int:
     score_names = [*_SCORE_NAMES, *_FALLBACK_SCORE_NAMES, options.metric or "score"]
     return sum(
         not names.isdisjoint(map(normalize_column_name, expected))
-        for expected in (options.test_columns or _TEST_NAMES, options.score_columns or score_names)
+        for expected in (options.test_columns or TEST_NAMES, options.score_columns or score_names)
     )
 
 
@@ -106,7 +106,7 @@ def find_columns(names: list[str], options: ImportOptions) -> TableColumns:
     header = _Header(names)
     tests = header.require_columns("--test-column", options.test_columns)
     if not tests:
-        if (index := header.find_column(*_TEST_NAMES)) is None:
+        if (index := header.find_column(*TEST_NAMES)) is None:
             raise header.build_error("no column is known to name the test; pass --test-column")
         tests = [index]
     metric = header.find_column("metric", "scorer")
