@@ -11,6 +11,7 @@ from forkline.results import Interval
 EvidenceKind = Literal["test_case", "prompt", "observation", "base_model"]
 RunState = Literal["open", "sealing", "sealed", "deleted"]
 RunOrder = Literal["id", "newest"]
+UnixTime = Annotated[float, Meta(ge=0, le=10**11)]
 
 RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
@@ -129,6 +130,7 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     estimate: float | None = None  # this and `interval` are of the sealed result
     interval: Interval | None = None
     has_late_records: bool
+    is_pinned: bool = False  # exempt from retention
     roster_digest: str | None = None  # None without a roster
     lost_disks: list[str] = []  # as in a result, but for the late records too
     score_range: ScoreRange | dict[str, ScoreRange] | None = None
@@ -159,6 +161,20 @@ class RunFilter(msgspec.Struct, frozen=True, kw_only=True):
     created_after: float | None = None  # Unix seconds, inclusive
     created_before: float | None = None  # exclusive
     order: RunOrder = "id"
+
+
+class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The body of `POST /v1/runs/{run_id}/restore`: what a backup knows beyond the records."""
+
+    created_at: UnixTime
+    auto_seal: bool = False
+    lost_disks: Annotated[list[Annotated[str, Meta(max_length=63)]], Meta(max_length=100)] = []
+    sealed_at: UnixTime | None = None
+    result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
+
+    def __post_init__(self) -> None:
+        if (self.result is None) != (self.sealed_at is None):
+            raise ValueError("result and sealed_at must be given together")
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

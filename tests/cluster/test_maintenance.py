@@ -102,7 +102,13 @@ def test_retention_deletes_only_sealed_runs(start_cluster: StartCluster) -> None
     with forkline.Client(cluster.urls) as client:
         client.create_run("open")
         client.submit_many("open", records)
-        create_sealed_run(client, "sealed", records)
+        client.create_run("pinned")
+        client.pin_run("pinned")
+        for run_id in "pinned", "sealed":
+            create_sealed_run(client, run_id, records)
+        wait_until(lambda: len(list(client.list_runs())) == 2, "one run expires")
+        assert_pools(client.get_result("pinned"), records)
+        client.unpin_run("pinned")
         wait_until(lambda: [run.run_id for run in client.list_runs()] == ["open"], "it expires")
         wait_until(lambda: count_archives(cluster) == [0, 0, 0], "the archives are removed")
         with pytest.raises(RunDeletedError):

@@ -1,6 +1,7 @@
 """A data directory that release 0.1.0 wrote, with fixtures/write_data_directory.py, opens whole."""
 
 import json
+import shutil
 import tarfile
 from pathlib import Path
 
@@ -91,3 +92,18 @@ def test_an_open_run_continues(client, runs):
 def test_a_deleted_run_stays_deleted(client):
     with pytest.raises(forkline.RunDeletedError):
         client.create_run("deleted")
+
+
+def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path):
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    runs = json.loads((tmp_path / "runs.json").read_text())
+    start_cluster(data_directory=tmp_path).stop()
+    shutil.rmtree(tmp_path / "metadata")
+    cluster = start_cluster(data_directory=tmp_path, recover_metadata=True)
+    with forkline.Client(cluster.urls) as client:
+        for run_id in (*SEALED_RUN_IDS, "open"):
+            assert export_by_id(client, run_id) == normalize_records(runs[run_id]["records"])
+        for run_id in SEALED_RUN_IDS:
+            assert client.export_result(run_id).decode() == runs[run_id]["result"]
+        assert [run.run_id for run in client.list_runs("deleted")] == ["deleted"]

@@ -23,7 +23,7 @@ READ_RUN = {
     "count_late_records",
 }
 READ = READ_RUN | {"list_runs", "get_cluster", "get_metrics", "get_openapi"}
-OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run"}
+OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run", "pin_run"}
 
 
 @pytest.fixture(scope="module")

@@ -8,6 +8,7 @@ import typer
 
 from forkline.cli import (
     amend,
+    backup,
     cluster,
     cluster_up,
     decisions,
@@ -59,6 +60,8 @@ app.add_typer(
         export=transfer.export_run,
         amend=amend.amend_run,
         label=runs.edit_labels,
+        pin=runs.pin_run,
+        unpin=runs.unpin_run,
         delete=runs.delete_run,
     ),
     name="runs",
@@ -72,6 +75,8 @@ app.add_typer(
         undrain=cluster.undrain_node,
         remove=cluster.remove_node,
         scrub=cluster.start_scrub,
+        backup=backup.back_up_cluster,
+        restore=backup.restore_cluster,
         accept_loss=cluster.accept_losses,
     ),
     name="cluster",

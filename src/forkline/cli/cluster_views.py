@@ -44,6 +44,7 @@ def render_run(run: RunInfo) -> RenderableType:
         "Workers": format_progress(run) if run.state != "sealed" else "",
         "Confidence": str(run.confidence),
         "Auto seal": "yes" if run.auto_seal else "",
+        "Pinned": "yes" if run.is_pinned else "",
         "Roster": "yes" if run.roster_digest else "",
         "Fixed kinds": ", ".join(run.fixed_kinds),
         "Metric": run.metric,

@@ -268,6 +268,20 @@ def edit_labels(
     print_outcome(f"Labels of {run_id}: {run.labels}", run, as_json)
 
 
+def pin_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+    """Exempt a run from retention, such as the baseline of a release."""
+    with connection.open_client() as client:
+        client.pin_run(run_id)
+    print_outcome(f"Pinned run {run_id}.", {"run_id": run_id, "is_pinned": True}, as_json)
+
+
+def unpin_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+    """Let retention delete a run again, at once if its period has ended."""
+    with connection.open_client() as client:
+        client.unpin_run(run_id)
+    print_outcome(f"Unpinned run {run_id}.", {"run_id": run_id, "is_pinned": False}, as_json)
+
+
 def delete_run(
     run_id: RunId, connection: Connection, yes: YesFlag = False, as_json: JsonFlag = False
 ) -> None:

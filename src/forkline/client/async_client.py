@@ -40,6 +40,7 @@ from forkline.schema import (
     RunOrder,
     RunPage,
     RunRequest,
+    RunRestoration,
     RunState,
 )
 
@@ -186,6 +187,24 @@ class AsyncClient:
             await self._get_session().send(
                 ApiRequest("DELETE", build_run_path(run_id), run_id=run_id)
             )
+
+    async def pin_run(self, run_id: str) -> None:
+        """Exempt a run from retention, such as a release's baseline. `delete_run` still works."""
+        await self._get_session().send(ApiRequest("PUT", build_run_path(run_id, "/pin")))
+
+    async def unpin_run(self, run_id: str) -> None:
+        """Let retention delete a run again, at once if its period has ended."""
+        await self._get_session().send(ApiRequest("DELETE", build_run_path(run_id, "/pin")))
+
+    async def export_result(self, run_id: str) -> bytes:
+        """Return the JSON of `get_result` as the cluster sends it."""
+        request = ApiRequest("GET", build_run_path(run_id, "/result"), run_id=run_id, is_long=True)
+        return (await self._get_session().send(request)).body
+
+    async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
+        """Give an open run the times and the sealed result that a backup has for it."""
+        path, body = build_run_path(run_id, "/restore"), msgspec.json.encode(restoration)
+        await self._get_session().send(ApiRequest("POST", path, body, run_id=run_id, is_long=True))
 
     async def submit(self, run_id: str, record: RecordLike) -> str:
         """Return the record ID once `record` is durable on a quorum.

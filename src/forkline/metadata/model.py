@@ -7,7 +7,7 @@ import msgspec
 
 from forkline.batch_sets import BatchSet
 from forkline.errors import CorruptDataError
-from forkline.schema import RunConfig, RunState
+from forkline.schema import RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 1
@@ -107,6 +107,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     label_version: int = 0  # increases at every edit
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
+    restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
 
     @property
     def labels(self) -> dict[str, str]:

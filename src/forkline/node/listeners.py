@@ -19,7 +19,11 @@ def reserve_port(host: str, port: int) -> socket.socket:
 def open_listener(host: str, port: int) -> socket.socket:
     """Listen on `port` (0: a free one)."""
     listener = reserve_port(host, port)
-    listener.listen(BACKLOG)
+    try:
+        listener.listen(BACKLOG)
+    except OSError as error:  # another socket that was bound to the port has listened first
+        listener.close()
+        raise ConfigurationError(f"cannot listen on {host} port {port}: {error}") from error
     return listener
 
 

@@ -14,7 +14,7 @@ from forkline.errors import ConfigurationError
 from forkline.metadata.sqlite_server import SqliteServer
 from forkline.node.etcd_login import enable_authentication, load_or_create_login
 from forkline.node.files import write_file_atomically
-from forkline.node.listeners import reserve_port
+from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.storage.sorted_table import is_intact, rename_damaged_database
@@ -132,14 +132,16 @@ def _reserve_ports(
                 f"{layout.member_count} member(s), got {kind} and {member_count}"
             )
         ports, peer_scheme = layout.ports, layout.peer_scheme
+    # Listening at once keeps a copy of this directory from reserving the same port.
+    open_port = open_listener if kind == "sqlite" else reserve_port
     reservations = []
     for index, port in enumerate(ports):
         try:
-            reservation = reserve_port(LOOPBACK_HOST, port)
+            reservation = open_port(LOOPBACK_HOST, port)
         except ConfigurationError:
             if member_count > 1 and index >= member_count:
                 raise  # etcd members store each other's peer URLs
-            reservation = reserve_port(LOOPBACK_HOST, 0)
+            reservation = open_port(LOOPBACK_HOST, 0)
         reservations.append(stack.enter_context(reservation))
     ports = [reservation.getsockname()[1] for reservation in reservations]
     layout = MetadataLayout(1, kind, member_count, ports, peer_scheme)

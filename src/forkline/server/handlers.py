@@ -14,7 +14,14 @@ from forkline.documents import decode_document
 from forkline.errors import ForklineError, InvalidRequestError, OverloadedError, UnavailableError
 from forkline.records.roster import encode_roster
 from forkline.replication.reducers import Selection
-from forkline.schema import NDJSON_TYPE, LossAcceptance, RunConfig, RunEdit, RunRequest
+from forkline.schema import (
+    NDJSON_TYPE,
+    LossAcceptance,
+    RunConfig,
+    RunEdit,
+    RunRequest,
+    RunRestoration,
+)
 from forkline.server.limits import MAX_CONCURRENT_EXPORTS, SMALL_BODY_BYTES
 from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.responses import (
@@ -111,6 +118,24 @@ async def list_runs(backend: Backend, request: Request, body: bytes) -> Response
 async def delete_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Delete a run and its records. An open run is aborted. Its ID cannot be used again."""
     await backend.runs.delete_run(request.resource_id)
+    return NO_CONTENT
+
+
+async def pin_run(backend: Backend, request: Request, body: bytes) -> Response:
+    """Exempt a run from retention. It can still be deleted by request."""
+    await backend.runs.set_pinned(request.resource_id, True)
+    return NO_CONTENT
+
+
+async def unpin_run(backend: Backend, request: Request, body: bytes) -> Response:
+    """Let retention delete a run again, at once if its period has ended."""
+    await backend.runs.set_pinned(request.resource_id, False)
+    return NO_CONTENT
+
+
+async def restore_run(backend: Backend, request: Request, body: bytes) -> Response:
+    """Give an open run the times of a backup, and seal it with the backup's result, if any."""
+    await backend.runs.restore_run(request.resource_id, decode_document(body, RunRestoration))
     return NO_CONTENT
 
 

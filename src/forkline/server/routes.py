@@ -15,6 +15,7 @@ from forkline.schema import (
     RunInfo,
     RunPage,
     RunRequest,
+    RunRestoration,
 )
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
@@ -25,6 +26,7 @@ from forkline.server.routing import Route
 
 _RUN = "/v1/runs/{run_id}"
 _NODE = "/v1/cluster/nodes/{node_name}"
+_MAX_RESTORATION_BYTES = 2**19  # etcd stores an active run twice in one request
 _MISSING_RUN = (errors.RunNotFoundError, errors.RunDeletedError)
 
 SUBMIT_ROUTE: Route[handlers.Backend] = Route(
@@ -50,6 +52,12 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("PATCH", _RUN, handlers.edit_run, "operate",
           body_type=RunEdit, response_type=RunInfo, errors=_MISSING_RUN),
     Route("DELETE", _RUN, handlers.delete_run, "admin", statuses=(204,), errors=_MISSING_RUN),
+    Route("PUT", f"{_RUN}/pin", handlers.pin_run, "operate", statuses=(204,), errors=_MISSING_RUN),
+    Route("DELETE", f"{_RUN}/pin", handlers.unpin_run, "admin",
+          statuses=(204,), errors=_MISSING_RUN),
+    Route("POST", f"{_RUN}/restore", handlers.restore_run, "admin",
+          body_type=RunRestoration, max_body_size=_MAX_RESTORATION_BYTES, statuses=(204,),
+          errors=(*_MISSING_RUN, errors.ConflictError)),
     Route("GET", "/v1/runs", handlers.list_runs, "read",
           query_type=RunListQuery, response_type=RunPage),
     Route("GET", f"{_RUN}/result", handlers.get_result, "read",

@@ -141,7 +141,14 @@ class Lifecycle:
             if pin_version not in (None, run.pin_version):
                 return run
             streams = tuple(replace(stream, manifest=None) for stream in run.streams)
-            run = replace(run, config=RunConfig(), edited_labels=None, result=None, streams=streams)
+            run = replace(
+                run,
+                config=RunConfig(),
+                edited_labels=None,
+                result=None,
+                restoration=None,
+                streams=streams,
+            )
             return replace(run, is_deleted=True, is_unconfirmed=True)
 
         run = await self.runs.modify_run(run_id, erase_run)
@@ -203,7 +210,7 @@ class Lifecycle:
         await self._read_epochs()
         selection = await self._select_by_quorum(run, stream)
         if stream is run.streams[0]:
-            result = await self.reducers.compute_result(selection, "sealed")
+            result = await self._compute_sealed_result(run, selection)
             counts = msgspec.json.decode(result, type=RecordCounts)
         else:
             result, counts = None, await self.reducers.count_records(selection)
@@ -212,6 +219,14 @@ class Lifecycle:
             endpoint = Endpoint(name)
             self.context.transport.call(endpoint, ApplyRun(run_id), object, STATUS_TIMEOUT_SECONDS)
         return run
+
+    async def _compute_sealed_result(self, run: Run, selection: Selection) -> bytes:
+        if run.restoration and run.restoration.result:
+            result = run.restoration.result.encode()
+            counts = await self.reducers.count_records(selection)
+            if counts == msgspec.json.decode(result, type=RecordCounts):
+                return result
+        return await self.reducers.compute_result(selection, "sealed")
 
     async def _read_epochs(self) -> None:
         """Exclude superseded processes from the seal. One that starts later reads the fence."""
@@ -228,9 +243,15 @@ class Lifecycle:
             if run.get_stream(stream_id).is_final:
                 return run
             if result is not None:
-                now = self.context.get_unix_time()
-                run = replace(run, result=result, record_count=counts.record_count, sealed_at=now)
-                run = replace(run, is_unconfirmed=True)
+                original_time = run.restoration.sealed_at if run.restoration else None
+                run = replace(
+                    run,
+                    result=result,
+                    record_count=counts.record_count,
+                    sealed_at=original_time or self.context.get_unix_time(),
+                    is_unconfirmed=True,
+                    restoration=None,
+                )
             return run.replace_stream(
                 stream_id,
                 state="closed",

@@ -53,6 +53,7 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         missing_worker_count=progress.count_missing_workers(run.config) if progress else None,
         estimate=score.estimate,
         interval=score.interval,
+        is_pinned=run.is_pinned and not run.is_deleted,
         has_late_records=bool(run.late_streams),
         lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
     )

@@ -25,10 +25,12 @@ from forkline.schema import (
     RunFilter,
     RunInfo,
     RunPage,
+    RunRestoration,
 )
 from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_runs
+from forkline.service.restoration import restore_run
 from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.run_listing import find_runs
 from forkline.service.submissions import Submissions, build_score_policy
@@ -163,6 +165,10 @@ class RunService:
 
     async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
         await self._retry(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
+
+    async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
+        run = await self._retry(lambda: restore_run(self._lifecycle, run_id, restoration))
+        self._submissions.forget_run(run.run_id)
 
     async def delete_run(self, run_id: str) -> None:
         await self._retry(lambda: self._lifecycle.delete_run(run_id))

@@ -1,0 +1,64 @@
+"""`forkline cluster backup` and `forkline cluster restore`."""
+
+from collections import Counter
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from forkline.cli.options import Connection, JsonFlag
+from forkline.cli.output import print_outcome
+from forkline.cli.text import print_notice
+from forkline.errors import CorruptDataError, InvalidRequestError, UnavailableError
+
+
+def back_up_cluster(
+    directory: Annotated[Path, typer.Argument(file_okay=False, help="May hold earlier backups.")],
+    connection: Connection,
+    as_json: JsonFlag = False,
+) -> None:
+    """Copy every run, with its result, late records and pin, and the IDs of deleted runs.
+
+    The cluster keeps serving. Sealed runs that the directory already has are not fetched again.
+    """
+    from forkline.backup import write_backup
+
+    with connection.open_client() as client:
+        summary = write_backup(client, directory)
+    if summary.failures:
+        for run_id, reason in summary.failures.items():
+            print_notice(f"run {run_id}: {reason}", "error")
+        raise UnavailableError(f"{summary.manifest_path} lacks {len(summary.failures)} runs")
+    message = f"Wrote {summary.manifest_path}: {_format_counts(summary.run_counts)}."
+    document = {"manifest": str(summary.manifest_path), "run_counts": summary.run_counts}
+    print_outcome(message, document, as_json)
+
+
+def restore_cluster(
+    path: Annotated[
+        Path, typer.Argument(exists=True, help="A backup's directory, or one of its manifests.")
+    ],
+    connection: Connection,
+    as_json: JsonFlag = False,
+) -> None:
+    """Put a backup's runs into a cluster of any size. Repeating the same command is harmless."""
+    from forkline.backup import restore_backup
+
+    with connection.open_client() as client:
+        try:
+            summary = restore_backup(client, path)
+        except CorruptDataError as error:
+            raise InvalidRequestError(f"the backup is damaged: {error}") from None
+    for run_id, reason in summary.failures.items():
+        print_notice(f"the backup lacks run {run_id}: {reason}")
+    message = f"Restored {summary.manifest_path}: {_format_counts(summary.run_counts)}."
+    document = {
+        "manifest": str(summary.manifest_path),
+        "run_counts": summary.run_counts,
+        "missing_run_ids": list(summary.failures),
+    }
+    print_outcome(message, document, as_json)
+
+
+def _format_counts(run_counts: Counter[str]) -> str:
+    return "{open:,} open, {sealed:,} sealed and {deleted:,} deleted runs".format_map(run_counts)
