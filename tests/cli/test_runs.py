@@ -170,3 +170,22 @@ def test_cluster_administration(run_command, start_cluster, monkeypatch):
     stopped_url = cluster.urls[3]
     outcome = run_command("runs", "list", "--url", stopped_url, "--timeout", 0.2, exit_code=6)
     assert stopped_url in outcome.stderr
+
+
+def test_progress_and_missing_workers_follow_the_roster(run_on_cluster, write_records, run_id):
+    run, names = run_on_cluster, [record["worker_id"] for record in RECORDS[:8]]
+    Path("roster.txt").write_bytes("\r\n".join([*names, "bell\a", "", ""]).encode("utf-8-sig"))
+    run("runs", "create", run_id, "--roster", "roster.txt", "--label", f"id={run_id}")
+    roster_json = json.dumps([*names, "bell\a"]).encode()
+    run("runs", "create", run_id, "--roster", "-", "--label", f"id={run_id}", stdin=roster_json)
+    for _ in range(2):
+        run("runs", "submit", run_id, write_records([*RECORDS[:5], LATE_RECORDS[0]]))
+
+    assert " 5 / 9 " in run("runs", "list", "--label", f"id={run_id}").stdout
+    missing = run("runs", "missing", run_id)
+    assert missing.stdout.splitlines() == ["'bell\\x07'", *names[5:]]
+    assert "4 of 9 workers" in missing.stderr
+    assert LATE_RECORDS[0]["worker_id"] in missing.stderr
+    document = run("runs", "missing", run_id, "--limit", 1, "--json").parse_json()
+    assert (document["missing_worker_count"], document["missing_worker_ids"]) == (4, ["bell\a"])
+    assert names[5] in run("runs", "seal", run_id, exit_code=4).stderr

@@ -7,6 +7,7 @@ import pytest
 import forkline
 from tests.cluster.helpers import (
     assert_pools,
+    count_archives,
     encode_ndjson,
     generate_records,
     send_request,
@@ -147,3 +148,23 @@ def test_a_refused_record_rejects_its_whole_request(
     client.seal(run_id)
     assert_refused()
     assert not client.get_run(run_id).has_late_records
+
+
+def test_a_roster_can_move_away_from_its_open_run(start_cluster):
+    cluster = start_cluster(1, node_arguments=["--replication-factor=1"])
+    with forkline.Client(cluster.urls) as client:
+        client.create_run("run", roster=["a", "b", "c"])
+        client.submit_many("run", build_records("a"))
+        assert client.get_result("run").missing_worker_count == 2
+        cluster.add_node()
+        client.drain_node(cluster.nodes[0].name)
+        wait_until(lambda: count_archives(cluster) == [0, 1], "only the new node has the roster")
+
+        assert client.get_result("run").missing_worker_count == 2
+        client.submit_many("run", build_records("b", seed=1))
+        assert client.get_missing_workers("run").missing_worker_ids == ["c"]
+        client.seal("run", allow_incomplete=True)
+        wait_until(lambda: count_archives(cluster) == [0, 2], "the records have moved too")
+        assert client.get_missing_workers("run").missing_worker_ids == ["c"]
+        client.delete_run("run")
+        wait_until(lambda: count_archives(cluster) == [0, 0], "the roster is deleted")

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, RunSealedError
 from forkline.schema import LossAcceptance, RunConfig
@@ -18,16 +18,19 @@ Operation = Callable[[RunService, Knowledge], Awaitable[None]]
 class RunClient:
     """Each method starts a request, and returns a future of "ok", an error code or "no_reply"."""
 
-    def __init__(self, cluster: Cluster, run_id: str, config: RunConfig) -> None:
+    def __init__(
+        self, cluster: Cluster, run_id: str, config: RunConfig, roster_records: Sequence[bytes] = ()
+    ) -> None:
         self.run_id = run_id
         self.config = config
+        self._roster_records = roster_records
         self.checker = cluster.checker.runs[run_id]
         self.checker.expected_workers = config.expected_workers
         self._cluster = cluster
 
     def create_run(self, machine: Machine) -> asyncio.Future[str]:
         async def create_run(runs: RunService, before: Knowledge) -> None:
-            _, is_new = await runs.create_run(self.run_id, self.config)
+            _, is_new = await runs.create_run(self.run_id, self.config, self._roster_records)
             self.checker.check_not_deleted(before)
             require(not (is_new and before.is_created), "201 for a run that existed")
             self.checker.learn(is_created=True)
