@@ -10,8 +10,9 @@ from hypothesis import strategies as st
 
 from forkline import InvalidRecordError, Partial, Record, explain, pool
 from forkline.errors import InvalidRequestError
-from forkline.pooling.method import compute_statistics
+from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.schema import PoolingOptions
 from tests.pooling import record_strategies as strategies
 
 RECORD = {"worker_id": "w", "estimate": 1, "precision": 4, "sample_count": 9, "evidence": ["a"]}
@@ -44,9 +45,10 @@ def test_result_ignores_order_tree_shape_retries_and_partition_count(records, fi
 
     retried = records + rng.choices(records, k=len(records) // 2)
     rng.shuffle(retried)
+    options = PoolingOptions(confidence=0.9, fixed_kinds=tuple(fixed_kinds))
     for partition_count in (1, 2, 7):
-        reduction = LocalReduction(encode_records(retried), fixed_kinds, partition_count)
-        result = reduction.run_rounds(compute_statistics(reduction.columns, 0.9))
+        reduction = LocalReduction(encode_records(retried), options, partition_count)
+        result = reduction.run_rounds(compute_result(reduction.columns, options))
         assert msgspec.json.encode(result) == expected
 
     pending = [Partial(), *(Partial.from_records([record]) for record in retried)]
@@ -85,10 +87,10 @@ def test_explanation_lists_the_most_shared_ids_first():
 @pytest.mark.parametrize(
     ("arguments", "error_type", "message"),
     [
-        (([RECORD], 95), InvalidRequestError, "confidence .* got 95"),
-        (([RECORD], float("nan")), InvalidRequestError, "confidence .* got nan"),
-        (([RECORD], "0.9"), InvalidRequestError, "confidence .* got '0.9'"),
-        (([RECORD], 0.9, ["model"]), InvalidRequestError, "fixed_kinds .* got 'model'"),
+        (([RECORD], 95), InvalidRequestError, "confidence=95"),
+        (([RECORD], float("nan")), InvalidRequestError, "confidence=nan"),
+        (([RECORD], "0.9"), InvalidRequestError, "confidence='0.9'"),
+        (([RECORD], 0.9, ["model"]), InvalidRequestError, "fixed_kinds=.'model'"),
         ((RECORD,), InvalidRecordError, "iterable of records, got dict"),
         (([RECORD, RECORD | {"precision": 0}],), InvalidRecordError, "record index 1.*precision"),
         (([None],), InvalidRecordError, "record index 0"),

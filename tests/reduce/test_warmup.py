@@ -12,12 +12,13 @@ from tests.reduce.harness import generate_records
 
 
 def test_each_kernel_has_the_one_signature_that_the_warmup_loads():
-    modules = pkgutil.iter_modules(pooling.__path__, "forkline.pooling.")
+    modules = pkgutil.walk_packages(pooling.__path__, "forkline.pooling.")
     kernels = {
         kernel
         for module in modules
         for kernel in vars(import_module(module.name)).values()
         if isinstance(kernel, Dispatcher) and kernel.targetoptions.get("nogil")
+        if kernel.__module__.startswith("forkline.pooling.")
     }
     load_kernels()
     assert {len(kernel.signatures) for kernel in kernels} == {1}

@@ -157,7 +157,7 @@ class FileSource:
         from forkline.pooling.pool import pool_stored
 
         options = build_pooling_options(**arguments)
-        result = pool_stored(self.iterate_records(), options.confidence, options.fixed_kinds)
+        result = pool_stored(self.iterate_records(), options)
         return self.add_source_fields(result)
 
     def compute_explanation(self, arguments: dict[str, Any]) -> Explanation:
@@ -165,9 +165,7 @@ class FileSource:
         from forkline.pooling.pool import explain_stored
 
         options = build_pooling_options(**arguments)
-        explanation = explain_stored(
-            self.iterate_records(), options.confidence, options.fixed_kinds
-        )
+        explanation = explain_stored(self.iterate_records(), options)
         return msgspec.structs.replace(
             explanation, result=self.add_source_fields(explanation.result)
         )
@@ -276,12 +274,7 @@ def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any
     from forkline.pooling.comparison import compare_stored
 
     options = build_pooling_options(**arguments)
-    comparison = compare_stored(
-        source_a.iterate_records(),
-        source_b.iterate_records(),
-        options.confidence,
-        options.fixed_kinds,
-    )
+    comparison = compare_stored(source_a.iterate_records(), source_b.iterate_records(), options)
     return msgspec.structs.replace(
         comparison,
         a=source_a.add_source_fields(comparison.a),

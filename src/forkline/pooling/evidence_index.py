@@ -16,8 +16,8 @@ import numpy as np
 
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.key_table import KEY_WORDS, KeyTable, hash_key, load_key
-from forkline.pooling.kinds import SHARED_SEED, get_counted_kinds
+from forkline.pooling.key_table import KEY_WORDS, KeyTable, load_key
+from forkline.pooling.kinds import compute_key_partition, get_counted_kinds
 from forkline.pooling.record_chunk import (
     EVIDENCE_COUNT,
     KEYS_WORD,
@@ -42,7 +42,7 @@ class EvidenceIndex:
     """The evidence IDs whose hash falls in `partition` of `partition_count`."""
 
     def __init__(self, fixed_mask: int, partition: int, partition_count: int) -> None:
-        self._selection = (fixed_mask, partition, partition_count)
+        self.selection = (fixed_mask, partition, partition_count)
         self.keys = KeyTable()
         self.key_classes = GrowingArray(np.uint32)
         self.classes = GrowingArray(np.uint32, 2)
@@ -69,17 +69,21 @@ class EvidenceIndex:
             chunk.words,
             chunk.octets,
             chunk.records,
-            self._selection,
+            self.selection,
             scratch,
             key_offsets,
             segments,
         )
         segments = segments[:segment_count]
         segments[:, ROW] += first_row
-        key_indexes = self.keys.intern(chunk.words, key_offsets[:key_count])
-        self.key_classes.extend(np.zeros(len(self.keys) - self.key_classes.length, np.uint32))
-        self._refine_classes(key_indexes, segments)
+        self._refine_classes(self.intern_keys(chunk.words, key_offsets[:key_count]), segments)
         self.segments.extend(segments)
+
+    def intern_keys(self, words: Array, key_offsets: Array) -> Array:
+        """Return the index of each key, as `KeyTable.intern` does. A new key is in class 0."""
+        key_indexes = self.keys.intern(words, key_offsets)
+        self.key_classes.extend(np.zeros(len(self.keys) - self.key_classes.length, np.uint32))
+        return key_indexes
 
     def _refine_classes(self, key_indexes: Array, segments: Array) -> None:
         self.held_classes.length, class_count = _refine_classes(
@@ -121,9 +125,8 @@ def _select_keys(
             owned_masks[i] = mask
         if partition_count > 1:
             for i in range(len(masks)):
-                key_hash = hash_key(SHARED_SEED, load_key(words, keys_offset + i * KEY_WORDS))
-                owner = (np.int64(key_hash >> np.uint64(32)) * partition_count) >> 32
-                owned_masks[i] *= owner == partition
+                key = load_key(words, keys_offset + i * KEY_WORDS)
+                owned_masks[i] *= compute_key_partition(key, partition_count) == partition
         for mask in range(1, ALL_KINDS_MASK + 1):
             if not present_masks >> mask & 1:
                 continue

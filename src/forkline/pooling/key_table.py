@@ -79,21 +79,44 @@ def _get_home_slot(slots: Any, tag: Any) -> Any:
 
 
 @compile_inline
-def intern_key(slots: Any, keys: Any, key_count: Any, tag: Any, key: Any) -> Any:
-    """Return the index of a key whose hash has the upper half `tag`: `key_count` if it is new."""
+def _probe_slots(slots: Any, keys: Any, key_count: Any, tag: Any, key: Any) -> Any:
+    """Return the index of `key` among the first `key_count` keys or `key_count`, and its slot."""
     word0, word1, word2, word3 = key
     position = _get_home_slot(slots, tag)
     while slots[position] != 0:
-        if slots[position] >> _TAG_SHIFT == tag:
-            index = (slots[position] & _INDEX_MASK) - _ONE
+        index = (slots[position] & _INDEX_MASK) - _ONE
+        if slots[position] >> _TAG_SHIFT == tag and np.int64(index) < key_count:
             difference = (keys[index, 0] ^ word0) | (keys[index, 1] ^ word1)
             if difference | (keys[index, 2] ^ word2) | (keys[index, 3] ^ word3) == 0:
-                return np.int64(index)
+                return np.int64(index), position
         position = (position + _ONE) & np.uint64(len(slots) - 1)
-    slots[position] = (tag << _TAG_SHIFT) | np.uint64(key_count + 1)
-    keys[key_count, 0], keys[key_count, 1] = word0, word1
-    keys[key_count, 2], keys[key_count, 3] = word2, word3
-    return key_count
+    return np.int64(key_count), position
+
+
+@compile_inline
+def intern_key(slots: Any, keys: Any, key_count: Any, tag: Any, key: Any) -> Any:
+    """Return the index of a key whose hash has the upper half `tag`: `key_count` if it is new."""
+    index, position = _probe_slots(slots, keys, key_count, tag, key)
+    if index == key_count:
+        slots[position] = (tag << _TAG_SHIFT) | np.uint64(key_count + 1)
+        keys[index, 0], keys[index, 1], keys[index, 2], keys[index, 3] = key
+    return index
+
+
+@compile_kernel
+def find_keys(slots: Any, keys: Any, seed: Any, queries: Any, indexes: Any) -> None:
+    """Write the index in `keys` of each row of `queries`, or `len(keys)`.
+
+    `slots` may also hold later keys, which another thread may be adding.
+    """
+    for i in range(len(queries)):
+        key = queries[i, 0], queries[i, 1], queries[i, 2], queries[i, 3]
+        indexes[i] = hash_key(seed, key) >> _TAG_SHIFT
+    for i in range(len(queries)):
+        if i + _PREFETCH_DISTANCE < len(queries):
+            prefetch(slots, _get_home_slot(slots, indexes[i + _PREFETCH_DISTANCE]))
+        key = queries[i, 0], queries[i, 1], queries[i, 2], queries[i, 3]
+        indexes[i] = _probe_slots(slots, keys, len(keys), np.uint64(indexes[i]), key)[0]
 
 
 @compile_kernel

@@ -7,6 +7,7 @@ import numpy as np
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.intrinsics import compile_inline
+from forkline.pooling.key_table import hash_key
 from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
 
 # Selects the same partition and evidence set hash in every process. Digits of pi.
@@ -25,6 +26,12 @@ def build_fixed_mask(fixed_kinds: Iterable[str]) -> int:
             )
         mask |= KIND_MASKS[kind]
     return mask
+
+
+@compile_inline
+def compute_key_partition(key: Any, partition_count: int) -> Any:
+    """Return the partition that indexes `key`."""
+    return (np.int64(hash_key(SHARED_SEED, key) >> np.uint64(32)) * partition_count) >> 32
 
 
 @compile_inline

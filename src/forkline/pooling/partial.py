@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Iterator
 from itertools import chain
-from typing import Self
+from typing import Self, Unpack
 
-from forkline.pooling.pool import encode_records, explain_stored, pool_stored
+from forkline.pooling.pool import ScoreArguments, encode_records, explain, pool
 from forkline.records import Record
 from forkline.records.encoding import Buffer, deduplicate_records
 from forkline.records.ingest import RecordLike, decode_partial
@@ -54,16 +54,22 @@ class Partial:
         return self.from_stored(chain(self._records, *(other._records for other in others)))
 
     def result(
-        self, confidence: float = DEFAULT_CONFIDENCE, fixed_kinds: Iterable[str] = ()
+        self,
+        confidence: float = DEFAULT_CONFIDENCE,
+        fixed_kinds: Iterable[str] = (),
+        **arguments: Unpack[ScoreArguments],
     ) -> Result:
         """Return what `forkline.pool` returns for these records."""
-        return pool_stored(self._records, confidence, fixed_kinds)
+        return pool(self, confidence, fixed_kinds, **arguments)
 
     def explain(
-        self, confidence: float = DEFAULT_CONFIDENCE, fixed_kinds: Iterable[str] = ()
+        self,
+        confidence: float = DEFAULT_CONFIDENCE,
+        fixed_kinds: Iterable[str] = (),
+        **arguments: Unpack[ScoreArguments],
     ) -> Explanation:
         """Return what `forkline.explain` returns for these records."""
-        return explain_stored(self._records, confidence, fixed_kinds)
+        return explain(self, confidence, fixed_kinds, **arguments)
 
     def __iter__(self) -> Iterator[Record]:
         """Yield the records in record ID order, so that `submit_many` accepts a Partial."""

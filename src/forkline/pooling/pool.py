@@ -1,79 +1,101 @@
 """Offline pooling: the cluster's reduce in one process."""
 
-import functools
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from numbers import Real
-from typing import TypeVar
+from typing import Any, Protocol, TypedDict, TypeVar, Unpack
 
 import msgspec
-import numpy as np
 
-from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.pooling.evidence_snapshot import EvidenceSnapshot
+from forkline.documents import build_pooling_options
+from forkline.errors import InvalidRecordError
 from forkline.pooling.kinds import build_fixed_mask
-from forkline.pooling.method import compute_explanation, compute_statistics
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.methods import check_metric, compute_explanation, compute_result
+from forkline.pooling.queries import Query, RecordColumns, Rounds, merge_answers
 from forkline.pooling.record_chunk import CHUNK_BYTES
-from forkline.pooling.run_index import RecordOrder, RunIndex
+from forkline.pooling.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import Record, ingest
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
+from forkline.records.score_policy import ScorePolicy
 from forkline.results import Explanation, Result
-from forkline.schema import DEFAULT_CONFIDENCE
+from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 T = TypeVar("T")
+DEFAULT_OPTIONS = PoolingOptions()
+
+
+class ScoreArguments(TypedDict, total=False):
+    """The keyword arguments of `pool`, `explain` and `compare`. None selects the default."""
+
+    score_range: Sequence[float] | Mapping[str, Sequence[float]] | None
+    cluster_by: str | None
+    branch_depth: int | None
+    metric: str | None
+    where: Mapping[str, str] | None
+
+
+class QuerySource(Protocol):
+    """One partition of a record set, or of the record sets of a comparison."""
+
+    def answer_query(self, query: Query) -> Any: ...
 
 
 def pool(
     records: Iterable[RecordLike],
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
+    **arguments: Unpack[ScoreArguments],
 ) -> Result:
     """Pool `records` into one estimate, with the same bits as a cluster would return.
+
+    If every record has scores, each distinct test counts once. Otherwise the records' means are
+    pooled.
 
     Args:
         records: Records or their JSON form, in any order. Copies count once.
         confidence: The coverage of the interval, between 0 and 1.
         fixed_kinds: Kinds of evidence that the estimate is conditional on, such as `base_model`.
+        score_range: The lowest and highest possible score, or a mapping of those by metric.
+        cluster_by: The tag whose tests are correlated, such as `repo`.
+        branch_depth: The lineage depth whose subtrees are replicates; by default the first fork.
+        metric: The metric of the estimate; by default `score`, or else the first by name.
+        where: The tag values of the tests to pool, such as `{"language": "go"}`.
 
     Raises:
-        InvalidRecordError: A record is invalid.
-        InvalidRequestError: `confidence` or `fixed_kinds` is invalid.
+        InvalidRecordError: A record is invalid, or a score is outside `score_range`.
+        InvalidRequestError: An argument is invalid, or `metric` and `where` select no test.
     """
-    return pool_stored(encode_records(records), confidence, fixed_kinds)
+    options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
+    return pool_stored(encode_records(records), options)
 
 
 def explain(
     records: Iterable[RecordLike],
     confidence: float = DEFAULT_CONFIDENCE,
     fixed_kinds: Iterable[str] = (),
+    **arguments: Unpack[ScoreArguments],
 ) -> Explanation:
     """Pool `records` as `pool` does, and say why the interval has its width."""
-    return explain_stored(encode_records(records), confidence, fixed_kinds)
+    options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
+    return explain_stored(encode_records(records), options)
 
 
-def pool_stored(
-    buffers: Iterable[Buffer],
-    confidence: float = DEFAULT_CONFIDENCE,
-    fixed_kinds: Iterable[str] = (),
-) -> Result:
+def pool_stored(buffers: Iterable[Buffer], options: PoolingOptions = DEFAULT_OPTIONS) -> Result:
     """Pool stored records or record buffers that Forkline has already validated."""
-    confidence = validate_confidence(confidence)
-    reduction = LocalReduction(buffers, fixed_kinds)
-    return reduction.run_rounds(compute_statistics(reduction.columns, confidence))
+    reduction = LocalReduction(buffers, options)
+    result = reduction.run_rounds(compute_result(reduction.columns, options))
+    check_metric(result, options)
+    return result
 
 
 def explain_stored(
-    buffers: Iterable[Buffer],
-    confidence: float = DEFAULT_CONFIDENCE,
-    fixed_kinds: Iterable[str] = (),
+    buffers: Iterable[Buffer], options: PoolingOptions = DEFAULT_OPTIONS
 ) -> Explanation:
     """Explain stored records or record buffers that Forkline has already validated."""
-    confidence = validate_confidence(confidence)
     buffers = list(buffers)
-    reduction = LocalReduction(buffers, fixed_kinds)
-    explanation = reduction.run_rounds(compute_explanation(reduction.columns, confidence))
+    reduction = LocalReduction(buffers, options)
+    explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
+    check_metric(explanation.result, options)
     candidates = [item for part in reduction.partitions for item in find_shared_evidence(*part)]
     most_shared = merge_shared_evidence(candidates, buffers)
     return msgspec.structs.replace(explanation, most_shared_evidence=most_shared)
@@ -83,18 +105,23 @@ class LocalReduction:
     """Indexes record buffers and answers the method's queries, all in the calling thread."""
 
     def __init__(
-        self, buffers: Iterable[Buffer], fixed_kinds: Iterable[str] = (), partition_count: int = 1
+        self,
+        buffers: Iterable[Buffer],
+        options: PoolingOptions = DEFAULT_OPTIONS,
+        partition_count: int = 1,
     ) -> None:
-        fixed_mask = build_fixed_mask(fixed_kinds)
+        fixed_mask = build_fixed_mask(options.fixed_kinds)
         indexes = [RunIndex(fixed_mask, part, partition_count) for part in range(partition_count)]
+        policy, record_count = ScorePolicy(options.score_range, metric=options.metric), 0
         for buffer in _join_buffers(buffers):
-            for index in indexes:
-                index.add_records(buffer)
+            policy.check_records([buffer], record_count)
+            rows = [index.add_records(buffer) for index in indexes]
+            record_count += len(rows[0])
         self.partitions: Sequence[tuple[RunIndex, RecordOrder]] = [
             (index, index.sort_records()) for index in indexes
         ]
         self.columns: RecordColumns = indexes[0].build_columns(self.partitions[0][1])
-        self.snapshots: Sequence[EvidenceSnapshot] = [
+        self.snapshots: Sequence[RunSnapshot] = [
             index.take_snapshot(order) for index, order in self.partitions
         ]
 
@@ -103,13 +130,16 @@ class LocalReduction:
         return run_rounds(rounds, self.snapshots)
 
 
-def run_rounds(rounds: Rounds[T], snapshots: Sequence[EvidenceSnapshot]) -> T:
+def run_rounds(rounds: Rounds[T], snapshots: Sequence[QuerySource]) -> T:
     """Answer the queries of `rounds` from `snapshots`, one for each partition, until it returns."""
     try:
         queries = next(rounds)
         while True:
-            parts = ([snapshot.answer_query(query) for snapshot in snapshots] for query in queries)
-            queries = rounds.send([functools.reduce(np.add, answers) for answers in parts])
+            answers = [
+                merge_answers(query, [snapshot.answer_query(query) for snapshot in snapshots])
+                for query in queries
+            ]
+            queries = rounds.send(answers)
     except StopIteration as stop:
         value: T = stop.value
         return value
@@ -124,26 +154,18 @@ def encode_records(records: Iterable[RecordLike]) -> Iterable[bytes]:
     return ingest.iterate_encoded_records(records)
 
 
-def validate_confidence(confidence: object) -> float:
-    """Return `confidence` as a float, or raise `InvalidRequestError`."""
-    if not isinstance(confidence, Real) or not 0 < float(confidence) < 1:
-        raise InvalidRequestError(
-            f"confidence must be a number between 0 and 1, such as 0.95, got {confidence!r}"
-        )
-    return float(confidence)
-
-
 def _join_buffers(buffers: Iterable[Buffer]) -> Iterator[Buffer]:
     """Concatenate small buffers, because each call of the index has a fixed cost."""
     pending: list[Buffer] = []
     pending_size = 0
     for buffer in buffers:
-        if len(buffer) >= CHUNK_BYTES:
-            yield buffer
-            continue
-        if pending_size + len(buffer) > CHUNK_BYTES:
-            yield b"".join(pending)
+        if pending_size + len(buffer) > CHUNK_BYTES and pending:
+            yield _join(pending)
             pending, pending_size = [], 0
         pending.append(buffer)
         pending_size += len(buffer)
-    yield b"".join(pending)
+    yield _join(pending)
+
+
+def _join(buffers: list[Buffer]) -> Buffer:
+    return buffers[0] if len(buffers) == 1 else b"".join(buffers)

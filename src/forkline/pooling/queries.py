@@ -18,6 +18,8 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from forkline.pooling.per_test.metric_columns import MetricColumns
+
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]
 
@@ -41,6 +43,7 @@ class RecordColumns:
     node_indexes: Integers  # the tree node of each record's path
     node_parents: Integers  # -1 for node 0
     node_names: NDArray[np.object_]  # the last path component of each node
+    metrics: MetricColumns
 
 
 @dataclass(frozen=True)

@@ -9,6 +9,7 @@ from forkline.pooling.fork_tree import ForkTree
 from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.key_table import KEY_WORDS, KeyTable, hash_key, load_key
 from forkline.pooling.kinds import SHARED_SEED, get_counted_kinds
+from forkline.pooling.per_test.metric_columns import MetricColumns
 from forkline.pooling.queries import RecordColumns
 from forkline.pooling.record_chunk import (
     ESTIMATE_WORD,
@@ -55,7 +56,9 @@ class RecordTable:
         """Return the number of distinct worker IDs in `rows`."""
         return int(np.count_nonzero(np.bincount(self._rows.values[rows, _WORKER])))
 
-    def build_columns(self, rows: Array, record_ids: Array) -> RecordColumns:
+    def build_columns(
+        self, rows: Array, record_ids: Array, metrics: MetricColumns
+    ) -> RecordColumns:
         """Return the columns of `rows`, which are in the order of `record_ids`."""
         columns = np.empty((_COLUMN_COUNT, len(rows)), np.int64)
         _gather_columns(self._rows.values, rows, columns)
@@ -73,6 +76,7 @@ class RecordTable:
             node_indexes=node_indexes,
             node_parents=node_parents,
             node_names=node_names,
+            metrics=metrics,
         )
 
 

@@ -1,7 +1,8 @@
-"""Everything that one reducer knows about a run: record IDs, one evidence partition, columns."""
+"""Everything that one reducer knows about a run: record IDs, one partition of the IDs, columns."""
 
 from dataclasses import dataclass, replace
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 
@@ -9,7 +10,11 @@ from forkline.pooling.arrays import Array
 from forkline.pooling.evidence_index import EvidenceIndex
 from forkline.pooling.evidence_snapshot import EvidenceSnapshot
 from forkline.pooling.key_table import KeyTable
-from forkline.pooling.queries import RecordColumns
+from forkline.pooling.per_test.cell_table import SelectedScores
+from forkline.pooling.per_test.metric_columns import build_metric_columns
+from forkline.pooling.per_test.score_index import ScoreIndex
+from forkline.pooling.per_test.score_snapshot import ScoreSnapshot
+from forkline.pooling.queries import MergedQuery, Query, RecordColumns
 from forkline.pooling.record_chunk import WORD_OFFSET, Buffer, RecordChunk, iterate_chunks
 from forkline.pooling.record_table import RecordTable
 from forkline.records.set_digest import hash_sorted_ids
@@ -28,6 +33,20 @@ class RecordOrder:
         return hash_sorted_ids(self.record_ids.data)
 
 
+@dataclass(frozen=True)
+class RunSnapshot:
+    """One partition of a fixed record set. Later additions to the index are invisible."""
+
+    evidence: EvidenceSnapshot
+    scores: ScoreSnapshot
+
+    def answer_query(self, query: Query) -> Any:
+        """Return this partition's answer to `query`. Thread-safe."""
+        if isinstance(query, MergedQuery):
+            return self.scores.answer_query(query)
+        return self.evidence.answer_query(query)
+
+
 class RunIndex:
     """An incremental index that can reduce any subset of its records. Not thread-safe.
 
@@ -39,6 +58,7 @@ class RunIndex:
         self._record_ids = KeyTable()
         self.table = RecordTable(fixed_mask) if partition == 0 else None
         self.evidence = EvidenceIndex(fixed_mask, partition, partition_count)
+        self._scores = ScoreIndex(self.evidence)
 
     @property
     def row_count(self) -> int:
@@ -47,7 +67,8 @@ class RunIndex:
     @property
     def size_bytes(self) -> int:
         table_bytes = self.table.size_bytes if self.table else 0
-        return self._record_ids.size_bytes + table_bytes + self.evidence.size_bytes
+        partition_bytes = self.evidence.size_bytes + self._scores.size_bytes
+        return self._record_ids.size_bytes + table_bytes + partition_bytes
 
     def add_records(self, buffer: Buffer) -> Array:
         """Index a record buffer and return the row of each record. Copies share a row."""
@@ -70,6 +91,7 @@ class RunIndex:
         if self.table:
             self.table.add_records(chunk)
         self.evidence.add_records(chunk, first_row)
+        self._scores.add_records(chunk, first_row)
         return rows
 
     def sort_records(self, rows: Array | None = None) -> RecordOrder:
@@ -90,15 +112,23 @@ class RunIndex:
     def build_columns(self, order: RecordOrder) -> RecordColumns:
         """Return the method's input for `order`."""
         assert self.table, "only partition 0 has a record table"
-        return self.table.build_columns(order.rows, order.record_ids)
+        positions = self._find_positions(order)
+        metrics = build_metric_columns(self._scores.get_log(), positions, len(order.rows))
+        return self.table.build_columns(order.rows, order.record_ids, metrics)
 
     def count_workers(self, order: RecordOrder) -> int:
         """Return the number of distinct worker IDs in `order`."""
         assert self.table, "only partition 0 has a record table"
         return self.table.count_workers(order.rows)
 
-    def take_snapshot(self, order: RecordOrder) -> EvidenceSnapshot:
+    def take_snapshot(self, order: RecordOrder) -> RunSnapshot:
         """Return the object that answers queries about `order`."""
+        selection = self._find_positions(order), len(order.rows)
+        scores = SelectedScores(self._scores.get_log(), *selection)
+        return RunSnapshot(EvidenceSnapshot(self.evidence, *selection), ScoreSnapshot(scores))
+
+    def _find_positions(self, order: RecordOrder) -> Array:
+        """Return each row's position in `order`, or -1."""
         row_positions = np.full(self.row_count, -1, np.int32)
         row_positions[order.rows] = np.arange(len(order.rows))
-        return EvidenceSnapshot(self.evidence, row_positions, len(order.rows))
+        return row_positions

@@ -2,16 +2,32 @@
 
 import numpy as np
 
-from forkline.pooling.pool import LocalReduction, encode_records, explain_stored
+from forkline.pooling.comparison import compare
+from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
 from forkline.pooling.queries import OverlapQuery
 from forkline.records.layout import ALL_KINDS_MASK
 
 
 def load_kernels() -> None:
-    """Explain one record, and answer a grouped query, which the method asks only of branches."""
+    """Run both methods on records that reach every kernel."""
     record = {"worker_id": "w", "estimate": 0, "precision": 1, "sample_count": 1}
     evidence = [str(number) for number in range(100)]  # enough to grow a key table
     stored_records = list(encode_records([record | {"evidence": evidence}]))
     explain_stored(stored_records)
+    # The method for means asks a grouped query only of branches.
     query = OverlapQuery(ALL_KINDS_MASK, np.ones((1, 1), np.int64), np.zeros(1, np.int64))
     LocalReduction(stored_records).snapshots[0].answer_query(query)
+    runs = [
+        [
+            {
+                "worker_id": str(worker),
+                "scores": {"a": score, "b": 1},
+                "tags": {"a": {"tag": "a"}},
+                "evidence": {"prompt": [str(worker % 2)]},
+            }
+            for worker in range(4)
+        ]
+        for score in (0, 1)
+    ]
+    explain(runs[0])
+    compare(runs[0], runs[1])

@@ -13,7 +13,7 @@ from forkline.client.batches import join_lines
 from forkline.errors import RunExistsError, RunSealedError
 from forkline.records.set_digest import compute_record_set_digest
 from forkline.results import Result
-from forkline.schema import DEFAULT_CONFIDENCE
+from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 from forkline.simulation.fleet import Acknowledgements, run_fleet
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.sandbox import SandboxJob, SandboxReport
@@ -169,7 +169,8 @@ def pool_workload(
 
     generator = RecordGenerator(workload, reports_means=reports_means)
     batches = join_lines(generator.generate_lines(generator.plan_executions()))
-    return pool_stored((b"".join(parse_body(batch.body)) for batch in batches), confidence)
+    buffers = (b"".join(parse_body(batch.body)) for batch in batches)
+    return pool_stored(buffers, PoolingOptions(confidence=confidence))
 
 
 def _respects_floor(result: Result) -> bool:

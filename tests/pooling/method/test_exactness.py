@@ -44,7 +44,8 @@ def compute_results_digest() -> str:
                     sample_count=count,
                 )
             )
-        digest.update(msgspec.json.encode(forkline.pool(records)))
+        result = msgspec.structs.replace(forkline.pool(records), unscored_record_count=0)
+        digest.update(msgspec.json.encode(result))
     return digest.hexdigest()
 
 

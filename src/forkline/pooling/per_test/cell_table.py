@@ -1,0 +1,162 @@
+"""One partition's scores for a fixed record set, averaged by group and test."""
+
+import threading
+from dataclasses import dataclass
+from functools import cached_property
+from typing import TypeAlias
+
+import numpy as np
+
+from forkline.pooling.arrays import Array, allocate_zeros
+from forkline.pooling.per_test import score_kernels as kernels
+from forkline.pooling.per_test.score_index import (
+    CONTEXT,
+    KEY_COUNT,
+    NAME_START,
+    ROW,
+    SUBJECT,
+    TAGS,
+    ScoreLog,
+)
+from forkline.pooling.per_test.score_queries import (
+    CONTEXT_GROUPS_PER_RECORD,
+    ContextQuery,
+    Grouping,
+)
+from forkline.pooling.per_test.tag_table import TagTable
+from forkline.records.message_pack import read_string
+
+Cells: TypeAlias = tuple[Array, Array, Array]  # see score_kernels.py
+
+# A fit alternates between the table of the branches and that of one other grouping.
+_MAX_CACHED_TABLE_COUNT = 2
+
+
+@dataclass(frozen=True, eq=False)
+class CellTable:
+    """One metric under one grouping. The arrays other than `cells` have a row for each key."""
+
+    cells: Cells
+    means: Array
+    holders: Array
+    log_arrays: tuple[Array, ...]
+    order: tuple[Array, Array, Array]
+
+    @cached_property
+    def is_held(self) -> Array:
+        """Whether any record has a score for each key."""
+        is_held: Array = self.holders[:, kernels.GROUP_COUNT] > 0
+        return is_held
+
+    @cached_property
+    def attempts(self) -> Array:
+        """The number of scores and of passes of each key."""
+        attempts = allocate_zeros((len(self.means), 2), np.int64)
+        scratch = np.empty(self.log_arrays[0][:, KEY_COUNT].max(initial=0))
+        last_workers = allocate_zeros(self.means.shape, np.int32)
+        kernels.count_attempts(self.log_arrays, self.order, scratch, last_workers, attempts)
+        return attempts
+
+    @cached_property
+    def sole_groups(self) -> Array:
+        """The group of each key that only one group holds, else -1."""
+        keys, _, group_ends = self.cells
+        groups = np.empty(len(self.means), np.int32)
+        group_numbers = np.arange(len(group_ends), dtype=np.int32)
+        groups[keys] = np.repeat(group_numbers, np.diff(group_ends, prepend=0))
+        return np.where(self.holders[:, kernels.GROUP_COUNT] == 1, groups, -1)
+
+
+class SelectedScores:
+    """The part of `log` that belongs to a set of records. Thread-safe.
+
+    `row_positions` gives each row's position in record ID order, or -1 if it is not in the set.
+    """
+
+    def __init__(self, log: ScoreLog, row_positions: Array, record_count: int) -> None:
+        self.log = log
+        self.key_count = len(log.key_facts)
+        self._row_positions = row_positions
+        self._record_count = record_count
+        self._log_arrays = log.segments, log.keys, log.passes, log.means, log.repeats
+        self._tables: dict[tuple[str, bytes], CellTable] = {}
+        self._lock = threading.Lock()
+
+    @cached_property
+    def _positions(self) -> Array:
+        """The record position of each segment."""
+        positions: Array = self._row_positions[self.log.segments[:, ROW]]
+        return positions
+
+    @cached_property
+    def tags(self) -> TagTable:
+        """The tags that the records give."""
+        has_first_tags = np.zeros(self.key_count, np.bool_)
+        is_tags = self.log.segments[:, SUBJECT] == TAGS
+        segments = np.flatnonzero(is_tags & (self._positions >= 0))
+        kernels.mark_keys(self._log_arrays, segments, has_first_tags)
+        other_tags = self.log.other_tags
+        is_selected = self._row_positions[other_tags[:, 0]] >= 0
+        return TagTable(self.log, has_first_tags, other_tags[is_selected])
+
+    def get_table(self, metric: str, grouping: Grouping) -> CellTable:
+        """Return the cells of `metric`, from a cache if they were used lately."""
+        with self._lock:
+            key = metric, grouping.digest
+            if (table := self._tables.pop(key, None)) is None:
+                if len(self._tables) == _MAX_CACHED_TABLE_COUNT:
+                    del self._tables[next(iter(self._tables))]
+                table = self._build_table(metric, grouping)
+            self._tables[key] = table
+            return table
+
+    def get_test_id(self, key: int) -> str:
+        """Return the text of a test's ID."""
+        text_bytes, start = self.log.text_bytes, int(self.log.key_facts[key, NAME_START])
+        if not start:
+            return str(self.log.key_words[key].tobytes().hex())
+        start, end = read_string(text_bytes, start, len(text_bytes))
+        return text_bytes[start:end].tobytes().decode()
+
+    def rank_context(self, query: ContextQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        order = self._sort_segments(self.log.segments[:, SUBJECT] < CONTEXT, query.branches)
+        states = allocate_zeros((self.key_count, 4), np.int64)
+        labels = allocate_zeros((self.key_count,), np.int64)
+        kernels.label_context(self._log_arrays, order, query.worker_count, states, labels)
+        answer = np.zeros((self._record_count, 2 * CONTEXT_GROUPS_PER_RECORD), np.int64)
+        limits = np.array(query.test_counts, np.int64), query.max_test_worker_count
+        positions = self._positions[order[0]]
+        kernels.rank_context(self._log_arrays, order[0], positions, labels, limits, answer)
+        return answer
+
+    def _sort_segments(self, is_subject: Array, grouping: Grouping) -> tuple[Array, Array, Array]:
+        """Return the selected segments in the order of `grouping`, and their groups and workers."""
+        segments = np.flatnonzero(is_subject & (self._positions >= 0))
+        ranks = np.empty(self._record_count, np.int64)
+        ranks[grouping.positions] = np.arange(self._record_count)
+        ranks, segments = np.divmod(
+            np.sort(ranks[self._positions[segments]] << 32 | segments), 1 << 32
+        )
+        return segments, grouping.groups[ranks], grouping.workers[ranks]
+
+    def _build_table(self, metric: str, grouping: Grouping) -> CellTable:
+        subject = self.log.find_metrics(self._positions >= 0)[metric]
+        order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
+        key_counts = self.log.segments[:, KEY_COUNT][order[0]]
+        # Only the pages that the kernel writes become resident.
+        capacity = int(key_counts.sum())
+        keys, values = np.empty(capacity, np.uint32), np.empty(capacity)
+        group_ends = np.empty(grouping.group_count, np.int64)
+        means, holders = np.zeros(self.key_count), np.zeros((self.key_count, 2), np.int32)
+        scratch = (
+            np.empty(self.key_count),
+            np.empty(key_counts.max(initial=0)),
+            np.zeros(self.key_count, np.uint32),
+            np.zeros(self.key_count, np.uint32),
+        )
+        cells = keys, values, group_ends
+        count = kernels.build_cells(self._log_arrays, order, cells, means, holders, scratch)
+        means /= np.maximum(1, holders[:, kernels.GROUP_COUNT])
+        cells = keys[:count], values[:count], group_ends
+        return CellTable(cells, means, holders, self._log_arrays, order)

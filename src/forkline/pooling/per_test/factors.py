@@ -1,0 +1,148 @@
+"""Chooses the factors: the divisions of the records into groups that may each have an effect.
+
+The branches are the first factor, and weight the estimate. The others only widen the interval:
+a fork beside which the trunk continued, and the prompts and other IDs that some workers share.
+"""
+
+import hashlib
+import math
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import numpy as np
+
+from forkline.pooling.arrays import Array
+from forkline.pooling.intrinsics import compile_kernel
+from forkline.pooling.method.branches import find_branch_nodes
+from forkline.pooling.per_test.score_queries import (
+    CONTEXT_GROUPS_PER_RECORD,
+    FULL_CONTEXT_SHARE,
+    ContextQuery,
+    Grouping,
+    Sample,
+    TotalsQuery,
+)
+from forkline.pooling.queries import Integers, RecordColumns, Rounds
+
+# Between these two minority shares, a factor's weight in the interval rises from 0 to 1.
+_STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
+# From this many groups on, a minority can measure their spread, and so is more than strays.
+_MIN_REPLICATE_COUNT = 3
+_MAX_CONTEXT_FACTOR_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Factor:
+    """Groups of records whose effects are independent draws from one distribution."""
+
+    kind: Literal["branches", "shards", "fork", "context"]
+    grouping: Grouping
+    labels: Integers  # of each group: a node of the fork tree, or 0 for the records without an ID
+    record_groups: Integers
+    relevance: float = 1.0  # multiplies the factor's margin
+
+
+def build_factor(
+    kind: Literal["branches", "shards", "fork", "context"],
+    record_labels: Integers,
+    workers: Integers,
+    relevance: float = 1.0,
+) -> Factor:
+    """Group the records that have equal `record_labels`, which are small and not negative."""
+    is_used = np.bincount(record_labels) > 0
+    record_groups, count = (np.cumsum(is_used) - 1)[record_labels], len(workers)
+    positions = np.argsort(record_groups * count + workers, kind="stable")
+    arrays = np.array([positions, record_groups[positions], workers[positions]], np.int32)
+    digest = hashlib.sha256(arrays.data).digest()
+    labels = np.flatnonzero(is_used)
+    grouping = Grouping(arrays[0], arrays[1], arrays[2], len(labels), digest)
+    return Factor(kind, grouping, labels, record_groups, relevance)
+
+
+def find_factors(
+    columns: RecordColumns, metric: str, branch_depth: int | None
+) -> Rounds[list[Factor]]:
+    """Return the factors of a run, the branches first."""
+    factors = _find_tree_factors(columns, branch_depth)
+    branches = factors[0].grouping
+    if not columns.metrics.max_context_size or branches.group_count == 1:
+        return factors
+    [totals] = yield [TotalsQuery(Sample(metric, branches, {}, None))]
+    worker_count, test_counts = int(columns.worker_indexes.max()) + 1, columns.metrics.test_counts
+    [answer] = yield [ContextQuery(branches, worker_count, test_counts, totals.max_worker_count)]
+    return factors + _find_context_factors(answer, columns.worker_indexes)
+
+
+def _compute_relevance(labels: Integers) -> float:
+    """Rate the members outside the largest group, from 0 for strays to 1 for replicates."""
+    sizes = np.bincount(labels)
+    minority_share = 1 - int(sizes.max()) / len(labels)
+    share = minority_share * min(_MIN_REPLICATE_COUNT, math.sqrt(np.count_nonzero(sizes) - 1))
+    return min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
+
+
+def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list[Factor]:
+    workers, parents = columns.worker_indexes, columns.node_parents
+    # Workers are numbered by first appearance. A re-executed one has the path of its first record.
+    is_first = np.diff(np.maximum.accumulate(workers), prepend=-1) > 0
+    nodes = columns.node_indexes[is_first]
+    has_lineage = parents[nodes] > 0
+    if not has_lineage.any() and branch_depth != 0:
+        return [build_factor("shards", nodes[workers], workers)]
+    roots = _find_roots(nodes, parents, branch_depth)
+    is_parent = np.bincount(parents[1:], minlength=len(parents)) > 0
+    roots[~has_lineage & ~is_parent[nodes]] = 0
+    forks = []
+    while branch_depth is None and (relevance := _compute_relevance(roots)) < 1:
+        is_trunk = roots == np.argmax(np.bincount(roots))
+        inner_roots = _find_roots(nodes[is_trunk], parents, None)
+        if inner_roots.min() == inner_roots.max():
+            break
+        if relevance:
+            forks.append(build_factor("fork", roots[workers], workers, relevance))
+        roots[is_trunk] = inner_roots
+    return [build_factor("branches", roots[workers], workers), *forks]
+
+
+def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) -> Integers:
+    """Return each worker's branch. Copies of one of several workers are that worker's branch."""
+    roots = find_branch_nodes(nodes, parents, branch_depth)
+    trunk_end = int(np.argmax(np.bincount(np.maximum(0, parents[roots]))))
+    if branch_depth is None and trunk_end in nodes:
+        is_sibling = (parents[roots] == parents[trunk_end]) & (roots != trunk_end)
+        if len(np.unique(roots[is_sibling])) >= _MIN_REPLICATE_COUNT:
+            roots[parents[roots] == trunk_end] = trunk_end
+    return roots
+
+
+def _find_context_factors(answer: Integers, workers: Integers) -> list[Factor]:
+    """Arrange the sets of workers that share an ID into factors, within which sets are disjoint."""
+    labels, shares = np.split(answer, [CONTEXT_GROUPS_PER_RECORD], axis=1)
+    records, ranks = np.nonzero(shares >= FULL_CONTEXT_SHARE)
+    if not len(records):
+        return []
+    order = np.argsort(-labels[records, ranks], kind="stable")
+    starts = np.flatnonzero(np.diff(labels[records, ranks][order], prepend=0, append=0))
+    factor_labels = np.zeros((_MAX_CONTEXT_FACTOR_COUNT, len(workers)), np.int64)
+    _assign_sets(records[order], starts, factor_labels)
+    relevances = map(_compute_relevance, factor_labels)
+    return [
+        build_factor("context", row, workers, relevance)
+        for row, relevance in zip(factor_labels, relevances, strict=True)
+        if relevance
+    ]
+
+
+@compile_kernel
+def _assign_sets(records: Array, starts: Array, factor_labels: Any) -> None:
+    """Put each set, the largest first, in the first factor that has none of its records."""
+    for index in range(len(starts) - 1):
+        members = records[starts[index] : starts[index + 1]]
+        for labels in factor_labels:
+            is_free = True
+            for record in members:
+                is_free &= labels[record] == 0
+            if is_free:
+                for record in members:
+                    labels[record] = index + 1
+                break

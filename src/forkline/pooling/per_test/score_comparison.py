@@ -1,0 +1,189 @@
+"""The difference between two runs whose records all have scores, paired by test."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import msgspec
+
+from forkline.pooling.differences import combine_margins, get_verdict
+from forkline.pooling.per_test import score_queries as queries
+from forkline.pooling.per_test.sample_fit import FactorTerm, SampleFit, compute_overlap
+from forkline.pooling.per_test.score_explanation import select_slices
+from forkline.pooling.per_test.score_queries import ChangedTests, KeyedSums, Sample
+from forkline.pooling.per_test.score_scale import ScoreScale
+from forkline.pooling.per_test.scored_run import PooledRun, ScoredRun
+from forkline.pooling.queries import Rounds, SideQuery, route_queries
+from forkline.results import (
+    ChangedTest,
+    ComparedTestCounts,
+    Comparison,
+    Interval,
+    ScoreDifference,
+    SliceDifference,
+)
+
+
+def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
+    """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
+    runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
+    for metric in a.run.list_metrics():
+        if metric in b.run.columns.metrics.by_name:
+            scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric))
+            sample = _pair_sample(a.run.build_sample(metric), *runs)
+            [fit] = yield from _fit_differences(runs, [sample], confidence)
+            if fit:
+                differences[metric] = _summarize_difference(scale, fit)
+    [sizes, higher_in_a, higher_in_b] = yield [
+        SideQuery(0, queries.SliceSizesQuery(sample)),
+        SideQuery(0, queries.ChangedTestsQuery(sample)),
+        SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run))),
+    ]
+    slice_count, slice_samples = select_slices(sample, sizes)
+    slice_confidence = 1 - (1 - confidence) / max(1, len(slice_samples))
+    slice_confidence = min(slice_confidence, math.nextafter(1, 0))
+    slice_fits = yield from _fit_differences(runs, slice_samples, slice_confidence)
+
+    common_count = fit.sums.test_count if fit else 0
+    counts = ComparedTestCounts(
+        common=common_count,
+        only_a=a.fit.sums.test_count - common_count,
+        only_b=b.fit.sums.test_count - common_count,
+    )
+    correlation = _estimate_correlation(a.fit, b.fit, fit) if fit else 0.0
+    if counts.only_a or counts.only_b:
+        all_tests = _subtract_results(
+            a, b, correlation, common_count + counts.only_a + counts.only_b
+        )
+    else:
+        all_tests = differences[a.run.metric]
+    headline = differences.get(a.run.metric, all_tests)
+    return Comparison(
+        a=a.result,
+        b=b.result,
+        difference=headline.difference,
+        interval=headline.interval,
+        verdict=headline.verdict,
+        shared_evidence_count=common_count,
+        correlation=correlation,
+        test_counts=counts,
+        all_tests=all_tests,
+        metrics=dict(sorted(differences.items())),
+        slice_count=slice_count,
+        slices=[
+            SliceDifference(
+                **msgspec.structs.asdict(_summarize_difference(scale, item)), tag=tag, value=value
+            )
+            for item in slice_fits
+            if item
+            for tag, value in item.sums.query.sample.slice_tags.items()
+        ],
+        a_higher_count=higher_in_a.count,
+        b_higher_count=higher_in_b.count,
+        a_higher_tests=_list_changed_tests(higher_in_a, "a", "b"),
+        b_higher_tests=_list_changed_tests(higher_in_b, "b", "a"),
+    )
+
+
+def _pair_sample(sample: Sample, run: ScoredRun, other: ScoredRun) -> Sample:
+    return replace(
+        sample, grouping=run.factors[0].grouping, other_grouping=other.factors[0].grouping
+    )
+
+
+def _fit_differences(
+    runs: tuple[ScoredRun, ScoredRun], samples: Sequence[Sample], confidence: float
+) -> Rounds[list[SampleFit | None]]:
+    """Fit the tests' differences once with each run's factors, and add the factors' terms."""
+    a, b = runs
+    fits_a = yield from route_queries(0, a.fit_samples(samples, confidence))
+    mirrored = [_pair_sample(sample, b, a) for sample in samples]
+    fits_b = yield from route_queries(1, b.fit_samples(mirrored, confidence))
+    overlaps: list[Any] = [None] * len(samples)
+    if samples and a.factors[0].kind == b.factors[0].kind == "branches":
+        overlaps = yield [SideQuery(0, queries.BranchPairsQuery(sample)) for sample in samples]
+    return [
+        fit_a and fit_b and _add_terms(fit_a, fit_b, pairs)
+        for fit_a, fit_b, pairs in zip(fits_a, fits_b, overlaps, strict=True)
+    ]
+
+
+def _add_terms(fit_a: SampleFit, fit_b: SampleFit, pairs: KeyedSums | None) -> SampleFit:
+    """Where two branches hold the same tests, the effect of each shows in the terms of both."""
+    ratio = fit_b.unit / fit_a.unit
+    terms_b = [FactorTerm(term.factor, term.square * ratio * ratio) for term in fit_b.terms]
+    terms = [*fit_a.terms, *terms_b]
+    if pairs and len(pairs.keys):
+        first, second = (term for term in terms if term.factor.kind == "branches")
+        groups = divmod(pairs.keys, second.factor.grouping.group_count)
+        if len(first.factor.labels) < len(second.factor.labels):
+            first, second, groups = second, first, groups[::-1]
+        counts = pairs.sums[:, 0] / fit_a.sums.test_count
+        coverage = int(pairs.sums.sum()) / fit_a.sums.test_count
+        overlap = coverage * coverage * compute_overlap(*groups, counts)
+        if len(first.factor.labels) == len(second.factor.labels):  # the order of the runs is moot
+            overlap = min(overlap, coverage * coverage * compute_overlap(*groups[::-1], counts))
+            first, second = sorted((first, second), key=lambda term: term.square)
+        terms.append(FactorTerm(first.factor, -min(second.square, overlap * first.square)))
+    return replace(fit_a, terms=tuple(terms))
+
+
+def _summarize_difference(scale: ScoreScale, fit: SampleFit) -> ScoreDifference:
+    summary = scale.summarize_fit(fit)
+    return ScoreDifference(
+        difference=summary.estimate,
+        interval=summary.interval,
+        verdict=get_verdict(summary.interval),
+        test_count=summary.test_count,
+    )
+
+
+def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> float:
+    """Return the correlation that the common tests give to the two runs' estimates."""
+    unit = max(a.unit, b.unit, difference.unit)
+    deviation_a, deviation_b, deviation = (
+        math.sqrt(fit.test_variance * fit.sums.test_count) * (fit.unit / unit)
+        for fit in (a, b, difference)
+    )
+    error_a, error_b = (math.sqrt(fit.total_square) for fit in (a, b))
+    if not (deviation_a * deviation_b and error_a and error_b):
+        return 0.0
+    squares = deviation_a * deviation_a + deviation_b * deviation_b - deviation * deviation
+    test_correlation = min(1.0, max(-1.0, squares / (2 * deviation_a * deviation_b)))
+    overlap = difference.sums.test_count / math.sqrt(a.sums.test_count * b.sums.test_count)
+    floor_fraction = math.sqrt(a.floor_square * b.floor_square) / (error_a * error_b)
+    return test_correlation * overlap * min(1.0, floor_fraction)
+
+
+def _subtract_results(
+    a: PooledRun, b: PooledRun, correlation: float, test_count: int
+) -> ScoreDifference:
+    """Return the difference over all tests of both runs."""
+    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = _get_margins(a), _get_margins(b)
+    difference = mean_a - mean_b
+    interval = Interval(
+        lower=difference - combine_margins(below_a, above_b, correlation),
+        upper=difference + combine_margins(above_a, below_b, correlation),
+        confidence=a.fit.confidence,
+    )
+    return ScoreDifference(
+        difference=difference,
+        interval=interval,
+        verdict=get_verdict(interval),
+        test_count=test_count,
+    )
+
+
+def _get_margins(pooled: PooledRun) -> tuple[float, float, float]:
+    estimate, interval = pooled.result.estimate, pooled.result.interval
+    assert estimate is not None
+    assert interval
+    return estimate, estimate - interval.lower, interval.upper - estimate
+
+
+def _list_changed_tests(changed: ChangedTests, higher: str, lower: str) -> list[ChangedTest]:
+    return [
+        ChangedTest(id=test_id, **{higher: higher_score, lower: lower_score})
+        for _, _, test_id, higher_score, lower_score in changed.largest
+    ]

@@ -1,0 +1,179 @@
+"""Builds the `Explanation` of a run whose records all have scores."""
+
+import math
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from forkline.pooling.method.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.method.explanation import get_path
+from forkline.pooling.per_test.factors import build_factor
+from forkline.pooling.per_test.sample_fit import estimate_effects, sum_sample
+from forkline.pooling.per_test.score_queries import Sample, SliceSizesQuery
+from forkline.pooling.per_test.scored_run import PooledRun, name_fork_cause
+from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.results import (
+    Action,
+    Branch,
+    Explanation,
+    InfluentialRecord,
+    Interval,
+    Recommendation,
+    Slice,
+)
+
+_MAX_BRANCH_COUNT = 100
+_MAX_OUTLIER_COUNT = 10
+_MAX_SLICE_COUNT = 32
+_MIN_VARIANCE_SHARE = 0.05
+
+
+def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
+    """Explain `pooled`. The caller fills in `most_shared_evidence`."""
+    run, sample = pooled.run, pooled.fit.sums.query.sample
+    scale = run.get_scale(run.metric)
+    [sizes] = yield [SliceSizesQuery(sample)]
+    slice_count, slice_samples = select_slices(sample, sizes)
+    parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
+    fits = yield from run.fit_samples(parts + slice_samples)
+    shared, private, *summaries = (scale.summarize_fit(fit) if fit else None for fit in fits)
+    influential_records = yield from _list_influential_records(pooled)
+    branch_count, heaviest, deviating = _list_branches(pooled)
+    return Explanation(
+        result=pooled.result,
+        variance_shares=pooled.shares,
+        most_shared_evidence=[],
+        branch_count=branch_count,
+        branches=heaviest,
+        influential_records=influential_records,
+        recommendations=_list_recommendations(pooled, branch_count),
+        deviating_branches=deviating,
+        shared_tests=shared,
+        private_tests=private,
+        slice_count=slice_count,
+        slices=[
+            Slice(**msgspec.structs.asdict(summary), tag=tag, value=value)
+            for item, summary in zip(slice_samples, summaries, strict=True)
+            for tag, value in item.slice_tags.items()
+            if summary
+        ],
+    )
+
+
+def select_slices(sample: Sample, sizes: dict[str, dict[str, int]]) -> tuple[int, list[Sample]]:
+    """Return the number of slices, and those with the most tests in the order of their names."""
+    rows = [(-size, tag, value) for tag, row in sizes.items() for value, size in row.items()]
+    names = sorted((tag, value) for _, tag, value in sorted(rows)[:_MAX_SLICE_COUNT])
+    return len(rows), [replace(sample, slice_tags={tag: value}) for tag, value in names]
+
+
+def _find_largest(values: Floats, count: int) -> Integers:
+    """Return the indexes of at most `count` positive `values`, the largest first."""
+    indexes = np.argsort(-values, kind="stable")[:count]
+    return indexes[values[indexes] > 0]
+
+
+def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
+    """Return the number of branches, the heaviest, and those that deviate most."""
+    run, fit, effects, result = pooled.run, pooled.fit, pooled.fit.branches, pooled.result
+    assert effects
+    assert result.evidence_interval
+    factor, scale = run.factors[0], run.get_scale(run.metric)
+    if factor.kind == "shards" and not fit.sums.totals.shared_count:
+        branch = Branch(
+            path=[],
+            record_count=result.record_count,
+            estimate=scale.clip(fit.mean),
+            interval=result.evidence_interval,
+            weight=1.0,
+        )
+        return 1, [branch], []
+    # A branch with a few equal scores measures no noise, so the variance of the tests is added.
+    cell_counts = np.maximum(1, fit.sums.totals.cell_counts)
+    test_variances = fit.test_variance * fit.sums.test_count / cell_counts
+    errors = np.sqrt(np.maximum(effects.noise_variances, test_variances)) * fit.unit
+    average_noise = sum_ordered(effects.weights * effects.noise_variances * cell_counts)
+    noises = np.maximum(effects.noise_variances, average_noise / cell_counts)
+    distances = np.abs(effects.deviations) / np.sqrt(np.where(noises > 0, noises, math.inf))
+    record_counts = np.bincount(factor.record_groups)
+    margins = compute_critical_value(fit.confidence) * errors
+
+    def describe_branch(group: int) -> Branch:
+        estimate = scale.clip(fit.mean + float(effects.deviations[group]) * fit.unit)
+        lower, upper = (scale.clip(estimate + sign * float(margins[group])) for sign in (-1, 1))
+        return Branch(
+            path=get_path(run.columns, int(factor.labels[group])),
+            record_count=int(record_counts[group]),
+            estimate=estimate,
+            interval=Interval(lower=lower, upper=upper, confidence=fit.confidence),
+            weight=float(effects.weights[group]),
+        )
+
+    return (
+        int(np.count_nonzero(fit.sums.totals.cell_counts)),
+        list(map(describe_branch, _find_largest(effects.weights, _MAX_BRANCH_COUNT))),
+        list(map(describe_branch, _find_largest(distances, _MAX_OUTLIER_COUNT))),
+    )
+
+
+def _list_influential_records(pooled: PooledRun) -> Rounds[list[InfluentialRecord]]:
+    """Delete each record from an estimate in which every record is a branch."""
+    columns, sample = pooled.run.columns, pooled.fit.sums.query.sample
+    factor = build_factor("branches", np.arange(len(columns.estimates)), columns.worker_indexes)
+    sums = yield from sum_sample(replace(sample, grouping=factor.grouping, cluster_by=None), factor)
+    assert sums
+    effects, column = estimate_effects(sums, factor), columns.metrics.by_name[sample.metric]
+    complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
+    influences = effects.weights * effects.deviations / complements * sums.query.unit
+    estimates = np.zeros(len(influences))
+    estimates[column.positions] = column.compute_estimates()
+    ranks = np.lexsort((-effects.weights, -np.abs(influences)))[:_MAX_OUTLIER_COUNT]
+    return [
+        InfluentialRecord(
+            record_id=columns.record_ids[row].tobytes().hex(),
+            worker_id=columns.node_names[columns.node_indexes[row]],
+            estimate=float(estimates[row]),
+            weight=float(effects.weights[row]),
+            influence=float(influences[row]),
+        )
+        for row in ranks[effects.weights[ranks] > 0]
+    ]
+
+
+def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommendation]:
+    """Return a change for each cause of at least 5% of the squared width, largest first."""
+    fit, shares = pooled.fit, pooled.shares
+    floor_share = shares.sampling * fit.sums.totals.worker_test_count / fit.sums.test_count
+    other_share = max(0.0, 1 - floor_share - shares.fork_effects)
+    context_square = fit.evidence_square - fit.cluster_square
+    context_share = 0.0
+    if context_square > 0:
+        context_share = other_share * context_square / (fit.evidence_square - fit.floor_square)
+    is_flat = name_fork_cause(pooled.run, fit) == "worker_disagreement"
+    candidates: list[tuple[Action, float, str]] = [
+        ("add_test_cases", floor_share, "Score more distinct tests. Each counts only once."),
+        (
+            "add_test_cases",
+            other_share - context_share,
+            f"Add tests with new values of the tag {pooled.run.options.cluster_by}.",
+        ),
+        (
+            "fix_kinds",
+            context_share,
+            "Some workers share a prompt, an observation or a base model. If the run measures these"
+            " and no others, add their kind to fixed_kinds. Otherwise use more of them.",
+        ),
+        (
+            "add_workers" if is_flat else "add_branches",
+            shares.fork_effects,
+            "Run more workers, to average and measure their disagreement."
+            if is_flat
+            else f"Fork more top-level branches of similar size: there are {branch_count}.",
+        ),
+    ]
+    return [
+        Recommendation(action=action, variance_share=share, message=message)
+        for action, share, message in sorted(candidates, key=lambda item: -item[1])
+        if share >= _MIN_VARIANCE_SHARE
+    ]

@@ -1,0 +1,119 @@
+"""The score model of a metric, and the interval that it gives to a squared margin."""
+
+import math
+from dataclasses import dataclass
+
+from forkline.errors import InvalidRequestError
+from forkline.pooling.method.arithmetic import compute_critical_value, round_quantile
+from forkline.pooling.method.bounded_interval import compute_bounded_interval
+from forkline.pooling.per_test import score_queries as queries
+from forkline.pooling.per_test.metric_columns import MetricColumn
+from forkline.pooling.per_test.sample_fit import SampleFit
+from forkline.pooling.per_test.score_snapshot import EQUALITY_TOLERANCE
+from forkline.results import Interval, ScoreModel, ScoreSummary
+from forkline.schema import PoolingOptions
+
+
+@dataclass(frozen=True)
+class ScoreScale:
+    """The values that a test can have. `bounds` is None if they are unbounded."""
+
+    model: ScoreModel
+    bounds: tuple[float, float] | None
+
+    def subtract(self, other: "ScoreScale") -> "ScoreScale":
+        """Return the scale of a score on this scale minus one on `other`."""
+        if self.bounds is None or other.bounds is None:
+            return ScoreScale("unbounded", None)
+        return ScoreScale(
+            "bounded", (self.bounds[0] - other.bounds[1], self.bounds[1] - other.bounds[0])
+        )
+
+    def clip(self, value: float) -> float:
+        """Return the possible value nearest to `value`."""
+        return min(max(value, self.bounds[0]), self.bounds[1]) if self.bounds else value
+
+    def summarize_fit(self, fit: SampleFit) -> ScoreSummary:
+        """Return the mean of `fit` and its interval."""
+        interval = self.build_intervals(fit, fit.total_square)[-1]
+        return ScoreSummary(
+            estimate=self.clip(fit.mean), interval=interval, test_count=fit.sums.test_count
+        )
+
+    def build_intervals(self, fit: SampleFit, *squares: float) -> list[Interval]:
+        """Return the floor interval and then one for each of `squares`. Each holds the previous."""
+        mean = self.clip(fit.mean)
+        # A width below the spacing of floating-point numbers is rounded outward.
+        lower, upper = (self.clip(math.nextafter(mean, end)) for end in (-math.inf, math.inf))
+        intervals = []
+        for index, square in enumerate((fit.floor_square, *squares)):
+            if self.bounds:
+                cluster_size = fit.mean_cluster_size if index else 1.0
+                below, above = _compute_bounded_margins(fit, square, cluster_size, *self.bounds)
+            else:
+                below, above = _compute_unbounded_margins(fit, square)
+            lower, upper = min(lower, self.clip(mean - below)), max(upper, self.clip(mean + above))
+            intervals.append(Interval(lower=lower, upper=upper, confidence=fit.confidence))
+        return intervals
+
+
+def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> ScoreScale:
+    """Return the declared range. Without one, scores are pass/fail if all are 0 or 1."""
+    declared = options.get_score_range(metric)
+    if column.is_pass_fail and declared in (None, (0, 1)):
+        return ScoreScale("pass_fail", (0.0, 1.0))
+    if declared is None:
+        return ScoreScale("unbounded", None)
+    lowest, highest = column.observed_range
+    if lowest < declared[0] or highest > declared[1]:
+        raise InvalidRequestError(
+            f"score_range must hold the scores of metric {metric!r}, from {lowest} to {highest}, "
+            f"got {list(declared)}"
+        )
+    return ScoreScale("bounded", (declared[0], declared[1]))
+
+
+def _are_equal(lowest: float, highest: float) -> bool:
+    return highest - lowest <= EQUALITY_TOLERANCE * max(-lowest, highest)
+
+
+def has_equal_values(fit: SampleFit) -> bool:
+    """Return whether the tests of `fit` show no spread."""
+    return _are_equal(fit.sums.totals.lowest, fit.sums.totals.highest)
+
+
+def _compute_bounded_margins(
+    fit: SampleFit, square: float, cluster_size: float, lowest: float, highest: float
+) -> tuple[float, float]:
+    test_count, width = fit.sums.test_count, highest - lowest
+    mean = min(1.0, max(0.0, (fit.mean - lowest) / width))
+    degrees_of_freedom = max(1, test_count - 1)
+    critical_value = compute_critical_value(fit.confidence, degrees_of_freedom)
+    error = math.sqrt(square) * (fit.unit / width) / critical_value if square else 0.0
+    variance = error * error * degrees_of_freedom / max(2, test_count)
+    # A cluster unlike any that was drawn may exist. The fewer failures (or passes) there are, the
+    # less they show about the correlation within clusters; with none, it is taken to be 1.
+    correlation = 1 / (1 + test_count * mean * (1 - mean))
+    pseudo_weight = 1 + correlation * (cluster_size - 1)
+    lower, upper = compute_bounded_interval(
+        mean, variance, test_count, fit.confidence, pseudo_weight
+    )
+    return (mean - lower) * width, (upper - mean) * width
+
+
+def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, float]:
+    margin, totals, test_count = math.sqrt(square) * fit.unit, fit.sums.totals, fit.sums.test_count
+    if has_equal_values(fit) or not fit.test_variance:
+        # An unseen test may differ by as much as any two scores do, or else by their magnitude.
+        step = totals.highest_cell - totals.lowest_cell
+        if _are_equal(totals.lowest_cell, totals.highest_cell):
+            step = max(abs(totals.highest_cell), abs(fit.mean)) or 1.0
+        fraction = round_quantile(-math.expm1(math.log((1 - fit.confidence) / 2) / test_count))
+        if test_count == 1:
+            fraction = compute_critical_value(fit.confidence, 1)
+        return margin + step * fraction, margin + step * fraction
+    # Johnson's correction for skewness, only on the side of the long tail.
+    z = compute_critical_value(fit.confidence)
+    cubes = fit.sums.get_test_sum(queries.CUBES) / test_count**3
+    shift = (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
+    return margin + max(0.0, -shift), margin + max(0.0, shift)

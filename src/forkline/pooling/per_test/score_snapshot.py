@@ -1,0 +1,279 @@
+"""Answers `score_queries` for one partition."""
+
+import math
+import threading
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.arrays import Array
+from forkline.pooling.key_table import TABLE_SEED, find_keys
+from forkline.pooling.per_test import score_kernels as kernels
+from forkline.pooling.per_test import score_queries as queries
+from forkline.pooling.per_test.cell_table import Cells, CellTable, SelectedScores
+from forkline.pooling.per_test.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.pooling.per_test.tag_table import TagColumn
+from forkline.pooling.queries import MergedQuery
+
+# Means that differ by less than this fraction of their magnitude differ by rounding only.
+EQUALITY_TOLERANCE = 1e-12
+_EXPONENT_COUNT = 2048
+_NO_CLUSTERS = np.empty(0, np.int32)
+
+
+@dataclass(frozen=True)
+class _Subset:
+    """The tests of a `Sample` in this partition, and their cells."""
+
+    tests: Array  # key indexes
+    cells: Cells
+
+
+class ScoreSnapshot:
+    """Answers queries about `scores`. With `other`, also about its difference to that run.
+
+    Both must be the same partition. No answer depends on an earlier query. Thread-safe.
+    """
+
+    def __init__(self, scores: SelectedScores, other: SelectedScores | None = None) -> None:
+        self.selection, self._other = scores, other
+        self._lock = threading.Lock()
+        self._united_tags: dict[str, TagColumn] = {}
+        # What the samples of the latest table have in common, and what a fit's second round reuses.
+        self._cache: dict[tuple[object, ...], Any] = {}
+        self._cached_table: CellTable | None = None
+
+    def answer_query(self, query: MergedQuery) -> Any:
+        """Return this partition's answer to `query`."""
+        with self._lock:
+            match query:
+                case queries.TotalsQuery():
+                    return self._compute_totals(query.sample)
+                case queries.MomentsQuery():
+                    return self._compute_moments(query)
+                case queries.AttemptsQuery():
+                    counts = self._get_table(query.sample).attempts[:, 0]
+                    return _count_values(counts[self._select_tests(query.sample)])
+                case queries.BranchPairsQuery():
+                    return self._count_branch_pairs(query.sample)
+                case queries.TagConflictsQuery():
+                    has_variants = len(self.selection.log.other_tags) > 0
+                    return self.selection.tags.count_conflicts() if has_variants else 0
+                case queries.SliceSizesQuery():
+                    return self._count_slices(query.sample)
+                case queries.ChangedTestsQuery():
+                    return self._find_changed_tests(query.sample)
+                case queries.ContextQuery():
+                    return self.selection.rank_context(query)
+        raise TypeError(f"query must be a query about scores, got {type(query).__name__}")
+
+    @cached_property
+    def _other_keys(self) -> Array:
+        """The index of each key in the other run, or the other run's key count."""
+        assert self._other
+        log, indexes = self._other.log, np.empty(self.selection.key_count, np.int64)
+        find_keys(log.key_slots, log.key_words, TABLE_SEED, self.selection.log.key_words, indexes)
+        return indexes
+
+    def _join_column(self, other_column: Array, missing: float) -> Array:
+        """Return the other run's value for each key of this run."""
+        return np.append(other_column, other_column.dtype.type(missing))[self._other_keys]
+
+    def _get_table(self, sample: Sample) -> CellTable:
+        table = self.selection.get_table(sample.metric, sample.grouping)
+        if table is not self._cached_table:
+            self._cached_table, self._cache = table, {}
+        return table
+
+    def _get_other_table(self, sample: Sample) -> CellTable:
+        assert self._other
+        assert sample.other_grouping
+        return self._other.get_table(sample.metric, sample.other_grouping)
+
+    def _get_tag(self, sample: Sample, name: str) -> TagColumn:
+        column = self.selection.tags.get_column(name)
+        if sample.other_grouping is None:
+            return column
+        if name not in self._united_tags:
+            assert self._other
+            other_column = self._other.tags.get_column(name)
+            self._united_tags[name] = column.unite(other_column, self._other_keys)
+        return self._united_tags[name]
+
+    def _get_base(self, sample: Sample) -> tuple[Array, Array]:
+        """Return whether each key is in the unsliced `sample`, and its mean or difference."""
+        table, other_grouping = self._get_table(sample), sample.other_grouping
+        key = "base", other_grouping and other_grouping.digest, *sample.where.items()
+        if key not in self._cache:
+            is_selected, values = _filter_keys(self.selection, table, sample), table.means
+            if other_grouping:
+                assert self._other
+                other_table = self._get_other_table(sample)
+                is_other = _filter_keys(self._other, other_table, sample)
+                is_selected = is_selected & self._join_column(is_other, False)
+                other_means = self._join_column(other_table.means, 0)
+                values = values - other_means
+                values[np.abs(values) <= EQUALITY_TOLERANCE * np.abs(other_means)] = 0
+            self._cache[key] = is_selected, values
+        base: tuple[Array, Array] = self._cache[key]
+        return base
+
+    def _select_tests(self, sample: Sample) -> Array:
+        table, (is_selected, _) = self._get_table(sample), self._get_base(sample)
+        for name, value in sample.slice_tags.items():
+            is_selected = is_selected & self._get_tag(sample, name).find_keys(value)
+        if sample.sharing:
+            is_shared = table.holders[:, kernels.WORKER_COUNT] > 1
+            is_selected = is_selected & (is_shared == (sample.sharing == "shared"))
+        if sample.attempt_count:
+            is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
+        return is_selected
+
+    def _get_values(self, sample: Sample, tests: Array) -> Array:
+        if not sample.attempt_count:
+            return self._get_base(sample)[1]
+        counts, passes = self._get_table(sample).attempts[tests].T
+        # The fraction of the subsets of attempt_count scores in which all pass, or all fail.
+        hits, fractions = passes if sample.needs_all_attempts else counts - passes, 1.0
+        for drawn in range(sample.attempt_count):
+            fractions *= np.maximum(0, hits - drawn) / (counts - drawn)
+        values = np.zeros(self.selection.key_count)
+        values[tests] = fractions if sample.needs_all_attempts else 1 - fractions
+        return values
+
+    def _build_subset(self, sample: Sample) -> _Subset:
+        table, is_selected = self._get_table(sample), self._select_tests(sample)
+        tests, cells = np.flatnonzero(is_selected), table.cells
+        if sample.attempt_count:
+            cells = cells[0][:0], cells[1][:0], cells[2][:0]
+        elif len(tests) < np.count_nonzero(table.is_held):
+            count = int(table.holders[:, kernels.GROUP_COUNT][tests].sum())
+            keys, values = np.empty(count + 1, np.uint32), np.empty(count + 1)
+            group_ends = np.empty_like(cells[2])
+            kernels.select_cells(cells, is_selected, (keys, values, group_ends))
+            cells = keys[:count], values[:count], group_ends
+        return _Subset(tests, cells)
+
+    def _compute_totals(self, sample: Sample) -> queries.Totals:
+        subset = self._build_subset(sample)
+        self._cache[_get_cache_key(sample)] = subset
+        tests, cells, holders = subset.tests, subset.cells, self._get_table(sample).holders
+        values, bins = self._get_values(sample, tests), np.zeros((_EXPONENT_COUNT, 2), np.int64)
+        counts: tuple[int, int, int] = kernels.sum_tests(
+            tests, values.view(np.int64), holders, bins
+        )
+        exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
+        hashes = np.empty(len(cells[2]), np.int64)
+        kernels.hash_cells(cells, cells[1].view(np.int64), self.selection.log.key_facts, hashes)
+        cluster_sizes = _count_values(tests[:0])
+        if sample.cluster_by is not None:
+            column = self._get_tag(sample, sample.cluster_by)
+            sizes = np.bincount(column.codes[tests], minlength=len(column.values) + 1)[:-1]
+            cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
+        return queries.Totals(
+            len(tests),
+            *counts,
+            KeyedSums(exponents, bins[exponents]),
+            *_find_range(values[tests]),
+            *_find_range(cells[1]),
+            np.diff(cells[2], prepend=0),
+            hashes,
+            cluster_sizes,
+        )
+
+    def _compute_moments(self, query: queries.MomentsQuery) -> queries.Moments:
+        sample, table = query.sample, self._get_table(query.sample)
+        subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
+        values, clusters = self._get_values(sample, subset.tests), _NO_CLUSTERS
+        cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
+        if len(cluster_sums):
+            assert sample.cluster_by is not None
+            column = self._get_tag(sample, sample.cluster_by)
+            numbers = np.append(np.searchsorted(query.cluster_hashes, column.hashes), -1)
+            clusters = numbers.astype(np.int32)[column.codes]
+        test_sums = np.zeros(queries.UNCLUSTERED_SQUARES + 1, np.int64)
+        term_counts = query.test_count, query.worker_test_count
+        center = float(query.mean), 1 / query.unit
+        scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
+        columns = values, table.holders, clusters
+        kernels.sum_residuals(subset.tests, columns, scales, test_sums, cluster_sums)
+
+        group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.multiplicities)), np.int64)
+        blocks = np.empty((len(subset.cells[0]) if len(cluster_sums) else 0, 3), np.int64)
+        square_factor = query.test_count / max(1, query.test_count - 1)
+        block_count = kernels.sum_shifts(
+            subset.cells,
+            (table.means, *columns),
+            (np.array(query.multiplicities, np.int64), get_fixed_point_scale(query.cell_counts)),
+            (*center, float(query.shifts_private_tests), square_factor),
+            group_sums,
+            np.zeros(len(cluster_sums), np.int64),
+            blocks,
+        )
+        block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
+        return queries.Moments(test_sums, group_sums, cluster_sums, block_sums)
+
+    def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
+        assert sample.other_grouping
+        groups = self._get_table(sample).sole_groups
+        other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
+        is_pair = self._select_tests(sample) & (groups >= 0) & (other_groups >= 0)
+        first_keys = groups[is_pair].astype(np.int64) * sample.other_grouping.group_count
+        return _count_values(first_keys + other_groups[is_pair])
+
+    def _count_slices(self, sample: Sample) -> dict[str, dict[str, int]]:
+        names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
+        if sample.other_grouping and self._other:
+            names |= self._other.tags.list_names()
+        sizes = {}
+        for name in names:
+            column = self._get_tag(sample, name)
+            counts = np.bincount(column.codes[is_selected])[: len(column.values)]
+            codes = np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()
+            sizes[name] = {column.values[code]: int(counts[code]) for code in codes}
+        return sizes
+
+    def _find_changed_tests(self, sample: Sample) -> queries.ChangedTests:
+        differences = self._get_base(sample)[1]
+        tests = np.flatnonzero(self._select_tests(sample) & (differences > 0))
+        count, limit = len(tests), queries.MAX_CHANGED_TEST_COUNT
+        if count > limit:
+            tests = tests[differences[tests] >= np.sort(differences[tests])[-limit]]
+        words = self.selection.log.key_words
+        tests = tests[np.lexsort((*words[tests].byteswap().T[::-1], -differences[tests]))[:limit]]
+        means, other_means = self._get_table(sample).means, self._get_other_table(sample).means
+        rows = [
+            (
+                -float(differences[test]),
+                words[test].tobytes(),
+                self.selection.get_test_id(test),
+                float(means[test]),
+                float(other_means[self._other_keys[test]]),
+            )
+            for test in tests.tolist()
+        ]
+        return queries.ChangedTests(count, rows)
+
+
+def _get_cache_key(sample: Sample) -> tuple[object, ...]:
+    """Identify `sample` among those of one table."""
+    other_digest = sample.other_grouping and sample.other_grouping.digest
+    tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
+    return other_digest, *tags, sample.sharing, sample.attempt_count
+
+
+def _filter_keys(scores: SelectedScores, table: CellTable, sample: Sample) -> Array:
+    is_selected = table.is_held
+    for name, value in sample.where.items():
+        is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
+    return is_selected
+
+
+def _find_range(values: Array) -> tuple[float, float]:
+    return float(values.min(initial=math.inf)), float(values.max(initial=-math.inf))
+
+
+def _count_values(values: Array) -> KeyedSums:
+    return KeyedSums.from_rows(values, np.ones((len(values), 1), np.int64))

@@ -1,0 +1,265 @@
+"""Pools a run whose records all have scores, and builds its `Result`."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+
+from forkline.errors import InvalidRequestError
+from forkline.pooling.method.arithmetic import compute_critical_value
+from forkline.pooling.method.statistics import build_empty_result
+from forkline.pooling.per_test import score_queries as queries
+from forkline.pooling.per_test.factors import Factor, find_factors
+from forkline.pooling.per_test.sample_fit import (
+    FactorTerm,
+    SampleFit,
+    count_unclustered_tests,
+    fit_samples,
+)
+from forkline.pooling.per_test.score_queries import KeyedSums, Sample
+from forkline.pooling.per_test.score_scale import ScoreScale, choose_scale, has_equal_values
+from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.records.limits import MAX_METRICS_PER_RECORD
+from forkline.results import (
+    SCORE_METHOD_VERSION,
+    Disagreement,
+    DistinctEvidence,
+    Interval,
+    LimitingFactor,
+    MetricSummary,
+    NaiveEstimate,
+    RepeatedPassRate,
+    Result,
+    ResultWarning,
+    VarianceShares,
+)
+from forkline.schema import PoolingOptions
+
+_ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)
+_SHARING_TEST_CONFIDENCE = 0.99
+# With fewer degrees of freedom, t is over 1.4 times z at 95%, which doubles the squared width.
+_MIN_BRANCH_DEGREES_OF_FREEDOM = 3.9
+
+
+@dataclass(frozen=True)
+class ScoredRun:
+    """A record set, its options and its factors. `metric` is the one of the estimate."""
+
+    columns: RecordColumns
+    options: PoolingOptions
+    metric: str
+    factors: list[Factor]
+
+    def list_metrics(self) -> list[str]:
+        """Return the metrics to report. `metric` is last, so that its table stays cached."""
+        others = [name for name in self.columns.metrics.by_name if name != self.metric]
+        return [*others[: MAX_METRICS_PER_RECORD - 1], self.metric]
+
+    def get_scale(self, metric: str) -> ScoreScale:
+        """Return the score model of `metric`."""
+        return choose_scale(metric, self.columns.metrics.by_name[metric], self.options)
+
+    def build_sample(self, metric: str) -> Sample:
+        """Return the tests that have `metric` and match the options."""
+        return Sample(metric, self.factors[0].grouping, self.options.where, self.options.cluster_by)
+
+    def fit_samples(
+        self, samples: Sequence[Sample], confidence: float | None = None
+    ) -> Rounds[list[SampleFit | None]]:
+        """Fit variants of one `build_sample`, by default at the confidence of the options."""
+        test_counts = self.columns.metrics.test_counts
+        return fit_samples(
+            samples, self.factors, test_counts, confidence or self.options.confidence
+        )
+
+
+@dataclass(frozen=True)
+class PooledRun:
+    """A run, the fit of its metric and its result."""
+
+    run: ScoredRun
+    fit: SampleFit
+    shares: VarianceShares
+    result: Result
+
+
+def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[PooledRun]:
+    """Pool each metric of `columns`, which must have `metric`.
+
+    Raises:
+        InvalidRequestError: No test matches `options.where`, or a score is out of range.
+    """
+    factors = yield from find_factors(columns, metric, options.branch_depth)
+    run, summaries = ScoredRun(columns, options, metric, factors), {}
+    for name in run.list_metrics():
+        scale = run.get_scale(name)
+        [fit] = yield from run.fit_samples([run.build_sample(name)])
+        if fit:
+            summary = msgspec.structs.asdict(scale.summarize_fit(fit))
+            summaries[name] = MetricSummary(**summary, score_model=scale.model)
+    if fit is None:
+        raise InvalidRequestError(
+            f"where must match the tags of a test that has metric {metric!r}, got {options.where}"
+        )
+    [conflict_count] = yield [queries.TagConflictsQuery()]
+    pass_rates = yield from _list_repeated_pass_rates(run, fit)
+    floor, evidence, interval = scale.build_intervals(fit, fit.evidence_square, fit.total_square)
+    totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, interval)
+    standard_error = _compute_floor_error(fit, floor)
+    reuse = totals.worker_test_count / totals.test_count
+    weighted_residual = (
+        fit.sums.get_test_sum(queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
+    )
+    counts = build_empty_result(columns)
+    cluster_count = len(totals.cluster_sizes.keys) + count_unclustered_tests(totals)
+    result = msgspec.structs.replace(
+        counts,
+        method=SCORE_METHOD_VERSION,
+        estimate=scale.clip(fit.mean),
+        interval=interval,
+        evidence_interval=evidence,
+        floor_interval=floor,
+        disagreement=_compute_disagreement(fit),
+        naive=NaiveEstimate(
+            estimate=scale.clip(fit.mean + weighted_residual * fit.unit),
+            standard_error=standard_error / math.sqrt(reuse),
+        ),
+        distinct_evidence=DistinctEvidence(count=totals.test_count, standard_error=standard_error),
+        effective_workers=counts.worker_count * shares.sampling,
+        limiting_factor=_find_limiting_factor(run, fit, shares),
+        score_model=scale.model,
+        score_range=scale.bounds,
+        warnings=_list_warnings(run, fit),
+        metric=metric,
+        where=dict(sorted(options.where.items())),
+        metrics=dict(sorted(summaries.items())),
+        repeated_pass_rates=pass_rates,
+        cluster_count=None if options.cluster_by is None else cluster_count,
+        tag_conflict_count=conflict_count,
+    )
+    return PooledRun(run, fit, shares, result)
+
+
+def _compute_floor_error(fit: SampleFit, floor: Interval) -> float:
+    """Return the standard error of the distinct tests, or less if `floor` implies less."""
+    critical_value = compute_critical_value(fit.confidence)
+    error = math.sqrt(fit.test_variance) * fit.unit
+    if not critical_value:
+        return error
+    implied_error = (floor.upper - floor.lower) / (2 * critical_value)
+    return implied_error if has_equal_values(fit) else min(error, implied_error)
+
+
+def _compute_variance_shares(fit: SampleFit, floor: Interval, interval: Interval) -> VarianceShares:
+    ratio = (floor.upper - floor.lower) / (interval.upper - interval.lower)
+    floor_share = ratio * ratio
+    sampling = floor_share * fit.sums.test_count / fit.sums.totals.worker_test_count
+    fork_square, excess = (
+        fit.total_square - fit.evidence_square,
+        fit.total_square - fit.floor_square,
+    )
+    fork_share = (1 - floor_share) * min(1.0, fork_square / excess) if fork_square > 0 else 0.0
+    return VarianceShares(
+        sampling=sampling,
+        shared_evidence=max(0.0, 1 - sampling - fork_share),
+        undeclared_sharing=0.0,
+        fork_effects=fork_share,
+    )
+
+
+def name_fork_cause(run: ScoredRun, fit: SampleFit) -> LimitingFactor:
+    """Name the reason for the share of fork effects."""
+    assert fit.branches
+    has_top_fork = any(term.square and term.factor.kind == "fork" for term in fit.terms)
+    if has_top_fork or fit.branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
+        return "few_branches"
+    is_flat = run.factors[0].grouping.group_count > run.columns.worker_indexes.max()
+    return "worker_disagreement" if is_flat else "fork_effects"
+
+
+def _find_limiting_factor(run: ScoredRun, fit: SampleFit, shares: VarianceShares) -> LimitingFactor:
+    if shares.fork_effects > max(shares.sampling, shares.shared_evidence):
+        return name_fork_cause(run, fit)
+    return "shared_evidence" if shares.shared_evidence > shares.sampling else "sample_size"
+
+
+def _compute_disagreement(fit: SampleFit) -> Disagreement:
+    """Return the branches' spread over its expectation without effects, on the scale of Q."""
+    branches = fit.branches
+    if not branches or not branches.noise_variance:
+        return Disagreement(q=0.0, expected_q=0.0, i_squared=0.0)
+    expected_q, ratio = branches.replicate_count - 1.0, branches.variance / branches.noise_variance
+    i_squared = 1 - 1 / ratio if ratio > 1 else 0.0
+    return Disagreement(q=expected_q * ratio, expected_q=expected_q, i_squared=i_squared)
+
+
+def _list_warnings(run: ScoredRun, fit: SampleFit) -> tuple[ResultWarning, ...]:
+    has_clusters = run.options.cluster_by is not None
+    conditions: dict[ResultWarning, bool] = {
+        "unknown_spread": run.get_scale(run.metric).bounds is None and has_equal_values(fit),
+        "shared_private_difference": _do_shared_tests_differ(fit),
+        "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
+    }
+    return tuple(warning for warning, is_met in conditions.items() if is_met)
+
+
+def _do_shared_tests_differ(fit: SampleFit) -> bool:
+    """Apply the t test, with the larger of the pooled and Welch's variance."""
+    test_count, shared_count = fit.sums.test_count, fit.sums.totals.shared_count
+    private_count = test_count - shared_count
+    if min(shared_count, private_count) < 2 or has_equal_values(fit):
+        return False
+    total = fit.sums.get_test_sum(queries.SHARED_SUM)  # the private residuals sum to -total
+    shared_squares = fit.sums.get_test_sum(queries.SHARED_SQUARES)
+    private_squares = fit.sums.get_test_sum(queries.SQUARES) - shared_squares
+    shared_squares -= total * total / shared_count
+    private_squares -= total * total / private_count
+    size_factor = 1 / shared_count + 1 / private_count
+    variance = max(
+        (shared_squares + private_squares) / (test_count - 2) * size_factor,
+        shared_squares / (shared_count * (shared_count - 1))
+        + private_squares / (private_count * (private_count - 1)),
+    )
+    design_effect = fit.cluster_square / fit.floor_square if fit.floor_square else 1.0
+    degrees_of_freedom = min(shared_count, private_count) - 1
+    critical_value = compute_critical_value(_SHARING_TEST_CONFIDENCE, degrees_of_freedom)
+    return abs(total) * size_factor > critical_value * math.sqrt(max(0, variance * design_effect))
+
+
+def _list_repeated_pass_rates(
+    run: ScoredRun, fit: SampleFit
+) -> Rounds[tuple[RepeatedPassRate, ...]]:
+    """Return pass@k and pass^k for each k that at least half of the tests have scores for."""
+    scale, totals, sample = run.get_scale(run.metric), fit.sums.totals, fit.sums.query.sample
+    has_repeats = run.columns.metrics.by_name[run.metric].has_repeats
+    if scale.model != "pass_fail" or not (
+        has_repeats or 2 * totals.shared_count >= totals.test_count
+    ):
+        return ()
+    histogram: KeyedSums
+    [histogram] = yield [queries.AttemptsQuery(sample)]
+    has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= totals.test_count
+    attempt_counts = [k for k in _ATTEMPT_COUNTS if k <= histogram.keys[::-1][has_half][0]]
+    samples = [
+        replace(sample, attempt_count=k, needs_all_attempts=needs_all)
+        for k in attempt_counts
+        for needs_all in (False, True)
+    ]
+    test_counts = run.columns.metrics.test_counts
+    fits = yield from fit_samples(samples, run.factors[:1], test_counts, fit.confidence)
+    summaries = [scale.summarize_fit(_transfer_terms(fit, item)) for item in fits if item]
+    return tuple(
+        RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
+        for k, any_passes, all_pass in zip(
+            attempt_counts, summaries[::2], summaries[1::2], strict=True
+        )
+    )
+
+
+def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
+    """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
+    ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
+    terms = tuple(FactorTerm(term.factor, term.square * ratio) for term in source.terms)
+    return replace(target, terms=terms)
