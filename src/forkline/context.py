@@ -76,11 +76,11 @@ async def open_context(
         async def resolve_address(endpoint: Endpoint) -> tuple[str, int]:
             if endpoint.node == settings.name and endpoint.role in addresses:
                 return addresses[endpoint.role]
-            return await _resolve_address(directory, endpoint)
+            return await _resolve_address(directory, endpoint.resolve_alias())
 
         peers = Peers(
             resolve_address,
-            functools.partial(derive_key, settings.secret, namespace),
+            lambda endpoint: derive_key(settings.secret, namespace, endpoint.resolve_alias()),
             create_client_context(settings.tls),
         )
         with closing(peers):

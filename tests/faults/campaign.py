@@ -21,6 +21,13 @@ from tests.faults.testbed import TOKEN, Servers, run_servers
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "kill_process", "pause_process")
 DISK_FAULTS = ("empty_disk", "restore_old_disk", "corrupt_log", "corrupt_archives")
+# Each needs a healthy cluster to start from, and is the only damage of its episode.
+DISPLACING_FAULTS = (
+    "unmount_majority",
+    "roll_back_majority",
+    "replace_running_majority",
+    "replace_running_node",
+)
 CLUSTER_FAULTS = (
     "kill_all_nodes",
     "kill_all_servers",
@@ -65,6 +72,8 @@ def draw_episodes(
         disk_faults = rng.choices(DISK_FAULTS, k=rng.choice([0, rng.randint(1, node_count // 2)]))
         other_faults = list(dict.fromkeys(rng.sample(names, rng.randint(1, 3))))
         first_faults = [next(failpoints)] if rng.random() < 0.6 else []
+        if rng.random() < 0.25:
+            first_faults, disk_faults = [rng.choice(DISPLACING_FAULTS)], []
         yield Episode(
             (*first_faults, *disk_faults, *other_faults),
             rng.choice(DURATIONS_SECONDS),

@@ -4,6 +4,7 @@ It yields None if it had no effect, such as a signal to a process that was alrea
 """
 
 import contextlib
+import dataclasses
 import itertools
 import json
 import os
@@ -16,7 +17,9 @@ from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from forkline.node.local_process import LocalProcess
+from forkline.cli.exit_codes import ExitCode
+from forkline.node.listeners import reserve_port
+from forkline.node.local_process import LOOPBACK_HOST, LocalProcess
 from forkline.node.supervisor import PROCESS_FILE_NAME
 from tests.faults.damage import corrupt_files, fill_disk
 from tests.faults.driver import (
@@ -31,6 +34,7 @@ Fault = Iterator[str | None]
 
 ROLES = ("replica", "ingress-0", "reducer-0", "archiver")
 PROBE_RECORD_COUNT = 60
+CHECKPOINT_WAIT_SECONDS = 2.0  # four checkpoint intervals of five nodes
 
 
 def wait_until(condition: Callable[[], object], description: str) -> None:
@@ -100,12 +104,9 @@ class Injector:
 
     def restore_old_disk(self, node: LocalProcess) -> Fault:
         """Roll back to a copy from the last restart of this kind, or from a moment ago."""
-        copy = self._servers.directory / f"{node.name}-copy"
+        copy = node.data_directory.with_name("copy")
         if not copy.exists():
-            node.send_signal(signal.SIGSTOP)
-            with contextlib.suppress(shutil.Error):  # a system call in progress may remove a file
-                shutil.copytree(node.data_directory, copy)
-            node.send_signal(signal.SIGCONT)
+            _copy_directory(node, copy.name)
             time.sleep(1)
         self._end_for_damage(node)
         shutil.rmtree(node.data_directory)
@@ -114,6 +115,27 @@ class Injector:
             shutil.rmtree(copy)
         node.start()
         yield node.name
+
+    def unmount_majority(self) -> Fault:
+        """Start a majority on empty directories, and later on their own again."""
+        yield from self._displace_directories(self._choose_majority(), lambda _: None)
+
+    def roll_back_majority(self) -> Fault:
+        """Start a majority on copies that lack acknowledged records, and later on their own."""
+        nodes = self._choose_majority()
+        copies = {node.name: _copy_directory(node, "old") for node in nodes}
+        self._driver.create_probe_run({}, 1)
+        time.sleep(CHECKPOINT_WAIT_SECONDS)
+        yield from self._displace_directories(
+            nodes, lambda node: copies[node.name].rename(node.data_directory)
+        )
+
+    def replace_running_node(self) -> Fault:
+        self.damaged_nodes.append(node := self._rng.choice(self._nodes))
+        yield from self._start_successors([node])
+
+    def replace_running_majority(self) -> Fault:
+        yield from self._start_successors(self._choose_majority())
 
     def corrupt_log(self, node: LocalProcess) -> Fault:
         yield from self._corrupt_directory(node, "log")
@@ -197,8 +219,92 @@ class Injector:
         yield _join_names(processes)
         _start_stopped(processes)
 
+    def _choose_majority(self) -> list[LocalProcess]:
+        count = self._rng.randint(len(self._nodes) // 2 + 1, len(self._nodes))
+        nodes = self._rng.sample(self._nodes, count)
+        self.damaged_nodes += nodes
+        return nodes
+
+    def _displace_directories(
+        self, nodes: list[LocalProcess], create_directory: Callable[[LocalProcess], object]
+    ) -> Fault:
+        self._end_together(nodes)
+        for node in nodes:
+            node.data_directory.rename(node.data_directory.with_name("volume"))
+            create_directory(node)
+            node.start()
+        self._wait_for_refusal(nodes[0])
+        yield _join_names(nodes)
+        for node in nodes:
+            node.kill()  # a clean stop would wait for the refused requests
+        for node in nodes:
+            shutil.rmtree(node.data_directory)
+            node.data_directory.with_name("volume").rename(node.data_directory)
+            node.start()
+
+    def _start_successors(self, nodes: list[LocalProcess]) -> Fault:
+        """Replace or clone paused nodes, and resume them. They must exit, and stay down."""
+        for node in nodes:
+            node.send_signal(signal.SIGSTOP)
+        with contextlib.ExitStack() as stack:
+            successors = [stack.enter_context(self._run_successor(node)) for node in nodes]
+            for successor in successors:
+                wait_until(partial(self._has_replica, successor), f"{successor.name} has started")
+            for node in nodes:
+                node.send_signal(signal.SIGCONT)
+            for node in nodes:
+                _require_superseded(node)
+                node.start()
+                _require_superseded(node)
+            yield _join_names(nodes)
+        for node in nodes:
+            node.kill()  # another fault may have started it, too early
+            node.start()
+
+    @contextlib.contextmanager
+    def _run_successor(self, node: LocalProcess) -> Iterator[LocalProcess]:
+        directory = node.data_directory.with_name("successor")
+        if self._rng.random() < 0.5:
+            shutil.copytree(node.data_directory, directory)
+        with reserve_port(LOOPBACK_HOST, 0) as reserved:
+            port = reserved.getsockname()[1]
+            successor = dataclasses.replace(
+                node,
+                url=f"{node.url.rpartition(':')[0]}:{port}",
+                data_directory=directory,
+                command=[*node.command, f"--data-dir={directory}", f"--port={port}"],
+                _process=None,
+            )
+            successor.start()
+            try:
+                yield successor
+            finally:
+                self._rng.choice([successor.kill, successor.stop])()
+                shutil.rmtree(directory)
+
+    def _has_replica(self, node: LocalProcess) -> bool:
+        status, body = self._driver.recorder.exchange(node.url, "GET", "/v1/cluster")
+        entries = json.loads(body)["nodes"] if status == 200 else []
+        return any(entry["url"] == node.url and entry["replica"] for entry in entries)
+
+    def _wait_for_refusal(self, node: LocalProcess) -> None:
+        def has_refusal() -> bool:
+            status, body = self._driver.recorder.exchange(node.url, "GET", "/v1/cluster")
+            return status == 200 and "accept-loss" in str(json.loads(body)["problems"])
+
+        wait_until(has_refusal, "the cluster reports a damaged majority")
+
+    def _end_together(self, nodes: list[LocalProcess]) -> None:
+        for node in nodes:
+            self._rng.choice([node.request_stop, partial(node.send_signal, signal.SIGKILL)])()
+        time.sleep(0.2)
+        for node, role in itertools.product(nodes, ("ingress-0", "ingress-1")):
+            _signal_child(node, _read_pid(node, role), signal.SIGKILL)  # it waits for a quorum
+        for node in nodes:
+            node.wait_for_exit()
+
     def _end_for_damage(self, node: LocalProcess) -> None:
-        """A clean stop writes a shutdown marker, which must not vouch for the damaged disk."""
+        """A clean stop writes a final checkpoint, which must not vouch for the damaged disk."""
         self.damaged_nodes.append(node)
         self._rng.choice([node.kill, node.stop])()
 
@@ -227,6 +333,21 @@ class Injector:
             if "leader" in status and status["leader"] == status["header"]["member_id"]:
                 return member
         return self._servers.etcd_members[0]
+
+
+def _copy_directory(node: LocalProcess, name: str) -> Path:
+    """Copy the data directory of a running node to its sibling `name`."""
+    copy = node.data_directory.with_name(name)
+    node.send_signal(signal.SIGSTOP)
+    with contextlib.suppress(shutil.Error):  # a system call in progress may remove a file
+        shutil.copytree(node.data_directory, copy)
+    node.send_signal(signal.SIGCONT)
+    return copy
+
+
+def _require_superseded(node: LocalProcess) -> None:
+    if (exit_code := node.wait_for_exit()) != ExitCode.SUPERSEDED:
+        raise ProgressError(f"the superseded process of {node.name} ended with {exit_code}")
 
 
 def _start_stopped(processes: list[LocalProcess]) -> None:

@@ -4,7 +4,7 @@ import asyncio
 import random
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from types import UnionType
@@ -13,8 +13,8 @@ from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext, format_peer_namespace
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
-from forkline.metadata.model import Node, NodeRestartError
-from forkline.metadata.registry import Registry
+from forkline.metadata.model import Node, NodeRestartError, decode_value
+from forkline.metadata.registry import NODES_PREFIX, Registry
 from forkline.reduce.client import ReducerClient
 from forkline.reduce.messages import Ping
 from forkline.replication.messages import GetStatus
@@ -71,7 +71,7 @@ class Cluster:
         self.checker = Checker()
         self.network = Network(rng, self._record_message, self.notify)
         self.metadata = MetadataServer(
-            ProcessLoop(self.scheduler, METADATA_NAME), rng, self.checker.check_metadata_writes
+            ProcessLoop(self.scheduler, METADATA_NAME), rng, self._observe_writes
         )
         self.machines: list[Machine] = []  # including replaced ones
         self.nodes: dict[str, Machine] = {}  # the newest machine of each node that is not removed
@@ -116,6 +116,20 @@ class Cluster:
     def list_loops(self) -> list[ProcessLoop]:
         return [*(loop for m in self.machines for loop in m.list_loops()), self.controller]
 
+    def _observe_writes(self, writes: Mapping[str, bytes | None]) -> None:
+        stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
+        self.checker.check_metadata_writes(writes)
+        for run_id, checker in self.checker.runs.items():
+            for stream in (
+                checker.stored.streams[stream_counts.get(run_id, 0) :] if checker.stored else ()
+            ):
+                if any(self._has_later_epoch(*item) for item in stream.epochs.items()):
+                    self.record_event("opened_in_old_epoch", stream.stream_id)
+
+    def _has_later_epoch(self, node_name: str, epoch: int) -> bool:
+        entry = self.metadata.entries.get(NODES_PREFIX + node_name)
+        return entry is not None and decode_value(entry.value, Node).epoch > epoch
+
     def _record_message(self, source: str, target: str, kind: str, body: bytes) -> None:
         self._add_to_trace(f"  {source} > {target} {kind}", body)
 
@@ -144,6 +158,11 @@ class Machine:
         self._cluster = cluster
         self._stop = asyncio.Event()
         self._clock_skew_seconds = cluster.rng.uniform(-0.2, 0.2)
+        addresses = {REPLICA_ROLE: (self.replica_name, 0)}
+        addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
+        self._node = Node(
+            name=node_name, url=host, addresses=addresses, protocol_version=WIRE_VERSION
+        )
         self._settings = NodeSettings(
             name=node_name,
             data_directory=host,
@@ -276,7 +295,7 @@ class Machine:
             CLUSTER_ID,
             registry,
             directory,
-            SimulatedTransport(cluster.network, loop, directory, namespace),
+            SimulatedTransport(cluster.network, loop, directory, namespace, self._node),
             cluster.rng,
             lambda: UNIX_TIME_AT_START + cluster.scheduler.now + self._clock_skew_seconds,
         )
@@ -299,11 +318,6 @@ class Machine:
     async def _run_replica(self, loop: ProcessLoop, stop: asyncio.Event) -> None:
         cluster = self._cluster
         context, disk = self._create_devices(loop)
-        addresses = {REPLICA_ROLE: (self.replica_name, 0)}
-        addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
-        node = Node(
-            name=self.node_name, url=self.host, addresses=addresses, protocol_version=WIRE_VERSION
-        )
         log = Log(disk, context.rng, cluster.options.segment_bytes)
 
         @asynccontextmanager
@@ -320,7 +334,7 @@ class Machine:
             await run_replica_node(
                 context,
                 self.kernel,
-                node,
+                self._node,
                 log,
                 SimulatedTable(disk),
                 ReducerClient(context),

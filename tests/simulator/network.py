@@ -13,6 +13,7 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.metadata.directory import NodeDirectory
+from forkline.metadata.model import Node
 from forkline.rpc.transport import Endpoint, Handlers, R, Request
 from tests.simulator.disk import resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
@@ -131,8 +132,14 @@ class SimulatedTransport:
     """Like `Peers`, it keeps using a node's address until a call to it fails."""
 
     def __init__(
-        self, network: Network, loop: ProcessLoop, directory: NodeDirectory, namespace: bytes
+        self,
+        network: Network,
+        loop: ProcessLoop,
+        directory: NodeDirectory,
+        namespace: bytes,
+        own: Node,
     ) -> None:
+        self._own = own
         self._namespace = namespace
         self.loop = loop
         self._network = network
@@ -156,11 +163,12 @@ class SimulatedTransport:
 
     async def _connect(self, endpoint: Endpoint, call: _Call, body: bytes) -> None:
         try:
-            node = await self._directory.get_node(endpoint.node)
+            is_own = endpoint.node == self._own.name and endpoint.role in self._own.addresses
+            node = self._own if is_own else await self._directory.get_node(endpoint.node)
         except UnavailableError as error:
             resolve_future(call.future, error)
             return
-        process_name, _ = node.addresses.get(endpoint.role, ("", 0))
+        process_name, _ = node.addresses.get(endpoint.resolve_alias().role, ("", 0))
         server = self._network.servers.get(process_name)
         if (
             server

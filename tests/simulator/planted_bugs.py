@@ -9,6 +9,7 @@ from unittest import mock
 from msgspec.structs import replace
 
 from forkline.batch_sets import unite_batches
+from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.replication import checkpoints, disk_history, reader, repair, startup
@@ -252,6 +253,16 @@ def recover_without_loss_notice() -> Patch:
         return replace(reply, items=items)
 
     return wrap_method(Replica, "answer_survey", answer_survey)
+
+
+@register_bug
+def place_runs_on_unrecovered_disks() -> Patch:
+    return mock.patch("forkline.service.placement._require_lasting_disks")
+
+
+@register_bug
+def never_rebuild_archives() -> Patch:
+    return mock.patch.object(Archiver, "_guess_manifest", side_effect=UnavailableError("planted"))
 
 
 @register_bug

@@ -47,6 +47,9 @@ async def complete_membership_changes(cluster: Cluster, removed_names: list[str]
 
 async def give_up_lost_data(cluster: Cluster, clients: list[RunClient]) -> None:
     """Act as the operator until cancelled, but only where damage to a majority is still there."""
+    # Otherwise no refusal is excused. A stream that names an old epoch is damaged from its start.
+    while not any(map(cluster.event_counts.get, ("damaged_majority", "opened_in_old_epoch"))):
+        await asyncio.sleep(0.3)
     # docs/operations.md requires this before a loss is accepted.
     for machine in cluster.machines:
         if cluster.nodes.get(machine.node_name) is not machine:

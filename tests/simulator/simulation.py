@@ -104,8 +104,7 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     injection.cancel()
     faults.heal()
     await progress.complete_membership_changes(cluster, faults.removed_names)
-    if cluster.event_counts["damaged_majority"]:
-        cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
+    cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in workload.clients))
     await progress.scrub_flipped_disks(cluster)
     await progress.wait_until_resolved(lambda: progress.find_unfinished_work(cluster))

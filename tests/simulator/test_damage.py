@@ -123,6 +123,32 @@ def test_unmounted_majority_refuses_until_its_volumes_return(bug_name, replicati
     check_race(steps, bug_name, replication_factor, replication_factor)
 
 
+def test_no_run_starts_on_disks_that_stand_in_for_unmounted_volumes():
+    async def steps(script):
+        holders = await acknowledge_on_majority(script)
+        script.unblock(*script.cluster.network.blockages)
+        volumes = await empty_disks(holders)
+        other = RunClient(script.cluster, "other", RunConfig())
+        await other.create_run(holders[0])
+        await other.submit(holders[0], [create_record("other", 0)])
+        await swap_volumes(holders, volumes)
+        await progress.finish_run(script.cluster, other)
+
+    check_race(steps, "place_runs_on_unrecovered_disks")
+
+
+def test_runs_start_while_one_replaced_disk_recovers():
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        script.block("FetchBatches")
+        await empty_disks([a])
+        other = RunClient(script.cluster, "other", RunConfig())
+        assert await other.create_run(b) == "ok"
+        await progress.finish_run(script.cluster, other)
+
+    run_script(steps)
+
+
 def test_one_returning_volume_heals_a_damaged_majority():
     async def steps(script):
         holders = await acknowledge_on_majority(script)
@@ -318,6 +344,18 @@ def test_status_reports_archives_that_no_node_holds():
     run_script(steps)
 
 
+def test_returning_volumes_rebuild_an_archive_that_only_their_copies_held():
+    async def steps(script):
+        replicas = script.list_replicas()
+        volumes = [machine.file_system.export_volume() for machine in replicas]
+        assert await script.client.seal(replicas[0]) == "ok"
+        await asyncio.sleep(SETTLE_SECONDS)
+        assert script.checker.stored.streams[0].state == "archived"
+        await swap_volumes(replicas, volumes)
+
+    check_race(steps, "never_rebuild_archives")
+
+
 def test_refused_run_does_not_fail_another_in_the_same_group_commit():
     async def steps(script):
         a, b, c = script.list_replicas()
@@ -343,6 +381,7 @@ def test_restarted_replica_process_serves_reads_while_a_peer_is_down():
     async def steps(script):
         a, b, c = script.list_replicas()
         await script.restart(a)  # its recovery of the run must outlive the process too
+        await asyncio.sleep(SETTLE_SECONDS)
         c.lose_power()
         for record in (RECORD, OTHER_RECORD):
             assert await script.client.submit(b, [record]) == "ok"

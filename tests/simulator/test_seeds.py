@@ -23,6 +23,7 @@ SEARCHED_BUGS = (
 EXPECTED_EVENTS = (
     *("submit -> ok", "submit -> run_sealed", "submit -> unavailable", "submit -> run_deleted"),
     *("seal -> ok", "seal -> run_incomplete", "get_result -> ok", "export_records -> ok"),
+    *("cloned", "superseded", "damaged_majority", "volume_returned", "accepted_loss"),
     *("wiped", "rolled_back", "replaced", "clean_exit", "failed_exit"),
     *("interrupted_disk_operation", "rename archive", "rename spare", "rename segment"),
 )

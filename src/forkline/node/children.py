@@ -60,9 +60,9 @@ class ChildGroup:
             if _wait_for_signal({*TERMINATION_SIGNALS, signal.SIGCHLD}, deadline):
                 return
             for child, exit_code in self._reap_children():
-                _schedule_restart(child, exit_code)
-                if exit_code == RESTART_ALL_EXIT_CODE:
+                if exit_code in (RESTART_ALL_EXIT_CODE, SUPERSEDED_EXIT_CODE):
                     self._kill_children()
+                _schedule_restart(child, exit_code)
 
     def stop(self, children: Sequence[Child], timeout_seconds: float) -> None:
         """Stop `children`, killing those that still run after `timeout_seconds`."""
@@ -83,7 +83,7 @@ class ChildGroup:
                 _kill_child(child)
 
     def _kill_children(self) -> None:
-        """End every child now. The loop then starts them all again."""
+        """End every child now, without waiting for its requests."""
         for child in self._children:
             if child.pid is not None:
                 _kill_child(child)

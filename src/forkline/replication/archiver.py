@@ -6,6 +6,7 @@ import logging
 import zlib
 
 import msgspec
+from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream
@@ -44,6 +45,7 @@ class Archiver:
         self._quorums = quorums
         self._reducers = reducers
         self._closed_since: dict[str, float] = {}
+        self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
         self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
         # A second check of a damaged file would count it again, and could mark its replacement.
@@ -105,6 +107,7 @@ class Archiver:
         self._replica.streams.retire(stream)
         self._replica.store.drop_stream(stream.stream_id)
         self._closed_since.pop(stream.stream_id, None)
+        self._mismatched_ids.discard(stream.stream_id)
 
     async def _obtain_archive(self, run: Run, stream: Stream) -> None:
         self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
@@ -156,8 +159,8 @@ class Archiver:
 
     async def _build_archive(self, run: Run, stream: Stream, path: str) -> None:
         if stream.manifest is None:
-            raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
-        await self._replica.pull_batches(stream, stream.manifest, ())
+            stream = self._guess_manifest(stream)
+        await self._replica.pull_batches(stream, stream.manifest or {}, ())
         now = asyncio.get_running_loop().time()
         waited_seconds = now - self._closed_since.setdefault(stream.stream_id, now)
         if waited_seconds < BUILD_TURN_SECONDS * get_turn(stream, self._replica.name):
@@ -171,7 +174,19 @@ class Archiver:
                     disk.get_absolute_path(path),
                     describe_archive(run, stream),
                 )
+                if digest != stream.record_set_digest:
+                    self._mismatched_ids.add(stream.stream_id)
                 check_archive_digest(stream, digest)
+
+    def _guess_manifest(self, stream: Stream) -> Stream:
+        """Treat an archived stream as closed with this log's batches. The digest then decides.
+
+        A volume that returns can hold the batches of archives that only its stand-ins had.
+        """
+        batches = self._replica.store.list_batches(stream.stream_id)
+        if not batches or stream.stream_id in self._mismatched_ids:
+            raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
+        return replace(stream, state="closed", manifest=batches)
 
     async def _verify_file(self, stream: Stream, path: str) -> None:
         absolute_path = self._archives.disk.get_absolute_path(path)

@@ -79,9 +79,9 @@ def hash_stream_id(stream_id: str) -> int:
 def derive_history(node: Node) -> tuple[DiskHistory, Checkpoint]:
     """Return what `node` alone proves, after an upgrade from 0.1.0 or a rebuild of the store."""
     checkpoint = Checkpoint(epoch=node.epoch, directory_id=node.directory_id)
-    spans = [EpochSpan(node.damaged_before_epoch, node.epoch, Trust.CONTESTED)]
     if (marker := node.shutdown_marker) is None:
-        return DiskHistory(spans=spans), checkpoint
+        span = EpochSpan(node.damaged_before_epoch, node.epoch, Trust.CONTESTED)
+        return DiskHistory(spans=[span] if node.epoch else []), checkpoint
     history = DiskHistory(
         spans=[
             EpochSpan(0, marker.intact_since_epoch - 1, Trust.CONTESTED),

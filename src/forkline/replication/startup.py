@@ -7,7 +7,7 @@ import logging
 from msgspec.structs import replace
 
 from forkline.context import NodeContext
-from forkline.errors import SupersededError
+from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node
 from forkline.metadata.registry import set_membership_version
 from forkline.replication.checkpoints import (
@@ -27,7 +27,7 @@ from forkline.replication.hosts import Host
 from forkline.replication.messages import GetStatus
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
-from forkline.rpc.broadcast import call_replicas
+from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
 from forkline.storage.disk import Disk
@@ -182,9 +182,12 @@ class _Start:
     async def _is_answering(self, holder: Node) -> bool:
         if holder.addresses == self._node.addresses:  # the request would reach this process
             return False
-        requests = {holder.name: GetStatus()}
-        transport = self._context.transport
-        return bool(await call_replicas(transport, requests, object, PROBE_TIMEOUT_SECONDS))
+        endpoint = Endpoint(holder.name, REGISTERED_REPLICA_ROLE)
+        try:
+            await self._context.transport.call(endpoint, GetStatus(), object, PROBE_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return False
+        return True
 
     def _log_verdict(self, last: Checkpoint) -> None:
         trust, _ = self._judge_disk(last)
@@ -203,10 +206,10 @@ class _Start:
 
 
 def _find_first_continuous_epoch(history: DiskHistory) -> int:
-    """Return the epoch since which the present disk has run every epoch."""
+    """Return the epoch since which the present disk has run every epoch, or 0 if it ran all."""
     first_epoch = history.spans[-1].first_epoch
     for span in reversed(history.spans[:-1]):
         if span.absent_disk or span.last_epoch + 1 < first_epoch:
             break
         first_epoch = span.first_epoch
-    return first_epoch
+    return first_epoch if first_epoch > 1 else 0

@@ -11,11 +11,16 @@ R = TypeVar("R")
 REPLICA_ROLE = "replica"
 ARCHIVER_ROLE = "archiver"
 REDUCER_ROLE_PREFIX = "reducer-"  # followed by the slot number
+# The replica that the metadata store names. A node's own processes otherwise call their siblings.
+REGISTERED_REPLICA_ROLE = "registered-replica"
 
 
 class Endpoint(NamedTuple):
     node: str
     role: str = REPLICA_ROLE
+
+    def resolve_alias(self) -> "Endpoint":
+        return Endpoint(self.node) if self.role == REGISTERED_REPLICA_ROLE else self
 
 
 class Request(msgspec.Struct, frozen=True, tag=True):

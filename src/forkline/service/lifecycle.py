@@ -297,7 +297,7 @@ class Lifecycle:
         nodes = await self.context.directory.refresh()
         members = [node for node in nodes.values() if node.membership == "member"]
         replication_factor = get_replication_factor(settings, members)
-        if len(members) > replication_factor:
+        if len(members) > replication_factor or any(n.damaged_before_epoch for n in members):
             await self._refresh_health([node.name for node in members])
         loads = Counter(name for stream in open_streams for name in stream.replicas)
         replicas = choose_replicas(
