@@ -8,6 +8,7 @@ batches: the rate and the client's CPU time of submit_many, for each form of a r
 """
 
 import asyncio
+import contextlib
 import json
 import resource
 import statistics
@@ -72,7 +73,8 @@ class Uplink:
         async def forward(reader, writer):
             peer = await asyncio.open_connection("127.0.0.1", int(url.rpartition(":")[2]))
             uploads, downloads = self._copy(reader, peer[1], True), self._copy(peer[0], writer)
-            await asyncio.gather(uploads, downloads, return_exceptions=True)
+            with contextlib.suppress(asyncio.CancelledError):  # at the end of the measurement
+                await asyncio.gather(uploads, downloads, return_exceptions=True)
 
         server = await asyncio.start_server(forward, "127.0.0.1", 0)
         return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"

@@ -65,6 +65,23 @@ def test_slow_node_that_answers_probes_is_not_hedged(start_node, monkeypatch):
     assert sum(node.count_submissions() for node in nodes) == 1
 
 
+def test_change_of_state_is_not_hedged_for_being_slower_than_usual(start_node, monkeypatch):
+    monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(
+        "forkline.client.node_selector.NodeSelector.watch_liveness", lambda *_: None
+    )
+
+    def answer(request):
+        time.sleep(0.5 if request.method == "PUT" else 0)
+        return acknowledge(request)
+
+    nodes = [start_node(answer) for _ in range(2)]
+    with Client([node.url for node in nodes]) as client:
+        client.submit("r1", RECORD)
+        client.drain_node("node-0")
+    assert sum(request.method == "PUT" for node in nodes for request in node.requests) == 1
+
+
 def test_node_that_answers_only_probes_is_hedged_eventually(start_node, monkeypatch):
     monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 0.1)
     release = threading.Event()

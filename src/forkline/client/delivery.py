@@ -197,6 +197,8 @@ class _Delivery:
         if self._request.is_long:
             return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
         overdue_seconds = max(HEDGE_DELAY_SECONDS + 10 * upload_seconds, 3 * failover_seconds)
+        if not self._request.is_commutative:
+            return elapsed_seconds >= overdue_seconds
         # Before the first reply nothing is known about the latency, or the speed of the uplink.
         initial_seconds = overdue_seconds if self._is_large else 3 * failover_seconds
         if elapsed_seconds < (self._hedges.unusual_seconds or initial_seconds):
@@ -230,7 +232,7 @@ class _Delivery:
         self._nodes.record_reply(winner.url, winner.sent_at)
         self._run_window.record_success()
         self._cluster_window.record_success()
-        if not self._request.is_long:
+        if self._request.is_commutative and not self._request.is_long:
             overtaken = [
                 attempt.url
                 for task, attempt in self._attempts.items()

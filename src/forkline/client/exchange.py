@@ -47,6 +47,11 @@ class ApiRequest:
     is_long: bool = False
     is_streamed: bool = False
 
+    @property
+    def is_commutative(self) -> bool:
+        """Whether a delayed copy is harmless. One of a drain could undo a later undrain."""
+        return self.method == "GET" or self.path.endswith("/records")
+
 
 def build_run_path(run_id: str, suffix: str = "") -> str:
     """Return the path of a run. The characters of a valid `run_id` need no escaping."""
