@@ -12,7 +12,6 @@ import msgspec
 
 from forkline.cli.options import Connection, ImportSelection
 from forkline.cli.progress_bar import show_progress
-from forkline.cli.result_views import count_missing_workers
 from forkline.cli.text import print_notice
 from forkline.client import Client
 from forkline.documents import build_pooling_options
@@ -103,6 +102,8 @@ def _describe_gap(result: Result, labels: dict[str, str]) -> str | None:
     if result.lost_disks:
         return f"may lack records from the lost disks of {', '.join(result.lost_disks)}"
     if result.is_incomplete:
+        from forkline.cli.result_views import count_missing_workers  # loads Rich
+
         present_count = (result.expected_workers or 0) - count_missing_workers(result)
         return f"was sealed with {present_count} of {result.expected_workers} workers"
     return labels.get(GAP_LABEL) and f"is marked as partial ({labels[GAP_LABEL]})"
