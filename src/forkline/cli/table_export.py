@@ -3,7 +3,6 @@
 import csv
 import gzip
 import io
-import re
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
@@ -12,13 +11,12 @@ from typing import Any, BinaryIO
 import msgspec
 
 from forkline.errors import InvalidRequestError
+from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.records.layout import DEFAULT_METRIC
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
 ROWS_PER_BATCH = 2**16
-# Text that a spreadsheet would run as a formula. The table importer removes the apostrophe again.
-_FORMULA = re.compile(r"'*\s*[-+=@]")
 
 
 class _ScoredFields(msgspec.Struct):
@@ -56,7 +54,7 @@ def _iterate_rows(lines: Iterable[bytes], tag_names: list[str]) -> Iterator[tupl
 
 
 def _guard_formula(cell: object) -> object:
-    return f"'{cell}" if isinstance(cell, str) and _FORMULA.match(cell) else cell
+    return f"'{cell}" if isinstance(cell, str) and FORMULA_PATTERN.match(cell) else cell
 
 
 def _write_text(rows: Iterable[Iterable[object]], stream: Any, delimiter: str) -> None:

@@ -32,8 +32,6 @@ _LABELS: dict[str, float] = {
 _SUMMARY_LABEL = re.compile(r"(grand |sub)?totals?:?|average:?|avg|mean:?|sum|overall", re.I)
 _COMMA_NUMBER = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
 _THOUSANDS_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
-# The apostrophe with which an export keeps a spreadsheet from running text as a formula.
-_FORMULA_GUARD = re.compile(r"^'(?='*\s*[-+=@])")
 
 _Cells: TypeAlias = Mapping[int, object]
 _WorkerKey: TypeAlias = tuple[str | None, tuple[str, ...], str | None]  # ID, lineage and model
@@ -47,7 +45,7 @@ class _Worker:
 
 def _format_cell(cell: object) -> str | None:
     if isinstance(cell, str):
-        return _FORMULA_GUARD.sub("", cell) if cell.startswith("'") else cell
+        return cell
     if isinstance(cell, bytes):
         return cell.decode(errors="backslashreplace") or None
     return format_tag_value(cell) if isinstance(cell, float | None) else str(cell)

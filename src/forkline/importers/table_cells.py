@@ -16,6 +16,8 @@ MAX_TITLE_ROWS = 100
 _DELIMITERS = (",", "\t", ";", "|")
 _END_MARKER = "\ud800"  # No decoded text has a surrogate.
 _MAX_CELL_LENGTH = 2**30  # A column may hold whole transcripts; the module's default is 2**17.
+# Text that a spreadsheet would run as a formula. An export puts an apostrophe before it.
+FORMULA_PATTERN = re.compile(r"'*\s*[-+=@]")
 
 Row: TypeAlias = tuple[str, Sequence[object]]  # a position such as "line 7", and the cells
 
@@ -35,6 +37,10 @@ def normalize_column_name(name: str) -> str:
 
 def _strip_cell(cell: object) -> object:
     return cell.strip() or None if isinstance(cell, str) else cell
+
+
+def _unguard_formula(cell: str) -> str | None:
+    return cell[1:] if cell.startswith("'") and FORMULA_PATTERN.match(cell) else cell or None
 
 
 def _iterate_text_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
@@ -84,7 +90,7 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
                     f"line {line_number}: the header has {width} cells, but this row has "
                     f"{len(cells)}: {format_names(list(map(repr, cells)))}"
                 )
-            yield f"line {line_number}", [cells[index] or None for index in indexes]
+            yield f"line {line_number}", [_unguard_formula(cells[index]) for index in indexes]
 
     return Table(header, read_rows)
 

@@ -1,0 +1,270 @@
+"""Gates on eval logs and tables: they decide on the log's own number, or refuse."""
+
+import gzip
+import json
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from inspect_ai.scorer import accuracy, stderr
+from markdown_it import MarkdownIt
+from scipy import stats
+
+import forkline
+from tests.cluster.helpers import generate_records
+from tests.importers.inspect_logs import ERROR, make_sample, make_samples, write_log
+
+__all__ = ["write_log"]
+
+HOSTILE_TEXTS = ["=1+1", "@team #1 :x:", "a|b `c` \\| <b>", "[x](y) *z*", "www.example.com", "'-1"]
+
+
+def write_table(name, scores, **columns):
+    """Save `scores`, by test ID, with other columns."""
+    frame = pd.DataFrame({"test_id": list(scores), "score": list(scores.values()), **columns})
+    frame.to_csv(name, index=False)
+    return name
+
+
+def write_samples(name, passing_count, count=200, subject=""):
+    """Save a samples file of lm-evaluation-harness whose first documents pass."""
+    samples = [
+        {"doc_id": index, "doc": {"question": f"{subject}{index}"}, "filter": "none"}
+        | {"metrics": ["acc", "f1"], "acc": float(index < passing_count), "f1": index / count}
+        for index in range(count)
+    ]
+    Path(name).parent.mkdir(exist_ok=True)
+    Path(name).write_text("\n".join(map(json.dumps, samples)))
+    return name
+
+
+@pytest.fixture
+def clustered_log(write_log):
+    """The path of a log of 8 clusters, half of which fail. One sample has partial credit."""
+    values = ["P", *"C" * 31, *"I" * 32]
+    samples = [
+        make_sample([item], str(index), group=index // 8) for index, item in enumerate(values)
+    ]
+    return write_log(samples, metrics=[accuracy(), stderr(cluster="group")]).location
+
+
+@pytest.fixture(params=["file", "run"])
+def get_source(request, run_command):
+    """A function that returns a file's name, or the ID of a sealed run that holds the file."""
+    if request.param == "file":
+        return lambda path, *_: path
+    run, run_id = map(request.getfixturevalue, ("run_on_cluster", "run_id"))
+
+    def submit(path, *options):
+        name = f"{run_id}-{Path(path).stem[-20:]}"
+        run("runs", "submit", name, path, "--create", "--seal", *options)
+        return name
+
+    return submit
+
+
+def test_subject_files_pool_to_the_mean_of_their_documents(run_command):
+    write_samples("suite/samples_easy.jsonl", 18, 20, "easy")
+    write_samples("suite/samples_hard.jsonl", 42, 180, "hard")
+    result = run_command("pool", "suite", "--metric", "acc", "--json").parse_json()
+    expected = stats.binomtest(60, 200).proportion_ci()
+    interval = result["interval"]
+    assert (result["estimate"], sorted(result["metrics"])) == (pytest.approx(0.3), ["acc", "f1"])
+    assert (interval["lower"], interval["upper"]) == pytest.approx(tuple(expected))
+    output = run_command("pool", "suite", "--metric", "acc", "--explain").stdout
+    assert "task=easy" in output
+    gate = ["check", *Path("suite").iterdir(), "--metric", "acc", "--at-least", 0.6]
+    run_command(*gate, exit_code=1)
+    run_command(*gate, "--where", "task=easy")
+    run_command(*gate, "--where", "task=none", exit_code=2)
+
+
+def test_logs_are_paired_by_test(run_command, get_source):
+    new, old = (
+        get_source(write_samples(name, count), "--metric", "acc")
+        for name, count in [("new.jsonl", 180), ("old.jsonl", 168)]
+    )
+    # Twelve gains and no loss are significant only if the samples are paired.
+    output = run_command("compare", new, old, "--metric", "acc", "--at-least", 0).stdout
+    assert "Higher in A (10 of 12)" in output
+    assert output.endswith("PASS: A - B is at least 0.0\n")
+    mixed = run_command("compare", new, "old.jsonl", "--metric", "acc", "--json").parse_json()
+    assert mixed["difference"] == pytest.approx(0.06)
+
+
+def test_gate_refuses_missing_and_unrelated_tests(run_command, get_source):
+    scores = {f"t{index}": index % 2 for index in range(200)}
+    tables = {
+        "all.csv": scores,
+        "subset.csv": {name: item for name, item in scores.items() if item or name > "t5"},
+        "other.csv": {f"other-{name}": 1 for name in scores},
+        "overlap.csv": dict(list(scores.items())[1:]) | {"new": 1},
+    }
+    whole, subset, other, overlap = (get_source(write_table(*item)) for item in tables.items())
+    for pair, message in [
+        ((subset, whole), f"{subset} lacks 73 of the 200 tests"),
+        ((whole, subset), f"{subset} lacks 73 of the 200 tests"),
+        ((other, whole), "share no test"),
+    ]:
+        gate = ["compare", *pair, "--at-least", -0.2]
+        assert message in run_command(*gate, exit_code=4).stderr
+        assert message in run_command(*gate, "--allow-different-tests").stderr
+    output = run_command("compare", overlap, whole, "--at-least", -0.2).stdout
+    assert "1 only in A, 1 only in B" in output
+
+
+def test_gate_refuses_a_subset_of_records_without_scores(run_command, write_records):
+    records = generate_records(40)
+    paths = write_records(records[:30], "a.jsonl"), write_records(records, "b.jsonl")
+    assert "a.jsonl lacks" in run_command("compare", *paths, "--at-least", -1, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("fail_on_error", [True, False])
+def test_gate_refuses_a_failed_or_partial_log(run_command, write_log, fail_on_error):
+    samples = make_samples(["C"], ["C"], [ERROR])
+    path = write_log(samples, fail_on_error=fail_on_error, eval_options={"max_samples": 1}).location
+    for gate in (["check", path, "--at-least", 0], ["compare", path, path, "--at-least", -1]):
+        assert "--allow-incomplete" in run_command(*gate, exit_code=4).stderr
+        run_command(*gate, "--allow-incomplete")
+    assert run_command("pool", path, "--json").parse_json()["is_incomplete"]
+
+
+def test_gate_refuses_an_empty_file_among_others(run_command, write_records):
+    gate = ["check", write_table("a.csv", {"t": 1}), write_records([]), "--at-least", 0]
+    run_command(*gate, exit_code=4)
+    run_command(*gate, "--allow-incomplete")
+
+
+def test_partial_log_stays_partial_in_a_run(run_on_cluster, run_id):
+    submit = ["runs", "submit", run_id, write_table("a.csv", {"a": 1, "b": None}), "--create"]
+    run_on_cluster(*submit, exit_code=4)
+    run_on_cluster(*submit, "--seal", "--allow-incomplete")
+    assert "line 3" in run_on_cluster("check", run_id, "--at-least", 0, exit_code=4).stderr
+    run_on_cluster("check", run_id, "--at-least", 0, "--allow-incomplete")
+
+
+def test_clusters_and_range_of_a_log_apply(run_command, get_source, clustered_log):
+    gate = ["check", get_source(clustered_log), "--at-least", 0.3, "--json"]
+    result = run_command(*gate, exit_code=3).parse_json()["result"]
+    assert (result["cluster_count"], result["score_range"]) == (8, [0, 1])
+
+
+def test_run_without_the_clusters_of_a_log_refuses_it(run_on_cluster, clustered_log, run_id):
+    run = run_on_cluster
+    run("runs", "create", run_id)
+    assert "--cluster-by group" in run("runs", "submit", run_id, clustered_log, exit_code=4).stderr
+    run("runs", "create", f"{run_id}-b", "--cluster-by", "group")
+    assert "--score-range" in run("runs", "submit", f"{run_id}-b", clustered_log).stderr
+
+
+def test_run_without_a_metric_pools_the_selected_one(run_on_cluster, run_id):
+    run_on_cluster("runs", "create", run_id)
+    submit = ["runs", "submit", run_id, write_samples("a.jsonl", 200, 200), "--metric", "f1"]
+    assert run_on_cluster(*submit, "--seal", "--json").parse_json()["estimate"] == pytest.approx(
+        0.4975
+    )
+    gate = ["compare", run_id, write_table("b.csv", {"t": 1}), "--at-least", 0]
+    assert "share no test" in run_on_cluster(*gate, exit_code=4).stderr
+
+
+def test_run_refuses_the_scores_of_another_model(run_on_cluster, run_id):
+    for model, exit_code in [("a", 0), ("b", 4)]:
+        path = write_table(f"{model}.csv", {"t": 1}, model=model)
+        run_on_cluster("runs", "submit", run_id, path, "--create", exit_code=exit_code)
+    run_on_cluster("runs", "submit", run_id, path, "--allow-mixed-models")
+
+
+def test_gate_needs_a_metric_and_clusters_that_exist(run_command, write_records):
+    scores = {f"t{index}": {"cost": 3 + index, "resolved": 0} for index in range(20)}
+    gate = ["check", write_records([{"worker_id": "w", "scores": scores}]), "--at-least", 0.5]
+    assert "cost, resolved" in run_command(*gate, exit_code=2).stderr
+    run_command(*gate, "--metric", "resolved", exit_code=1)
+    assert (
+        "'rpeo'"
+        in run_command(*gate, "--metric", "cost", "--cluster-by", "rpeo", exit_code=4).stderr
+    )
+
+
+@pytest.mark.parametrize("bounds", [["-5,10"], ["-5", "10"], ["score=-5:10"]])
+def test_options_give_the_result_of_the_library(run_command, write_records, bounds):
+    records = [
+        forkline.Record(
+            f"w{worker}",
+            lineage=["root", f"a{worker % 2}", f"b{worker % 4}"],
+            scores={f"t{test}": (worker * test) % 7 for test in range(24)},
+            tags={f"t{test}": {"repo": str(test % 5), "even": str(test % 2)} for test in range(24)},
+        ).to_dict()
+        for worker in range(8)
+    ]
+    options = ["--cluster-by", "repo", "--branch-depth", 3, "--where", "even=0", "--json"]
+    outcome = run_command("pool", write_records(records), "--score-range", *bounds, *options)
+    expected = forkline.pool(
+        records, score_range=(-5, 10), cluster_by="repo", branch_depth=3, where={"even": "0"}
+    )
+    assert outcome.parse_json()["interval"]["upper"] == expected.interval.upper
+
+
+def test_repeats_give_pass_rates(run_command):
+    Path("trials.csv").write_text("task_id,reward\na,1\na,0\nb,1\nb,1\nc,0\nc,0\nd,0\nd,0\n")
+    rows = [line.split() for line in run_command("pool", "trials.csv").stdout.splitlines()]
+    rates = {row[0]: float(row[2]) for row in rows if row and row[0].startswith("pass")}
+    assert rates == {"pass@2": 0.5, "pass^2": 0.25}
+
+
+def test_existing_file_is_never_reported_as_a_missing_run(run_on_cluster):
+    write_table("scores", {"t": 1})
+    Path("scores.tsv.gz").write_bytes(gzip.compress(b"test\tscore\nt\t1\n"))
+    Path("notes.txt").write_text("not a table")
+    run_on_cluster("compare", "scores", "scores.tsv.gz", "--at-least", -1)
+    assert (
+        "--test-column" in run_on_cluster("check", "notes.txt", "--at-least", 0, exit_code=2).stderr
+    )
+
+
+def test_markdown_shows_the_text_of_users_literally(run_command):
+    new = write_table("<new>.csv", dict.fromkeys(HOSTILE_TEXTS[:5], 0))
+    old = write_table("old.csv", dict.fromkeys(HOSTILE_TEXTS[:5], 1))
+    parser = MarkdownIt("gfm-like")
+    report = run_command("compare", new, old, "--at-least", 0.5, "--markdown", exit_code=1).stdout
+    report += "\n" + run_command("check", new, "--at-least", 0, "--markdown").stdout
+    spans = [span for token in parser.parse(report) for span in token.children or ()]
+    assert {span.type for span in spans} == {"text", "code_inline"}
+    expected = {"Forkline: FAIL", "Forkline: PASS", new, *HOSTILE_TEXTS[:5]}
+    assert expected <= {span.content for span in spans}
+    assert not any("@" in span.content for span in spans if span.type == "text")
+
+
+@pytest.mark.parametrize("name", ["out.csv", "out.tsv.gz", "out.parquet"])
+def test_exported_table_is_read_by_pandas_and_pools_to_the_run(
+    run_on_cluster, write_records, run_id, name
+):
+    records = [
+        {
+            "worker_id": f"w{worker}",
+            "lineage": ["root", f"a/{worker}" if worker else "b"],
+            "scores": {
+                text: {"score": [index % 2, worker % 2], "cost": -0.1 * worker}
+                for index, text in enumerate(HOSTILE_TEXTS)
+            },
+            "tags": {HOSTILE_TEXTS[0]: {"repo": "+x", "score": "high"}},
+        }
+        for worker in range(3)
+    ]
+    submit = ["runs", "submit", run_id, write_records(records), "--create", "--seal", "--json"]
+    sealed = run_on_cluster(*submit).parse_json()
+    run_on_cluster("runs", "export", run_id, "-o", name)
+    if name.endswith(".parquet"):
+        frame = pd.read_parquet(name)
+        assert set(frame.test_id) == set(HOSTILE_TEXTS)
+    else:
+        frame = pd.read_csv(name, sep="," if name.endswith(".csv") else "\t")
+        assert not frame.test_id.str.startswith(("=", "@")).any()
+        assert set(frame.repo.dropna()) == {"'+x"}
+    assert frame.groupby("metric").score.agg(["size", "min"]).values.tolist() == [
+        [18, -0.2],
+        [36, 0],
+    ]
+    assert set(frame.tag_score.dropna()) == {"high"}
+    comparison = run_on_cluster("compare", name, run_id, "--json").parse_json()
+    assert comparison["test_counts"] == {"common": 6, "only_a": 0, "only_b": 0}
+    assert comparison["a"]["interval"] == sealed["interval"]
