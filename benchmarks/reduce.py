@@ -19,6 +19,7 @@ from forkline.records.archive import write_archive
 from forkline.records.ingest import parse_body
 from forkline.reduce.archiver import iterate_pages
 from forkline.reduce.local_storage import StreamFiles
+from forkline.schema import PoolingOptions
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.workload import EvidencePattern, Workload
 
@@ -52,7 +53,7 @@ def measure_workload(workload: Workload, repeat_count: int) -> dict[str, float]:
     def reduce_index() -> forkline.Result:
         order = index.sort_records()
         indexed.snapshots = [index.take_snapshot(order)]
-        return indexed.run_rounds(compute_statistics(index.build_columns(order), 0.95))
+        return indexed.run_rounds(compute_statistics(index.build_columns(order), PoolingOptions()))
 
     assert reduce_index() == pool_stored(stored[::-1]) == explain_stored(stored).result
     figures = {

@@ -57,6 +57,7 @@ class Scenario:
     # Bound on the median 95% width over the oracle's. The target for six or more branches is 1.3.
     max_width_ratio: float = 1.3
     clone_jitter: float = 0.0  # standard deviation of a clone around its original
+    score_range: tuple[float, float] | None = None  # as declared to the method
     limit: str = ""  # why the scenario is known to fall short of nominal coverage
 
     @cached_property
@@ -154,7 +155,7 @@ class Scenario:
         is_partial = rng.random(item_count) < 2 * (1 - self.true_value)
         scores = np.where(is_partial, rng.random(item_count), 1.0)[self.incidence.indices]
         rows = np.split(scores, self.incidence.indptr[1:-1])
-        estimates, precisions = np.array([summarize_scores(row.tolist(), None) for row in rows]).T
+        estimates, precisions, _ = np.array([summarize_scores(row.tolist()) for row in rows]).T
         return estimates, precisions
 
     def _draw_pass_rates(self, rng: np.random.Generator, effects: Floats) -> Floats:

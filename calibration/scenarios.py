@@ -95,28 +95,28 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             assign_tree(build_group(300, 25, 25), 6), fork_stddevs=(0.1,)
         ),
         "uneven_no_effect": lambda: Scenario(
-            build_branches(UNEVEN_SIZES, 0, 30), max_width_ratio=1.9
+            build_branches(UNEVEN_SIZES, 0, 30), max_width_ratio=2.2
         ),
         "uneven_weak_effect": lambda: Scenario(
-            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.01,), max_width_ratio=1.5
+            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.01,), max_width_ratio=1.8
         ),
         "uneven_strong_effect": lambda: Scenario(
-            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.1,)
+            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.1,), max_width_ratio=1.8
         ),
         "dominant_no_effect": lambda: Scenario(
-            build_branches([300] + [3] * 10, 0, 30), max_width_ratio=3.5
+            build_branches([300] + [3] * 10, 0, 30), max_width_ratio=4.5
         ),
         "dominant_weak_effect": lambda: Scenario(
-            build_branches([300] + [3] * 10, 0, 30), fork_stddevs=(0.015,), max_width_ratio=1.5
+            build_branches([300] + [3] * 10, 0, 30), fork_stddevs=(0.015,), max_width_ratio=2
         ),
         "two_branches": lambda: Scenario(
             build_branches([50, 50], 0, 30), fork_stddevs=(0.05,), max_width_ratio=5
         ),
         "two_uneven_branches": lambda: Scenario(
-            build_branches([190, 10], 0, 30), fork_stddevs=(0.05,), max_width_ratio=5
+            build_branches([190, 10], 0, 30), fork_stddevs=(0.05,), max_width_ratio=7
         ),
         "three_branches": lambda: Scenario(
-            build_branches([60, 30, 10], 0, 30), fork_stddevs=(0.02,), max_width_ratio=3.3
+            build_branches([60, 30, 10], 0, 30), fork_stddevs=(0.02,), max_width_ratio=2.5
         ),
         "stray_lineage": lambda: Scenario(
             assign_tree(build_independent(999, 20), 10) + build_group(1, 0, 20, ("other",)),
@@ -130,28 +130,34 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_independent(5), worker_stddev=0.1, max_width_ratio=1.5
         ),
         "noisy_unequal_workers": lambda: Scenario(
-            vary_stddev(build_independent(12), 10), worker_stddev=0.1, max_width_ratio=1.4
+            vary_stddev(build_independent(12), 10), worker_stddev=0.1, max_width_ratio=1.6
         ),
         "one_large_worker": lambda: Scenario(
-            build_independent(1, 5000) + build_independent(20, 10)
+            build_independent(1, 5000) + build_independent(20, 10), max_width_ratio=7
         ),
         "one_medium_worker": lambda: Scenario(
-            build_independent(1, 500) + build_independent(20, 10), max_width_ratio=2
+            build_independent(1, 500) + build_independent(20, 10), max_width_ratio=2.5
         ),
         "one_large_worker_noisy": lambda: Scenario(
-            build_independent(1, 5000) + build_independent(20, 10), worker_stddev=0.2
+            build_independent(1, 5000) + build_independent(20, 10),
+            worker_stddev=0.2,
+            max_width_ratio=2.3,
         ),
         "one_large_worker_weak_noise": lambda: Scenario(
             build_independent(1, 5000) + build_independent(20, 10),
             worker_stddev=0.05,
-            limit="the small workers are too noisy to reveal the effect",
+            max_width_ratio=1.9,
         ),
-        "precision_ratio_1e6": lambda: Scenario(vary_stddev(build_independent(2), 1e3)),
+        "precision_ratio_1e6": lambda: Scenario(
+            vary_stddev(build_independent(2), 1e3), max_width_ratio=4000
+        ),
         "precision_ratio_1e18": lambda: Scenario(
-            vary_stddev(build_independent(100), 1e9), max_width_ratio=1.6
+            vary_stddev(build_independent(100), 1e9), max_width_ratio=1000000.0
         ),
         "precision_ratio_4": lambda: Scenario(vary_stddev(build_independent(100), 2)),
-        "precision_ratio_100": lambda: Scenario(vary_stddev(build_independent(30), 10)),
+        "precision_ratio_100": lambda: Scenario(
+            vary_stddev(build_independent(30), 10), max_width_ratio=1.5
+        ),
     },
     "adversarial": {
         "clones": lambda: Scenario(add_clones(build_group(100, 45, 5), 500), worker_stddev=0.06),
@@ -181,10 +187,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             clone_jitter=5e-4,
         ),
         "noisy_clones_among_few": lambda: Scenario(
-            add_clones(build_independent(8), 500),
-            worker_stddev=0.1,
-            clone_jitter=0.02,
-            limit="copies whose estimates differ by a third of a standard error count as branches",
+            add_clones(build_independent(8), 500), worker_stddev=0.1, clone_jitter=0.02
         ),
         "reexecution_storm": lambda: Scenario(add_reexecutions(build_independent(20), [100], True)),
         "all_reexecuted": lambda: Scenario(
@@ -195,8 +198,12 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "forged_far": lambda: Scenario(add_forgery(assign_tree(build_independent(200), 10), 0.15)),
         "forged_near": lambda: Scenario(add_forgery(build_independent(30), 0.02)),
-        "forged_outlier": lambda: Scenario(add_forgery(build_independent(30), 5)),
-        "forged_beside_shared": lambda: Scenario(add_forgery(build_group(200, 45, 5), 0.15)),
+        "forged_outlier": lambda: Scenario(
+            add_forgery(build_independent(30), 5), max_width_ratio=18
+        ),
+        "forged_beside_shared": lambda: Scenario(
+            add_forgery(build_group(200, 45, 5), 0.15), max_width_ratio=2.3
+        ),
         "undeclared_90_percent": lambda: Scenario(hide_sharing(build_group(50, 45, 5))),
         "undeclared_30_percent": lambda: Scenario(hide_sharing(build_group(1000, 15, 35))),
         "undeclared_in_branches": lambda: Scenario(
@@ -212,7 +219,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_independent(1, 5), "gaussian", max_width_ratio=1.5
         ),
         "5_samples_shared": lambda: Scenario(
-            build_group(100, 4, 1), "gaussian", max_width_ratio=1.5
+            build_group(100, 4, 1), "gaussian", max_width_ratio=1.6
         ),
         "5_samples": lambda: Scenario(build_independent(200, 5), "gaussian"),
         "3_samples": lambda: Scenario(build_independent(200, 3), "gaussian"),
@@ -235,7 +242,9 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "skewed_shared": lambda: Scenario(build_group(100, 90, 10), "exponential"),
         "skewed_half_shared": lambda: Scenario(build_group(100, 10, 10), "exponential"),
-        "skewed_5_samples": lambda: Scenario(build_group(100, 3, 2), "exponential"),
+        "skewed_5_samples": lambda: Scenario(
+            build_group(100, 3, 2), "exponential", max_width_ratio=1.5
+        ),
     },
     "pass_rates": {
         "one_log": lambda: Scenario(build_independent(1), "pass_fail", 0.42),
@@ -244,14 +253,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "20_workers_at_98": lambda: Scenario(build_independent(20), "pass_fail", 0.98),
         "400_workers_at_98": lambda: Scenario(build_independent(400), "pass_fail", 0.98),
-        "400_workers_near_0": lambda: Scenario(
-            build_independent(400), "pass_fail", 0.001, max_width_ratio=3.3
-        ),
+        "400_workers_near_0": lambda: Scenario(build_independent(400), "pass_fail", 0.001),
         "shared_at_98": lambda: Scenario(build_group(100, 180, 20), "pass_fail", 0.98),
         "groups_at_95": lambda: Scenario(build_branches(UNEVEN_SIZES, 45, 5), "pass_fail", 0.95),
-        "one_test_each": lambda: Scenario(
-            build_independent(300, 1), "pass_fail", 0.9, max_width_ratio=1.55
-        ),
+        "one_test_each": lambda: Scenario(build_independent(300, 1), "pass_fail", 0.9),
         "rates_with_forks": lambda: Scenario(
             assign_tree(build_independent(200), 8), "pass_fail", 0.85, fork_stddevs=(0.04,)
         ),

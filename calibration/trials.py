@@ -13,6 +13,7 @@ from forkline.pooling.method.fit import fit_records
 from forkline.pooling.method.interval import compute_margins
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.pooling.queries import Floats, RecordColumns
+from forkline.schema import PoolingOptions
 
 
 @dataclass(frozen=True)
@@ -73,10 +74,11 @@ def measure_scenario(
 ) -> list[Measurement]:
     """Return one measurement for each of `confidences`, all from the same trials."""
     indexed, rng = IndexedScenario(scenario), np.random.default_rng(seed)
+    options = PoolingOptions(score_range=scenario.score_range)
     bounds = np.empty((len(confidences), trial_count, 2))
     for trial in range(trial_count):
         columns = indexed.build_columns(*scenario.draw_records(rng))
-        fit = indexed.reduction.run_rounds(fit_records(columns))
+        fit = indexed.reduction.run_rounds(fit_records(columns, options))
         for level, confidence in enumerate(confidences):
             margins = compute_margins(fit, confidence)
             bounds[level, trial] = fit.moments.mean + np.array([-margins.below, margins.above])

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable
 
 import numpy as np
+from forkline.pooling.method.branch_spread import measure_spread
 from scipy import linalg, sparse, stats
 
 from calibration.designs import assign_tree, build_group
@@ -14,7 +15,6 @@ from calibration.model import Scenario, build_incidence
 from calibration.scenarios import SCENARIOS
 from calibration.trials import IndexedScenario, summarize_bounds
 from forkline.pooling.method import compute_statistics
-from forkline.pooling.method.branch_spread import measure_spread
 from forkline.pooling.queries import Floats
 
 Z = float(stats.norm.ppf(0.975))

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-METHOD_VERSION = "forkline/1"
+METHOD_VERSION = "forkline/2"  # the method for runs in which some record has only a mean
 SCORE_METHOD_VERSION = "forkline-scores/1"  # the method for runs whose records all have scores
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
@@ -54,6 +54,13 @@ class DistinctEvidence(msgspec.Struct, frozen=True, kw_only=True):
 
     count: int
     standard_error: float
+
+
+class Sensitivity(msgspec.Struct, frozen=True, kw_only=True):
+    """The result if workers share as much undeclared evidence as their spread cannot rule out."""
+
+    undeclared_fraction: float  # of one worker's variance; a one-sided upper confidence bound
+    interval: Interval
 
 
 class ScoreSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -107,6 +114,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     score_range: tuple[float, ...] | None = None  # lowest and highest; None if unbounded
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[ResultWarning, ...] = ()
+    sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only SCORE_METHOD_VERSION sets the rest.
     metric: str | None = None  # of `estimate` and `interval`
     where: dict[str, str] = {}  # the slice that every statistic describes
@@ -179,6 +187,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     branches: list[Branch]  # at most 100, by weight
     influential_records: list[InfluentialRecord]  # at most 10
     recommendations: list[Recommendation]
+    shared_evidence_count: int | None = None  # distinct IDs that several records hold
     deviating_branches: list[Branch] = []  # at most 10, by distance in standard errors
     # Only SCORE_METHOD_VERSION sets the rest.
     shared_tests: ScoreSummary | None = None  # the tests that several workers hold
@@ -229,9 +238,9 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     verdict: Verdict  # whether `interval` excludes 0
     shared_evidence_count: int  # IDs that both runs hold
     correlation: float  # between the two estimates, as used for `interval`
+    test_counts: ComparedTestCounts | None = None
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common.
-    test_counts: ComparedTestCounts | None = None
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
     metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
     slice_count: int = 0

@@ -37,12 +37,15 @@ class EvidenceSnapshot:
 
     def answer_query(self, query: Query) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""
-        if isinstance(query, DistinctQuery):
-            maxima = self._scatter_maxima(self._positions, self._check_column(query.values))
-            sizes = self._class_sizes * (maxima >= 0)
-            return np.array([sizes.sum(), (sizes * maxima).sum()], np.int64)
-        assert isinstance(query, OverlapQuery)
+        assert isinstance(query, OverlapQuery | DistinctQuery)
         positions = self._get_view_positions(query.view)
+        if isinstance(query, DistinctQuery):
+            maxima = self._scatter_maxima(positions, self._check_column(query.values))
+            sizes = self._class_sizes * (maxima >= 0)
+            if query.min_holder_count > 1:
+                ones = np.ones(self._record_count, np.int64)
+                sizes *= self._scatter_weights(positions, ones) >= query.min_holder_count
+            return np.array([sizes.sum(), (sizes * maxima).sum()], np.int64)
         answer = np.zeros((len(query.weights), self._record_count), np.int64)
         for weights, sums in zip(map(self._check_column, query.weights), answer, strict=True):
             if query.groups is None:

@@ -9,7 +9,6 @@ import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.pooling import method
-from forkline.pooling.method.mean_comparison import compute_mean_comparison
 from forkline.pooling.method.statistics import build_empty_result
 from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
@@ -43,7 +42,7 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
         )
     if _is_scored(columns):
         return (yield from pool_scores(columns, options, _choose_metric(options, columns))).result
-    result = yield from method.compute_statistics(_get_means(columns, options), options.confidence)
+    result = yield from method.compute_statistics(_get_means(columns, options), options)
     return _label_means(result, columns, options)
 
 
@@ -63,7 +62,7 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
         pooled = yield from pool_scores(columns, options, _choose_metric(options, columns))
         return (yield from explain_scores(pooled))
     means = _get_means(columns, options)
-    explanation = yield from method.compute_explanation(means, options.confidence)
+    explanation = yield from method.compute_explanation(means, options)
     result = _label_means(explanation.result, columns, options)
     return msgspec.structs.replace(explanation, result=result)
 
@@ -101,7 +100,7 @@ def compute_comparison(
         return (yield from compare_scores(pooled_a, pooled_b))
     assert union
     means = _get_means(a, options), _get_means(b, options), _get_means(union, options)
-    comparison = yield from compute_mean_comparison(*means, options.confidence)
+    comparison = yield from method.compute_mean_comparison(*means, options)
     return msgspec.structs.replace(
         comparison,
         a=_label_means(comparison.a, a, options),

@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.per_test.metric_columns import MetricColumns
+from forkline.records.layout import ALL_KINDS_MASK
 
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]
@@ -61,9 +62,14 @@ class OverlapQuery:
 
 @dataclass(frozen=True)
 class DistinctQuery:
-    """answer = [number of distinct IDs, sum over distinct IDs of the largest holder's value]."""
+    """answer = [number of distinct IDs, sum over distinct IDs of the largest holder's value].
+
+    It covers the IDs in `view` that at least `min_holder_count` records hold.
+    """
 
     values: Integers  # (record_count,), non-negative
+    view: int = ALL_KINDS_MASK
+    min_holder_count: int = 1
 
 
 T = TypeVar("T")

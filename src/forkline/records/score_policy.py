@@ -29,6 +29,13 @@ _RULE_SIZE = _RULE.size
 _UNBOUNDED, _EMPTY = (-math.inf, math.inf), (math.inf, -math.inf)
 
 
+def get_estimate_range(score_range: object, metric: str | None) -> tuple[float, float] | None:
+    """Return the declared range of the estimate of a record without scores."""
+    if metric is None and isinstance(score_range, Mapping) and len(score_range) == 1:
+        [metric] = score_range
+    return get_metric_range(score_range, metric or DEFAULT_METRIC)
+
+
 class ScorePolicy:
     """What a run demands of each record. Build it once for a run.
 
@@ -45,9 +52,7 @@ class ScorePolicy:
         self._score_range, self._require_scores = score_range, require_scores
         self._is_permissive = not score_range and not require_scores
         by_metric = score_range if isinstance(score_range, Mapping) else {}
-        if metric is None:
-            metric = next(iter(by_metric)) if len(by_metric) == 1 else DEFAULT_METRIC
-        self._estimate_bounds = get_metric_range(score_range, metric)
+        self._estimate_bounds = get_estimate_range(score_range, metric)
         rules = [
             (b"", _EMPTY if require_scores else self._estimate_bounds),
             (b"", None if by_metric else self._estimate_bounds),

@@ -3,16 +3,15 @@
 import numpy as np
 import pymare
 import pytest
-from scipy import stats
 from statsmodels.api import OLS
 from statsmodels.stats.meta_analysis import combine_effects
 
 import forkline
-from forkline.pooling.method.arithmetic import compute_log
-from forkline.pooling.method.branch_spread import measure_spread
+from forkline.pooling.method.cluster_design import compute_cluster_design
 from forkline.pooling.method.fit import fit_records
 from forkline.pooling.method.moments import compute_moments
 from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.schema import PoolingOptions
 from tests.pooling.method.builders import build_record, build_tree, get_half_width
 
 RNG = np.random.default_rng(3)
@@ -37,7 +36,9 @@ def test_estimate_equals_dersimonian_laird_in_pymare() -> None:
     estimator = pymare.estimators.DerSimonianLaird()
     summary = estimator.fit_dataset(pymare.Dataset(EFFECTS, VARIANCES)).summary()
 
-    assert forkline.pool(STUDIES).estimate == pytest.approx(summary.get_fe_stats()["est"].item())
+    # The smallest variance is raised to the second smallest, which moves the estimate slightly.
+    expected = summary.get_fe_stats()["est"].item()
+    assert forkline.pool(STUDIES).estimate == pytest.approx(expected, rel=1e-3)
 
 
 def test_interval_is_close_to_knapp_hartung_in_statsmodels() -> None:
@@ -71,7 +72,7 @@ def test_moments_equal_dense_matrix_products(largest_weight: float) -> None:
         for index in range(40)
     ]
     reduction = LocalReduction(encode_records(records), partition_count=3)
-    design = reduction.run_rounds(fit_records(reduction.columns)).design
+    design = reduction.run_rounds(fit_records(reduction.columns, PoolingOptions())).design
     weights = np.r_[largest_weight, rng.random(39)]
     weights /= weights.sum()
     rows = incidence[design.estimates.astype(int)]
@@ -93,12 +94,10 @@ def test_degrees_of_freedom_equal_the_double_sum(sizes: list[int]) -> None:
     leverages = weights**2 / np.diag(covariance)
     expected = (weights @ weights) ** 2 / (leverages @ covariance**2 @ leverages)
 
-    spread = measure_spread(weights, 1 - weights, weights, weights)
+    distinct, counts = np.unique(weights, return_counts=True)
 
-    assert spread.degrees_of_freedom == pytest.approx(expected)
+    divisors, degrees_of_freedom = compute_cluster_design(weights)
 
-
-def test_portable_logarithm_is_close_to_numpy() -> None:
-    values = stats.loguniform(1e-100, 1e100).rvs(1000, random_state=0)
-
-    assert compute_log(values) == pytest.approx(np.log(values), abs=1e-4)
+    assert divisors == pytest.approx(np.diag(covariance))
+    assert degrees_of_freedom == pytest.approx(expected, rel=1e-4)
+    assert compute_cluster_design(distinct, 1.0 * counts)[1] == pytest.approx(degrees_of_freedom)

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/1": "1a9199355ede99ef4b082f4519109faf1bc8299fe6072470620ff7340c721a9a"
+    "forkline/2": "ec550ac691f5fa3584c6bbaab266b6a78ff5e4daaa5994da2903d9645c137ebc"
 }
 
 

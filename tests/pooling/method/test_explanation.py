@@ -8,7 +8,7 @@ from calibration.designs import add_shared_ids, build_independent
 from calibration.model import Scenario
 from calibration.scenarios import SCENARIOS
 from calibration.trials import build_records
-from tests.pooling.method.builders import RecordDict, build_record, build_tree
+from tests.pooling.method.builders import RecordDict, build_record, build_tree, get_half_width
 
 
 def draw_records(scenario: Scenario) -> list[RecordDict]:
@@ -37,16 +37,37 @@ def test_main_cause_is_named(name: str, expected_factor: str, expected_action: s
     assert explanation.recommendations[0].action == expected_action
 
 
-def test_shared_base_model_recommends_the_fixed_kind_that_removes_it() -> None:
-    records = draw_records(Scenario(add_shared_ids(build_independent(500, 10), "base_model", 1)))
+@pytest.mark.parametrize("kind", ["base_model", "prompt"])
+def test_id_that_every_record_holds_is_part_of_the_estimand(kind: str) -> None:
+    records = draw_records(Scenario(add_shared_ids(build_independent(500, 10), kind, 1)))
 
-    [recommendation] = forkline.explain(records).recommendations
-    fixed = forkline.explain(records, fixed_kinds=["base_model"])
+    explanation, fixed = forkline.explain(records), forkline.pool(records, fixed_kinds=[kind])
 
-    assert recommendation.action == "fix_kinds"
-    assert "base_model" in recommendation.message
-    assert recommendation.variance_share == pytest.approx(499 / 510, abs=0.01)
-    assert fixed.variance_shares.shared_evidence == pytest.approx(0, abs=1e-6)
+    assert explanation.recommendations[0].action == "add_workers"
+    assert get_half_width(explanation.result) == pytest.approx(get_half_width(fixed), rel=0.05)
+    assert explanation.shared_evidence_count == 1
+
+
+def test_prompts_that_differ_recommend_the_fixed_kind() -> None:
+    records = [
+        record | {"estimate": record["estimate"] + index % 5, "evidence": evidence}
+        for index, record in enumerate(build_tree(1, 100))
+        for evidence in [{"test_case": record["evidence"], "prompt": [f"prompt-{index % 5}"]}]
+    ]
+
+    recommendation = forkline.explain(records).recommendations[0]
+
+    assert (recommendation.action, "prompt" in recommendation.message) == ("fix_kinds", True)
+
+
+@pytest.mark.parametrize("branch_count", [40, 400])
+def test_light_branch_that_disagrees_is_listed(branch_count: int) -> None:
+    odd = [build_record(f"odd{index}", 0.9, lineage=["root", "odd"]) for index in range(2)]
+
+    explanation = forkline.explain(build_tree(branch_count, 5) + odd)
+
+    assert explanation.deviating_branches[0].path == ["root", "odd"]
+    assert len(explanation.deviating_branches) == 10
 
 
 def test_branches_reproduce_the_estimate() -> None:

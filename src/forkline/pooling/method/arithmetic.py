@@ -44,19 +44,6 @@ def compute_median(values: Floats) -> float:
     return float(ordered[len(values) // 2] + ordered[(len(values) - 1) // 2]) / 2
 
 
-def compute_log(values: Floats) -> Floats:
-    """Return the natural logarithm of positive `values`, to about 1e-4.
-
-    `np.log` differs between SIMD instruction sets.
-    """
-    mantissas, exponents = np.frexp(values)
-    ratios = (mantissas - 1) / (mantissas + 1)
-    squares = ratios * ratios
-    series = 2 * ratios * (1 + squares * (1 / 3 + squares * (1 / 5 + squares / 7)))
-    logarithms: Floats = series + exponents * 0.6931471805599453
-    return logarithms
-
-
 def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:
     """Return up to 32 pseudo-random vectors of -1 and 1, each element a function of its seed."""
     hashes = seeds.astype(np.uint64) + np.uint64(1)

@@ -27,19 +27,21 @@ from forkline.records.layout import ALL_KINDS_MASK
 
 @dataclass(frozen=True)
 class View:
-    """One kind of evidence, or all kinds, as held by the records `rows`."""
+    """Some kinds of evidence, as held by the records `rows`."""
 
     mask: int
     rows: Integers
     sizes: Floats  # IDs of each row in this view
     record_count: int
+    max_size: int  # bounds the IDs of a row, in all views
+    is_disjoint: bool = False  # no two rows share an ID, so products need no query
 
 
 @dataclass(frozen=True)
 class Product:
     """result[i] = factors[i] * sum over j of (IDs that i and j share) * factors[j] * vector[j].
 
-    With `groups`, j ranges over the group of i, and `vector` must be positive.
+    With `groups`, j ranges over the group of i.
     """
 
     view: View
@@ -50,9 +52,17 @@ class Product:
 
 def build_view(columns: RecordColumns, mask: int, rows: Integers) -> View:
     """Return the view `mask`. A row without an ID of that kind holds all of its IDs."""
-    sizes = columns.view_sizes[mask][rows]
-    sizes = np.where(sizes > 0, sizes, columns.view_sizes[ALL_KINDS_MASK][rows])
-    return View(mask, rows, sizes.astype(np.float64), len(columns.estimates))
+    all_sizes = columns.view_sizes[ALL_KINDS_MASK][rows]
+    if mask in columns.view_sizes:
+        sizes = columns.view_sizes[mask][rows]
+    else:
+        # An ID of several kinds makes this a lower bound, which can only raise a variance.
+        kinds = {kind: sizes[rows] for kind, sizes in columns.view_sizes.items()}
+        del kinds[ALL_KINDS_MASK]
+        sizes = all_sizes - sum(sizes for kind, sizes in kinds.items() if not kind & mask)
+        sizes = np.maximum.reduce([sizes, *(sizes for kind, sizes in kinds.items() if kind & mask)])
+    sizes = np.where(sizes > 0, sizes, all_sizes)
+    return View(mask, rows, sizes.astype(np.float64), len(columns.estimates), int(all_sizes.max()))
 
 
 def build_covariance_product(
@@ -64,14 +74,17 @@ def build_covariance_product(
 
 def evaluate_products(products: Sequence[Product]) -> Rounds[list[Floats]]:
     """Evaluate `products` in one round. Non-negative vectors are rounded up."""
-    if not products:
-        return []
-    queries, output_factors = zip(*map(_build_query, products), strict=True)
-    answers = yield list(queries)
-    return [
-        answer[0][product.view.rows] * factors
-        for product, answer, factors in zip(products, answers, output_factors, strict=True)
-    ]
+    remote = [_build_query(product) for product in products if not product.view.is_disjoint]
+    answers = (yield [query for query, _ in remote]) if remote else []
+    results = zip(answers, (factors for _, factors in remote), strict=True)
+    images = []
+    for product in products:
+        if product.view.is_disjoint:
+            images.append(np.square(product.factors) * product.view.sizes * product.vector)
+        else:
+            answer, factors = next(results)
+            images.append(answer[0][product.view.rows] * factors)
+    return images
 
 
 def _build_query(product: Product) -> tuple[Query, Floats]:
@@ -79,13 +92,12 @@ def _build_query(product: Product) -> tuple[Query, Floats]:
     view, groups = product.view, product.groups
     values = product.vector * product.factors
     # Each group is scaled separately, so a light group keeps its significant bits.
-    totals: Floats | float = (
-        sum_ordered(np.abs(values)) or 1.0
-        if groups is None
-        else sum_by_group(groups, values)[groups]
-    )
+    totals: Floats | float = sum_ordered(np.abs(values)) or 1.0
+    if groups is not None:
+        group_totals = sum_by_group(groups, np.abs(values))
+        totals = np.where(group_totals > 0, group_totals, 1.0)[groups]
     # A row shares at most all of its IDs with every row, and the magnitudes sum to `scale`.
-    scale = compute_fixed_point_scale(float(view.sizes.max()))
+    scale = compute_fixed_point_scale(view.max_size)
     weights = np.zeros((1, view.record_count), dtype=np.int64)
     weights[0, view.rows] = np.ceil(values / totals * scale)
     record_groups = None

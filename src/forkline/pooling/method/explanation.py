@@ -7,22 +7,20 @@ import numpy as np
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.attribution import compute_variance_shares
 from forkline.pooling.method.fit import Fit, fit_records
-from forkline.pooling.method.interval import (
-    Margins,
-    build_interval,
-    compute_evidence_margins,
-    compute_margins,
-)
+from forkline.pooling.method.interval import Margins, build_interval
 from forkline.pooling.method.recommendations import list_recommendations
 from forkline.pooling.method.statistics import build_empty_result, build_result
-from forkline.pooling.queries import Floats, RecordColumns, Rounds
+from forkline.pooling.queries import DistinctQuery, Floats, RecordColumns, Rounds
 from forkline.results import Branch, Explanation, InfluentialRecord
+from forkline.schema import MethodOptions
 
 _MAX_BRANCH_COUNT = 100
+_MAX_DEVIATING_BRANCH_COUNT = 10
 _MAX_RECORD_COUNT = 10
+_MIN_VARIANCE_RATIO = 1e-9
 
 
-def compute_explanation(columns: RecordColumns, confidence: float) -> Rounds[Explanation]:
+def compute_explanation(columns: RecordColumns, options: MethodOptions) -> Rounds[Explanation]:
     """Explain the result of `columns`. The caller fills in `most_shared_evidence`."""
     if not len(columns.estimates):
         return Explanation(
@@ -34,37 +32,51 @@ def compute_explanation(columns: RecordColumns, confidence: float) -> Rounds[Exp
             influential_records=[],
             recommendations=[],
         )
-    fit = yield from fit_records(columns)
-    result = yield from build_result(columns, fit, confidence)
-    shares = compute_variance_shares(
-        fit, compute_evidence_margins(fit, confidence), compute_margins(fit, confidence)
-    )
-    recommendations = yield from list_recommendations(columns, fit, shares)
+    fit = yield from fit_records(columns, options)
+    result = yield from build_result(columns, fit, options.confidence)
+    shares, kind_shares = compute_variance_shares(fit, options.confidence)
+    recommendations = yield from list_recommendations(columns, fit, shares, kind_shares)
+    zeros = np.zeros(len(columns.estimates), np.int64)
+    [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
+    moments = fit.moments
+    # Branches on the same evidence have no residual variance, and are ranked by distance.
+    variances = np.maximum(moments.residual_variances, _MIN_VARIANCE_RATIO * moments.variance)
+    deviations = np.square(moments.branch_residuals) / variances
+    deviating = _find_largest(deviations, _MAX_DEVIATING_BRANCH_COUNT)
+    heaviest = _find_largest(moments.branch_weights, _MAX_BRANCH_COUNT)
     return Explanation(
         result=result,
         variance_shares=shares,
         most_shared_evidence=[],
+        shared_evidence_count=int(shared_evidence_count),
         branch_count=len(fit.branch_nodes),
-        branches=_list_branches(columns, fit, confidence),
+        branches=_describe_branches(columns, fit, heaviest, options.confidence),
+        deviating_branches=_describe_branches(
+            columns, fit, [branch for branch in deviating if deviations[branch]], options.confidence
+        ),
         influential_records=_list_influential_records(columns, fit),
         recommendations=recommendations,
     )
 
 
-def _list_branches(columns: RecordColumns, fit: Fit, confidence: float) -> list[Branch]:
+def _describe_branches(
+    columns: RecordColumns, fit: Fit, branch_indexes: list[int], confidence: float
+) -> list[Branch]:
     moments = fit.moments
     record_counts = np.bincount(fit.design.branches[fit.units.record_units])
     critical_value = compute_critical_value(confidence)
+    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
     branches = []
-    for branch in _find_largest(moments.branch_weights, _MAX_BRANCH_COUNT):
-        estimate = moments.mean + float(moments.branch_residuals[branch])
+    for branch in branch_indexes:
+        estimate = min(highest, max(lowest, moments.mean + float(moments.branch_residuals[branch])))
         margin = critical_value * math.sqrt(moments.branch_variances[branch])
+        margins = Margins(min(margin, estimate - lowest), min(margin, highest - estimate))
         branches.append(
             Branch(
                 path=get_path(columns, int(fit.branch_nodes[branch])),
                 record_count=int(record_counts[branch]),
                 estimate=estimate,
-                interval=build_interval(estimate, Margins(margin, margin), confidence),
+                interval=build_interval(estimate, margins, confidence),
                 weight=float(moments.branch_weights[branch]),
             )
         )

@@ -1,106 +1,131 @@
 """Runs the steps of the method. A `Fit` does not depend on the confidence level."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from forkline.pooling.method.arithmetic import compute_fixed_point_scale, sum_ordered
-from forkline.pooling.method.bounded_scores import BoundedScores, detect_bounded_scores
-from forkline.pooling.method.branch_spread import BranchSpread
-from forkline.pooling.method.branches import find_branch_nodes
+from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.discount import compute_discounts
-from forkline.pooling.method.fork_effects import fit_fork_effects
-from forkline.pooling.method.implausible import (
-    discount_implausible_units,
-    replace_implausible_counts,
+from forkline.pooling.method.effects import (
+    Effect,
+    measure_branch_effect,
+    measure_kind_effect,
+    measure_sample_effect,
 )
-from forkline.pooling.method.moments import Design, Moments
-from forkline.pooling.method.precision import (
-    choose_weights,
-    compute_degrees_of_freedom,
-    compute_variances,
+from forkline.pooling.method.leveling import level_branches
+from forkline.pooling.method.moments import Design, Moments, compute_moments
+from forkline.pooling.method.score_model import (
+    NamedModel,
+    ScoreVariances,
+    estimate_score_variances,
+    estimate_variance_slope,
+    select_score_model,
 )
-from forkline.pooling.method.skewness import compute_variance_slope, estimate_skewness
-from forkline.pooling.method.undeclared import compute_total_variance
-from forkline.pooling.method.units import Units, build_units
-from forkline.pooling.method.views import select_views
+from forkline.pooling.method.undeclared import Agreement, measure_agreement
+from forkline.pooling.method.units import Units, assign_branch_nodes, build_units
+from forkline.pooling.method.views import GROUPING_KINDS, list_sample_masks, select_views
+from forkline.pooling.method.weighting import choose_weights
 from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds
-from forkline.records.layout import ALL_KINDS_MASK
+from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence
+from forkline.schema import MethodOptions
 
 
 @dataclass(frozen=True)
 class Fit:
-    """The final weights of a record set and the parts of their variance."""
+    """The weights of a record set and the parts of their variance."""
 
     units: Units
-    bounded_scores: BoundedScores | None
+    scale: NamedModel
+    score_variances: ScoreVariances
     design: Design
     branch_nodes: Integers  # the tree node of each branch
     moments: Moments
-    branch_spread: BranchSpread | None
-    total_variance: float  # `moments.variance` plus undeclared sharing
-    degrees_of_freedom: float  # of `total_variance`
+    leveled: Moments  # the weights of the three kinds of effects; usually `moments`
+    agreement: Agreement
+    branch_effect: Effect | None
+    sample_effect: Effect | None
+    kind_effects: dict[str, Effect]
     suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
 
 
-def fit_records(columns: RecordColumns) -> Rounds[Fit]:
+def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     """Fit the method to at least one record."""
-    distinct_evidence = yield from _count_distinct_evidence(columns)
-    scores = detect_bounded_scores(columns)
-    units = yield from build_units(columns, is_discrete=scores is not None)
-    variances = compute_variances(units, np.ones(len(units.rows)), scores)
-    views_and_loads = yield from select_views(columns, units, variances)
-    discounts = yield from compute_discounts(*views_and_loads[0])
-    if scores:
-        variances = compute_variances(units, discounts, scores)
-        weight_discounts = discounts
-    else:
-        units = replace_implausible_counts(units, variances)
-        weight_discounts = discount_implausible_units(units, variances, discounts)
+    units = yield from build_units(columns)
+    scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
+    masks = list_sample_masks(columns, units)
+    views, loads = yield from select_views(columns, units, masks)
+    discounts = yield from compute_discounts(views[0], loads)
+    score_variances = estimate_score_variances(
+        columns, units, scale, discounts * units.sample_counts
+    )
+    variances = score_variances.used / units.sample_counts
+    weights, suspected_bias = choose_weights(units, variances, discounts)
 
-    unit_nodes = find_branch_nodes(columns.node_indexes[units.rows], columns.node_parents)
+    unit_nodes = assign_branch_nodes(columns, units, options.branch_depth)
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
-    design = Design(
-        units.estimates, variances, discounts, branches, [view for view, _ in views_and_loads]
-    )
-    skewness = estimate_skewness(units, variances)
-    weights, suspected_bias = choose_weights(units, variances, weight_discounts, skewness)
-    moments, branch_spread = yield from fit_fork_effects(design, weights)
+    design = Design(units.estimates, variances, discounts, branches, views)
+    moments = yield from compute_moments(design, weights)
+    leveled = yield from level_branches(design, moments)
+    sample_effect = yield from measure_sample_effect(design, leveled)
+    branch_effect = measure_branch_effect(leveled)
+    if branch_effect and sample_effect and design.is_flat:
+        # A group of copies is one more replicate, which the many light branches do not show.
+        degrees_of_freedom = max(branch_effect.degrees_of_freedom, sample_effect.degrees_of_freedom)
+        branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
+    kind_effects = {}
+    for kind in GROUPING_KINDS:
+        if KIND_MASKS[kind] != moments.view.mask and (
+            effect := (yield from measure_kind_effect(columns, kind, design, leveled))
+        ):
+            kind_effects[kind] = effect
 
-    # Workers that all passed or all failed everything have no variance to fall short of.
-    total_variance = moments.variance
-    if scores is None or 0 < moments.mean < scores.maximum:
-        step = scores.maximum if scores else 0.0
-        total_variance = yield from compute_total_variance(columns, units, variances, moments, step)
-    degrees_of_freedom = math.inf
-    if scores is None:
-        degrees_of_freedom = compute_degrees_of_freedom(
-            units, variances, moments.weights, total_variance
-        )
+    agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
+    # Bounded scores that are all equal have no variance for their spread to fall short of.
+    if score_variances.has_spread or not scale.bounds:
+        score_step = 1.0 if scale.model == "pass_fail" else 0.0
+        agreement = yield from measure_agreement(columns, units, design, moments, score_step)
     return Fit(
         units=units,
-        bounded_scores=scores,
+        scale=scale,
+        score_variances=score_variances,
         design=design,
         branch_nodes=np.flatnonzero(is_branch_node),
         moments=moments,
-        branch_spread=branch_spread,
-        total_variance=total_variance,
-        degrees_of_freedom=degrees_of_freedom,
+        leveled=leveled,
+        agreement=agreement,
+        branch_effect=branch_effect,
+        sample_effect=sample_effect,
+        kind_effects=kind_effects,
         suspected_bias=suspected_bias,
-        variance_slope=compute_variance_slope(units, variances, skewness, total_variance),
-        distinct_evidence=distinct_evidence,
+        variance_slope=estimate_variance_slope(units, score_variances, weights),
+        distinct_evidence=(yield from _count_distinct_evidence(columns, score_variances, masks[0])),
     )
 
 
-def _count_distinct_evidence(columns: RecordColumns) -> Rounds[DistinctEvidence]:
-    """Give each ID the largest precision per ID of its holders, rounded down."""
-    # The sum over distinct IDs is at most the sum of all precisions.
-    scale = compute_fixed_point_scale(sum_ordered(columns.precisions))
-    values = columns.precisions / columns.view_sizes[ALL_KINDS_MASK] * scale
-    [(count, total)] = yield [DistinctQuery(values.astype(np.int64))]
-    return DistinctEvidence(count=int(count), standard_error=math.sqrt(scale / int(total)))
+def _count_distinct_evidence(
+    columns: RecordColumns, score_variances: ScoreVariances, sample_mask: int
+) -> Rounds[DistinctEvidence]:
+    """Give each ID the largest precision per ID of its holders, rounded down.
+
+    Where the pooled variance gives a larger precision than a placeholder, it replaces that. It is
+    the variance of a sample, so the IDs of other kinds then have no share in it.
+    """
+    pooled = columns.sample_counts / score_variances.pooled * score_variances.is_placeholder
+    precisions = np.maximum(columns.precisions, pooled)
+    mask = sample_mask if score_variances.is_placeholder.any() else ALL_KINDS_MASK
+    view = build_view(columns, mask, np.arange(len(precisions)))
+    # The sum over distinct IDs is at most the sum of all precisions, if the sizes are exact.
+    scale = compute_fixed_point_scale(
+        sum_ordered(precisions * (columns.view_sizes[ALL_KINDS_MASK] / view.sizes))
+    )
+    values = (precisions / view.sizes * scale).astype(np.int64)
+    answers = yield [DistinctQuery(values, each) for each in dict.fromkeys((ALL_KINDS_MASK, mask))]
+    count, total = int(answers[0][0]), int(answers[-1][1])
+    return DistinctEvidence(count=count, standard_error=math.sqrt(scale / total))

@@ -1,15 +1,18 @@
-"""Step 9: turn a fit into an interval."""
+"""Step 10: turn a fit into an interval."""
 
 import math
 from dataclasses import dataclass
 
+import numpy as np
+
 from forkline.pooling.method.arithmetic import compute_critical_value, compute_mean, sum_ordered
-from forkline.pooling.method.branch_spread import compute_fork_term
+from forkline.pooling.method.bounded_interval import compute_bounded_interval
 from forkline.pooling.method.fit import Fit
 from forkline.results import Interval
 
 # Covers the rounding of the floating-point operations behind the floor.
 _FLOOR_MARGIN = 1 + 1e-12
+_SHIFT_FACTOR = 1.5
 
 
 @dataclass(frozen=True)
@@ -24,52 +27,108 @@ class Margins:
         return (self.below + self.above) / 2
 
 
+@dataclass(frozen=True)
+class EffectTerms:
+    """Squared margins by which the units differ beyond their evidence."""
+
+    forks: float  # between branches, or between workers
+    kinds: dict[str, float]  # between the holders of different IDs of a kind
+
+    @property
+    def total(self) -> float:
+        return self.forks + sum(self.kinds.values())
+
+
 def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
     """Return the margins for declared and undeclared sharing, no narrower than the floor."""
+    return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance, 0.0)
+
+
+def compute_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
+    """Return the evidence margins widened for effects. `variance` replaces that of the evidence."""
+    inner = (
+        compute_margins(fit, confidence) if variance else compute_evidence_margins(fit, confidence)
+    )
+    variance = variance or fit.agreement.total_variance
+    variance += max(0.0, fit.leveled.variance - fit.moments.variance)
+    mean, term = fit.moments.mean, compute_effect_terms(fit, confidence).total
+    margins = _compute_margins(fit, confidence, mean, variance, term)
+    below, above = margins.below, margins.above
+    if shift := fit.leveled.mean - mean:
+        # Contain the leveled mean's interval. The other side grows too, because a shift may mean
+        # that a branch's size and its score are related.
+        leveled = _compute_margins(fit, confidence, fit.leveled.mean, variance, term)
+        below = max(below, leveled.below - shift, _SHIFT_FACTOR * shift)
+        above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
+    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
+    return Margins(
+        max(inner.below, min(below, mean - lowest)), max(inner.above, min(above, highest - mean))
+    )
+
+
+def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
+    """Return what the effects add to the squared margin."""
+    value = _compute_evidence_value(fit, confidence, fit.agreement.total_variance)
+    if fit.branch_effect is None:
+        # The only replicates left are the records of a re-executed worker.
+        excess = np.square(fit.moments.weights) * (fit.units.spreads - fit.design.variances)
+        return EffectTerms(value * value * max(0.0, sum_ordered(excess)), {})
+    branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
+    values = confidence, value, branch_value
+    sample_term = fit.sample_effect.compute_term(*values) if fit.sample_effect else 0.0
+    return EffectTerms(
+        max(0.0, fit.branch_effect.compute_term(*values) + max(0.0, sample_term)),
+        {kind: max(0.0, effect.compute_term(*values)) for kind, effect in fit.kind_effects.items()},
+    )
+
+
+def _count_samples(fit: Fit, variance: float) -> float:
+    """Return the number of independent scores whose mean would have `variance`."""
+    return compute_mean(fit.moments.weights, fit.score_variances.used) / variance
+
+
+def _compute_evidence_value(fit: Fit, confidence: float, variance: float) -> float:
+    """Return Student's t if the precisions are estimates, in which shared samples count once."""
+    variances, units = fit.score_variances, fit.units
+    is_constant = np.ptp(variances.observed) <= 1e-9 * variances.observed.max()
+    is_known = is_constant and np.ptp(units.estimates) > 0
+    if variances.is_placeholder.any() and not fit.scale.bounds:
+        degrees_of_freedom = _count_samples(fit, variance) - 1
+    elif fit.scale.bounds or is_known or units.sample_counts.max() < 2:
+        degrees_of_freedom = math.inf
+    else:
+        terms = fit.moments.weights * fit.design.variances
+        inverses = (units.sample_counts >= 2) / np.maximum(units.sample_counts - 1, 1)
+        degrees_of_freedom = sum_ordered(terms) / variance / (compute_mean(terms, inverses) or 1e-9)
+    return compute_critical_value(confidence, max(1.0, degrees_of_freedom))
+
+
+def _compute_margins(
+    fit: Fit, confidence: float, mean: float, variance: float, effect_term: float
+) -> Margins:
+    value = _compute_evidence_value(fit, confidence, variance)
     floor = compute_critical_value(confidence) * fit.distinct_evidence.standard_error
     floor *= _FLOOR_MARGIN
-    scores = fit.bounded_scores
-    if scores is None:
-        critical_value = compute_critical_value(confidence, fit.degrees_of_freedom)
-        margin = max(floor, critical_value * math.sqrt(fit.total_variance))
-        # As in Wilson's interval, a bound uses the variance that scores would have there:
-        # distance^2 = margin^2 * (1 + slope * distance). The other bound is not moved inward.
-        offset = margin * abs(fit.variance_slope) / 2
-        extension = margin * (offset + math.sqrt(1 + offset * offset) - 1)
-        shifts = (math.copysign(extension, fit.variance_slope), fit.suspected_bias, 0.0)
-        return Margins(margin - min(shifts), margin + max(shifts))
-    # Korn and Graubard's interval: Clopper-Pearson at the effective sample count.
-    pooled_mean = compute_mean(fit.design.discounts * fit.units.sample_counts, fit.units.estimates)
-    effective_count = scores.compute_binary_variance(pooled_mean) / fit.total_variance
-    margins = Margins(*scores.compute_margins(fit.moments.mean, effective_count, confidence))
-    shortfall = 2 * max(0.0, floor - margins.half_width)
-    rate = min(1.0, max(0.0, fit.moments.mean / scores.maximum))
-    return Margins(margins.below + shortfall * rate, margins.above + shortfall * (1 - rate))
-
-
-def compute_margins(fit: Fit, confidence: float) -> Margins:
-    """Return the evidence margins widened for fork effects."""
-    margins = compute_evidence_margins(fit, confidence)
-    excess = _compute_fork_term(fit, confidence)
-    if not excess:
-        return margins
-    below = math.sqrt(margins.below * margins.below + excess)
-    above = math.sqrt(margins.above * margins.above + excess)
-    if fit.bounded_scores:
-        below = max(margins.below, min(below, fit.moments.mean))
-        above = max(margins.above, min(above, fit.bounded_scores.maximum - fit.moments.mean))
-    return Margins(below, above)
-
-
-def _compute_fork_term(fit: Fit, confidence: float) -> float:
-    """Return the squared margin by which the branches disagree beyond their evidence."""
-    critical_value = compute_critical_value(confidence, fit.degrees_of_freedom)
-    spread = fit.branch_spread
-    if spread is None:
-        # The only replicates left are the records of a re-executed worker.
-        excess = sum_ordered(fit.moments.weights * (fit.units.spreads - fit.design.variances))
-        return critical_value * critical_value * max(0.0, excess)
-    return compute_fork_term(spread, confidence, critical_value)
+    count = _count_samples(fit, variance)
+    if fit.scale.bounds:
+        width = fit.scale.width
+        rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
+        variance += effect_term / (value * value) if value else 0.0
+        lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
+        below, above = (rate - lower) * width, (upper - rate) * width
+        # The rest of the floor goes where the range has room for it.
+        shortfall = max(0.0, 2 * floor - below - above)
+        share = lower / (lower + 1 - upper) if lower + 1 - upper > 0 else rate
+        return Margins(below + shortfall * share, above + shortfall * (1 - share))
+    margin = max(floor, value * math.sqrt(variance))
+    # As in Wilson's interval, a bound uses the variance that scores would have there:
+    # distance^2 = margin^2 * (1 + slope * distance). No sample has a skewness above sqrt(count).
+    offset = min(margin * abs(fit.variance_slope), value) / 2
+    extension = margin * (offset + math.sqrt(1 + offset * offset) - 1)
+    shifts = (math.copysign(extension, fit.variance_slope), fit.suspected_bias, 0.0)
+    if effect_term:
+        margin = math.sqrt(margin * margin + effect_term)
+    return Margins(margin - min(shifts), margin + max(shifts))
 
 
 def build_interval(estimate: float, margins: Margins, confidence: float) -> Interval:

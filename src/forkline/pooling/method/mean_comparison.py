@@ -1,69 +1,99 @@
 """The difference between two runs that are pooled as means."""
 
-from dataclasses import dataclass
+import math
 
 import numpy as np
 
-from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.fit import Fit, fit_records
 from forkline.pooling.method.interval import Margins, build_interval, compute_margins
 from forkline.pooling.method.pairing import Side, compute_covariance
 from forkline.pooling.method.statistics import build_result
-from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, route_queries
-from forkline.results import Comparison, Result
+from forkline.pooling.queries import (
+    DistinctQuery,
+    Integers,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+    route_queries,
+)
+from forkline.records.layout import KIND_MASKS
+from forkline.results import ComparedTestCounts, Comparison, Interval, Result, Verdict
+from forkline.schema import MethodOptions
 
-
-@dataclass(frozen=True)
-class _Run:
-    columns: RecordColumns
-    fit: Fit
-    result: Result
+_UNION_SIDE = 2
 
 
 def compute_mean_comparison(
-    columns_a: RecordColumns, columns_b: RecordColumns, union: RecordColumns, confidence: float
+    columns_a: RecordColumns, columns_b: RecordColumns, union: RecordColumns, options: MethodOptions
 ) -> Rounds[Comparison]:
-    """Return run A minus run B. `union` has the records of both."""
-    a = yield from route_queries(0, _fit_run(columns_a, confidence))
-    b = yield from route_queries(1, _fit_run(columns_b, confidence))
-    return (yield from route_queries(2, _compare_runs(union, a, b, confidence)))
-
-
-def _fit_run(columns: RecordColumns, confidence: float) -> Rounds[_Run]:
-    fit = yield from fit_records(columns)
-    return _Run(columns, fit, (yield from build_result(columns, fit, confidence)))
-
-
-def _compare_runs(union: RecordColumns, a: _Run, b: _Run, confidence: float) -> Rounds[Comparison]:
-    [(union_count, _)] = yield [DistinctQuery(np.zeros(len(union.estimates), np.int64))]
-    sides = [Side(run.fit, _find_union_rows(union, run)) for run in (a, b)]
-    covariance = yield from compute_covariance(union, sides[0], sides[1], confidence)
-    margins_a, margins_b = compute_margins(a.fit, confidence), compute_margins(b.fit, confidence)
+    """Compare two non-empty runs. Every query is a `SideQuery`, and side 2 is their `union`."""
+    runs = columns_a, columns_b
+    (fit_a, result_a), (fit_b, result_b) = yield from gather_rounds(
+        route_queries(side, _pool_run(columns, options)) for side, columns in enumerate(runs)
+    )
+    counts_a, counts_b, union_counts = yield from gather_rounds(
+        route_queries(side, _count_ids(columns)) for side, columns in enumerate((*runs, union))
+    )
+    common_id_count, common_test_count = (counts_a + counts_b - union_counts).tolist()
+    confidence = options.confidence
+    side_a, side_b = _build_side(union, columns_a, fit_a), _build_side(union, columns_b, fit_b)
+    covariance = yield from route_queries(
+        _UNION_SIDE, compute_covariance(union, side_a, side_b, confidence)
+    )
+    margins_a, margins_b = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
     correlation = 0.0
     if covariance and margins_a.half_width and margins_b.half_width:
         critical_value = compute_critical_value(confidence)
         scaled_covariance = critical_value * critical_value * covariance
         correlation = min(1.0, scaled_covariance / (margins_a.half_width * margins_b.half_width))
     margins = Margins(
-        combine_margins(margins_a.below, margins_b.above, correlation),
-        combine_margins(margins_a.above, margins_b.below, correlation),
+        _combine_margins(margins_a.below, margins_b.above, correlation),
+        _combine_margins(margins_a.above, margins_b.below, correlation),
     )
-    difference = a.fit.moments.mean - b.fit.moments.mean
+    difference = fit_a.moments.mean - fit_b.moments.mean
     interval = build_interval(difference, margins, confidence)
-    separate_count = a.fit.distinct_evidence.count + b.fit.distinct_evidence.count
     return Comparison(
-        a=a.result,
-        b=b.result,
+        a=result_a,
+        b=result_b,
         difference=difference,
         interval=interval,
         verdict=get_verdict(interval),
-        shared_evidence_count=separate_count - int(union_count),
+        shared_evidence_count=common_id_count,
         correlation=correlation,
+        test_counts=ComparedTestCounts(
+            common=common_test_count,
+            only_a=int(counts_a[1]) - common_test_count,
+            only_b=int(counts_b[1]) - common_test_count,
+        ),
     )
 
 
-def _find_union_rows(union: RecordColumns, run: _Run) -> Integers:
-    unit_ids = run.columns.record_ids[run.fit.units.rows]
+def _pool_run(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:
+    fit = yield from fit_records(columns, options)
+    return fit, (yield from build_result(columns, fit, options.confidence))
+
+
+def _count_ids(columns: RecordColumns) -> Rounds[Integers]:
+    """Return the number of distinct IDs, and that of test cases."""
+    zeros = np.zeros(len(columns.estimates), np.int64)
+    answers = yield [DistinctQuery(zeros), DistinctQuery(zeros, KIND_MASKS["test_case"])]
+    return np.array([count for count, _ in answers])
+
+
+def _build_side(union: RecordColumns, columns: RecordColumns, fit: Fit) -> Side:
+    unit_ids = columns.record_ids[fit.units.rows]
     union_ids = np.ascontiguousarray(union.record_ids)
-    return np.searchsorted(union_ids.view("S32")[:, 0], unit_ids.view("S32")[:, 0])
+    return Side(fit, np.searchsorted(union_ids.view("S32")[:, 0], unit_ids.view("S32")[:, 0]))
+
+
+def _combine_margins(first: float, second: float, correlation: float) -> float:
+    """Combine one-sided margins by the method of variance estimates recovery (MOVER)."""
+    return math.sqrt((first - second) * (first - second) + 2 * (1 - correlation) * first * second)
+
+
+def get_verdict(interval: Interval) -> Verdict:
+    """Return which run is higher, if the `interval` of their difference excludes 0."""
+    if interval.lower > 0:
+        return "a_higher"
+    return "b_higher" if interval.upper < 0 else "inconclusive"

@@ -19,18 +19,20 @@ from forkline.pooling.method.interval import (
 )
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.results import METHOD_VERSION, Disagreement, NaiveEstimate, Result
+from forkline.results import METHOD_VERSION, Disagreement, NaiveEstimate, Result, Sensitivity
+from forkline.schema import MethodOptions
 
 # Below this fraction of the discounts' sum, the expected Q is rounding error.
 _MIN_EXPECTED_Q = 1e-7
+_SAME_WEIGHTS_TOLERANCE = 1e-10
 
 
-def compute_statistics(columns: RecordColumns, confidence: float) -> Rounds[Result]:
+def compute_statistics(columns: RecordColumns, options: MethodOptions) -> Rounds[Result]:
     """Pool `columns` into a provisional result without a run ID or `expected_workers`."""
     if not len(columns.estimates):
         return build_empty_result(columns)
-    fit = yield from fit_records(columns)
-    return (yield from build_result(columns, fit, confidence))
+    fit = yield from fit_records(columns, options)
+    return (yield from build_result(columns, fit, options.confidence))
 
 
 def build_empty_result(columns: RecordColumns) -> Result:
@@ -63,7 +65,7 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
     estimate = fit.moments.mean
     evidence_margins = compute_evidence_margins(fit, confidence)
     margins = compute_margins(fit, confidence)
-    shares = compute_variance_shares(fit, evidence_margins, margins)
+    shares, _ = compute_variance_shares(fit, confidence)
     precision_sum = sum_ordered(columns.precisions)
     # At a confidence that rounds z to 0, every interval has zero width.
     ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
@@ -80,6 +82,20 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
         distinct_evidence=fit.distinct_evidence,
         effective_workers=ratio * ratio * len(columns.precisions) / precision_sum,
         limiting_factor=find_limiting_factor(fit, shares),
+        score_model=fit.scale.model,
+        score_range=fit.scale.bounds,
+        warnings=("unknown_spread",) if fit.score_variances.is_unknown else (),
+        sensitivity=_measure_sensitivity(fit, confidence),
+    )
+
+
+def _measure_sensitivity(fit: Fit, confidence: float) -> Sensitivity:
+    variance = fit.agreement.bound_variance(confidence)
+    return Sensitivity(
+        undeclared_fraction=(variance - fit.moments.variance) / fit.agreement.mean_variance,
+        interval=build_interval(
+            fit.moments.mean, compute_margins(fit, confidence, variance), confidence
+        ),
     )
 
 
@@ -90,10 +106,14 @@ def _compute_disagreement(fit: Fit) -> Rounds[Disagreement]:
     weights = normalize_weights(precisions)
     residuals = units.estimates - compute_mean(weights, units.estimates)
     q = sum_ordered(precisions * (np.square(residuals) + units.spreads))
-    product = build_covariance_product(fit.moments.view, units.variances, weights)
-    [covariances] = yield from evaluate_products([product])
+    variance = fit.moments.variance
+    ratios = np.r_[weights / fit.moments.weights, units.variances / fit.design.variances]
+    if np.abs(ratios - 1).max() > _SAME_WEIGHTS_TOLERANCE:
+        product = build_covariance_product(fit.moments.view, units.variances, weights)
+        [covariances] = yield from evaluate_products([product])
+        variance = sum_ordered(weights * covariances)
     discount_sum = sum_ordered(fit.design.discounts)
-    expected_q = discount_sum - sum_ordered(precisions * covariances)
+    expected_q = discount_sum - sum_ordered(precisions) * variance
     if expected_q <= _MIN_EXPECTED_Q * discount_sum:
         expected_q = 0.0
     i_squared = max(0.0, 1 - expected_q / q) if q else 0.0

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.method.arithmetic import sum_by_group
-from forkline.pooling.method.clones import find_originals
+from forkline.pooling.method.branches import find_branch_nodes
 from forkline.pooling.method.covariance import Product, build_view, evaluate_products
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.records.layout import ALL_KINDS_MASK
@@ -22,22 +22,31 @@ class Units:
     estimates: Floats
     variances: Floats  # as reported
     sample_counts: Floats
-    id_counts: Floats
     spreads: Floats  # mean squared deviation of a re-executed worker's estimates
     worker_counts: Floats
     record_units: Integers
     record_shares: Floats  # each record's fraction of its unit's weight
 
 
-def build_units(columns: RecordColumns, *, is_discrete: bool) -> Rounds[Units]:
-    """Merge re-executions, then clones. With `is_discrete`, estimates can be equal by chance."""
+def build_units(columns: RecordColumns) -> Rounds[Units]:
+    """Merge re-executions, then clones."""
     workers = yield from _merge_reexecutions(columns)
-    originals = yield from find_originals(
-        columns, workers.rows, workers.estimates, workers.variances, is_discrete=is_discrete
-    )
+    originals = _find_originals(columns.evidence_set_indexes[workers.rows], workers.estimates)
     if np.array_equal(originals, np.arange(len(originals))):
         return workers
     return _merge_clones(workers, _prefer_attached_clones(columns, workers, originals))
+
+
+def assign_branch_nodes(columns: RecordColumns, units: Units, branch_depth: int | None) -> Integers:
+    """Return the tree node that roots the branch of each unit."""
+    nodes, parents = columns.node_indexes, columns.node_parents
+    if 2 * np.count_nonzero(units.worker_counts > 1) > len(units.rows):
+        record_branches = find_branch_nodes(nodes, parents, branch_depth)
+        is_elsewhere = record_branches != record_branches[units.rows][units.record_units]
+        # Most outcomes recur exactly in other branches, so forks have no effect to group them by.
+        if 2 * np.count_nonzero(np.bincount(units.record_units, is_elsewhere)) > len(units.rows):
+            return nodes[units.rows]
+    return find_branch_nodes(nodes[units.rows], parents, branch_depth)
 
 
 def rank_worker_ids(columns: RecordColumns, rows: Integers) -> Integers:
@@ -59,7 +68,6 @@ def _merge_reexecutions(columns: RecordColumns) -> Rounds[Units]:
         estimates=columns.estimates[rows] + mean_offsets,
         variances=np.square(standard_errors),
         sample_counts=sum_by_group(workers, shares * sample_counts),
-        id_counts=columns.view_sizes[ALL_KINDS_MASK][rows].astype(np.float64),
         spreads=sum_by_group(workers, shares * np.square(offsets - mean_offsets[workers])),
         worker_counts=np.ones(len(rows)),
         record_units=workers,
@@ -87,6 +95,19 @@ def _select_worker_rows(columns: RecordColumns) -> Rounds[Integers]:
     selected = order[np.diff(workers[order], prepend=-1) > 0]
     rows[workers[selected]] = selected
     return rows
+
+
+def _find_originals(evidence_sets: Integers, estimates: Floats) -> Integers:
+    """Map the units of each evidence set to its first, if they all have the same estimate.
+
+    Where the estimates on one evidence set vary, ties are chance, and merging them adds bias.
+    """
+    indexes = np.arange(len(estimates))
+    first_units = np.full(evidence_sets.max() + 1, len(estimates))
+    np.minimum.at(first_units, evidence_sets, indexes)
+    originals = first_units[evidence_sets]
+    is_varied = np.bincount(evidence_sets, estimates != estimates[originals]) > 0
+    return np.where(is_varied[evidence_sets], indexes, originals)
 
 
 def _prefer_attached_clones(
@@ -124,7 +145,6 @@ def _merge_clones(workers: Units, originals: Integers) -> Units:
         estimates=average_clones(workers.estimates),
         variances=average_clones(workers.variances),
         sample_counts=average_clones(workers.sample_counts),
-        id_counts=workers.id_counts[is_original],
         spreads=average_clones(workers.spreads),
         worker_counts=worker_counts,
         record_units=record_units,

@@ -1,0 +1,79 @@
+"""Step 6: weight the units by sample count, or by precision where that is safe.
+
+Sample counts give the mean over the samples whatever the workers' scores are. Precisions give a
+narrower interval only if workers differ in noise and not in mean, and are biased otherwise.
+"""
+
+import math
+
+import numpy as np
+
+from forkline.pooling.method.arithmetic import compute_mean, normalize_weights, sum_ordered
+from forkline.pooling.method.units import Units
+from forkline.pooling.queries import Floats
+
+# Variances estimated from n samples promise a false gain of about 2 / (n - 1), and several times
+# as much for skewed scores.
+_NOISE_ALLOWANCE = 16.0
+_MAX_Z_SCORE = 2.5
+
+
+def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[Floats, float]:
+    """Return the weights, and the correction that they would need if they were biased.
+
+    `variances` are those of the units' estimates.
+    """
+    counts = units.sample_counts
+    by_count = normalize_weights(discounts * counts)
+    score_variances = variances * counts
+    if np.ptp(score_variances) <= 1e-9 * score_variances.max():
+        return by_count, 0.0
+    if len(counts) > 2:
+        # No single worker can take the weight by claiming a precision.
+        score_variances = np.maximum(score_variances, np.partition(score_variances, 1)[1])
+    effect_variance = _estimate_effect_variance(
+        units.estimates, score_variances / counts, discounts
+    )
+    totals = score_variances + effect_variance * compute_mean(discounts, counts)
+    by_precision = normalize_weights(by_count * (totals.min() / totals))
+
+    gain = compute_mean(by_count, totals) / compute_mean(by_precision, totals)
+    noise = sum_ordered(by_count * (counts > 1) / np.maximum(counts - 1, 1))
+    if gain <= 1 + _NOISE_ALLOWANCE * noise:
+        return by_count, 0.0
+    # Hausman's test, with each unit as an independent `discounts` fraction of a worker.
+    contrast = by_count - by_precision
+    bias = sum_ordered(contrast * (units.estimates - compute_mean(by_precision, units.estimates)))
+    bias_variance = sum_ordered(np.square(contrast) * totals / (counts * discounts))
+    z_score = max(
+        abs(bias) / math.sqrt(bias_variance) if bias_variance else 0.0,
+        _measure_rank_correlation(units.estimates, score_variances),
+    )
+    if z_score > _MAX_Z_SCORE:
+        return by_count, 0.0
+    return by_precision, bias * (1 - 1 / (z_score * z_score)) if z_score > 1 else 0.0
+
+
+def _estimate_effect_variance(estimates: Floats, variances: Floats, discounts: Floats) -> float:
+    """Return DerSimonian and Laird's estimate of the variance between units."""
+    precisions = discounts / variances
+    weights = normalize_weights(precisions)
+    q = sum_ordered(precisions * np.square(estimates - compute_mean(weights, estimates)))
+    excess = q - sum_ordered(discounts * (1 - weights))
+    slope = sum_ordered(precisions * (1 - weights))
+    return excess / slope if excess > 0 and slope > 0 else 0.0
+
+
+def _measure_rank_correlation(first: Floats, second: Floats) -> float:
+    """Return the magnitude of Spearman's correlation, in standard errors."""
+    first, second = _center_ranks(first), _center_ranks(second)
+    squares = sum_ordered(np.square(first)) * sum_ordered(np.square(second))
+    if not squares:
+        return 0.0
+    return abs(sum_ordered(first * second)) * math.sqrt((len(first) - 1) / squares)
+
+
+def _center_ranks(values: Floats) -> Floats:
+    _, indexes, counts = np.unique(values, return_inverse=True, return_counts=True)
+    ranks: Floats = (np.cumsum(counts) - (counts + len(values)) / 2)[indexes]
+    return ranks
