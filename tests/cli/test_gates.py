@@ -4,6 +4,7 @@ import gzip
 import json
 from pathlib import Path
 
+import msgspec
 import pandas as pd
 import pytest
 from inspect_ai.scorer import accuracy, stderr
@@ -11,6 +12,9 @@ from markdown_it import MarkdownIt
 from scipy import stats
 
 import forkline
+from forkline.records.archive import write_archive
+from forkline.records.archive_description import ArchiveDescription
+from forkline.schema import RunConfig
 from tests.cluster.helpers import generate_records
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, write_log
 
@@ -90,6 +94,42 @@ def test_logs_are_paired_by_test(run_command, get_source):
     assert output.endswith("PASS: A - B is at least 0.0\n")
     mixed = run_command("compare", new, "old.jsonl", "--metric", "acc", "--json").parse_json()
     assert mixed["difference"] == pytest.approx(0.06)
+
+
+def test_runs_are_compared_without_downloading_them(run_on_cluster, run_id, monkeypatch):
+    names = [write_table(f"{score}.csv", dict.fromkeys("abcdef", score)) for score in (1, 0)]
+    run_ids = [f"{run_id}-{side}" for side in "ab"]
+    for name, side_id in zip(names, run_ids, strict=True):
+        run_on_cluster("runs", "submit", side_id, name, "--create", "--seal")
+    monkeypatch.setattr(forkline.Client, "export_ndjson", pytest.fail)
+    options = ["--confidence", 0.8, "--json"]
+    comparisons = [
+        run_on_cluster("compare", *pair, *options).parse_json() for pair in (run_ids, names)
+    ]
+    assert comparisons[0]["interval"] == comparisons[1]["interval"]
+    run_on_cluster("check", run_ids[0], "--at-least", 0.5, *options)
+
+
+def test_archive_is_gated_as_its_run(run_command):
+    tags = {f"t{index}": {"repo": str(index // 10)} for index in range(60)}
+    record = forkline.Record(
+        "w", scores={name: item["repo"] < "3" for name, item in tags.items()}, tags=tags
+    )
+    config = RunConfig(cluster_by="repo", expected_workers=2)
+    result = forkline.pool([record], cluster_by="repo")
+    sealed = msgspec.structs.replace(result, expected_workers=2, is_incomplete=True)
+    description = ArchiveDescription(
+        run_id="r",
+        content="records",
+        config=config,
+        created_at=0,
+        result=msgspec.Raw(msgspec.json.encode(sealed)),
+    )
+    write_archive("r.archive", [record.to_stored()], msgspec.json.encode(description))
+    gate = ["check", "r.archive", "--at-least", 0.3]
+    assert "1 of 2 workers" in run_command(*gate, exit_code=4).stderr
+    assert forkline.pool([record]).interval.lower > 0.3
+    run_command(*gate, "--allow-incomplete", exit_code=3)
 
 
 def test_gate_refuses_missing_and_unrelated_tests(run_command, get_source):

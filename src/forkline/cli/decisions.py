@@ -108,12 +108,9 @@ def _check_settings(name: str, result: "Result", arguments: dict[str, Any]) -> N
 
 def _describe_test_mismatch(comparison: "Comparison", name_a: str, name_b: str) -> str | None:
     """Return why the two sides' tests are no basis for a decision, if they are not."""
-    if counts := comparison.test_counts:
-        common_count, extra_counts = counts.common, [counts.only_a, counts.only_b]
-    else:
-        common_count = comparison.shared_evidence_count
-        evidence = (comparison.a.distinct_evidence, comparison.b.distinct_evidence)
-        extra_counts = [item.count - common_count if item else 0 for item in evidence]
+    counts = comparison.test_counts
+    assert counts is not None
+    common_count, extra_counts = counts.common, [counts.only_a, counts.only_b]
     if not common_count:
         return f"{name_a} and {name_b} share no test, so their difference is not paired"
     if min(extra_counts) > 0 or max(extra_counts) == 0:

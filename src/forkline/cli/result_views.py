@@ -113,6 +113,12 @@ def render_summary(result: Result) -> list[Table]:
     if (disagreement := result.disagreement) is not None and result.worker_count > 1:
         statistic = f"Q = {disagreement.q:.4g}, expected {disagreement.expected_q:.4g}"
         rows.append(("Disagreement", f"{statistic}, I^2 = {disagreement.i_squared:.0%}"))
+    if result.interval and (sensitivity := result.sensitivity) and result.worker_count > 1:
+        bounds = NumberFormat(result.interval).format_interval(sensitivity.interval)
+        fraction = f"{sensitivity.undeclared_fraction:.0%}"
+        rows.append(
+            ("Sensitivity", f"{bounds} if {fraction} of a worker's variance is undeclared sharing")
+        )
     rows += [("Warning", text) for text in list_warnings(result)]
     metrics = list(result.metrics.items()) if len(result.metrics) > 1 else []
     rates = [
@@ -359,12 +365,11 @@ def render_comparison(
     ]
     if comparison.a.metric is not None:
         rows.append(("Metric", _describe_metric(comparison.a)))
-    if (counts := comparison.test_counts) is None:
-        shared = format_count(comparison.shared_evidence_count, "evidence ID")
-    else:
-        shared = format_count(counts.common, "test")
+    counts = comparison.test_counts
+    assert counts is not None
+    shared = format_count(counts.common, "test")
     rows.append(("Shared", f"{shared}, correlation {comparison.correlation:.2f}"))
-    if counts and (counts.only_a or counts.only_b):
+    if counts.only_a or counts.only_b:
         rows.append(("Unpaired", f"{counts.only_a:,} only in A, {counts.only_b:,} only in B"))
         if counts.common and comparison.all_tests:
             rows.append(("All tests", _format_difference(comparison.all_tests)))
@@ -375,7 +380,7 @@ def render_comparison(
     slices = [
         (f"{item.tag}={item.value}", item)
         for item in comparison.slices
-        if counts and item.test_count < counts.common
+        if item.test_count < counts.common
     ]
     # A slice with a significant difference is never cut off.
     slices.sort(key=lambda pair: pair[1].verdict == "inconclusive")

@@ -22,6 +22,7 @@ from forkline.importers.imported_log import (
 from forkline.importers.inspect_scores import LogScores
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
+_MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
 _REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
 
 
@@ -131,6 +132,8 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
     imported.tags = select_tags(
         {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},
         ["task", imported.cluster_by, options.cluster_by, *options.where, *options.tag_columns],
+        # A field that differs in nearly every sample gives no slices.
+        max_value_count=max(len(samples) // 2, _MIN_TAG_VALUE_LIMIT),
     )
     for name, sample in samples.items():
         imported.test_names[test_ids[name]] = names[name]
