@@ -1,16 +1,24 @@
 """Records for the tests of this package."""
 
+import base64
 import hashlib
 import random
+import unicodedata
+import uuid
 from typing import Any
 
 from hypothesis import settings
 from hypothesis import strategies as st
 
 from forkline.records.encoding import encode_record
+from forkline.records.identifiers import resolve_id
 from forkline.records.layout import KIND_MASKS
 
 PROPERTY_SETTINGS = settings(derandomize=True, deadline=None, database=None, max_examples=150)
+FULL_SIZE_SHAPES = [
+    *("sha256", "prefixed", "sha1", "uuid", "base64", "paths", "names"),
+    *("pass-fail", "graded", "metrics"),
+]
 
 
 def make_digest(value: object) -> str:
@@ -57,6 +65,48 @@ def make_varied_fields() -> list[dict[str, Any]]:
     ]
 
 
+def make_scored_fields() -> list[dict[str, Any]]:
+    """Return records that use every part of version 2. The fixture files hold these."""
+    name, digest = "django__django-11099", make_digest(0)
+    tags = {name: {"repo": "django", "language": "python"}, "é": {"repo": ""}}
+    metrics = {name: {"resolved": True, "cost": 0.03}, "é": {"resolved": [0, 1, 1]}, digest: 2.5}
+    return [
+        {"worker_id": "w-1", "scores": {name: 1, "é": 0, "AB" * 20: True}, "tags": tags},
+        {
+            "worker_id": "w-2",
+            "scores": {digest: [1, 0]},
+            "evidence": ["m"],
+            "metadata": {"a": 1e-5},
+        },
+        make_fields(scores=metrics, tags=tags, evidence={"test_case": ["x"], "prompt": [name]}),
+        {"worker_id": "w-4", "scores": {digest: 0.1 + 0.2}, "tags": {digest: {"repo": "a"}}},
+    ]
+
+
+def make_full_size_fields(shape: str, rng: random.Random) -> dict[str, Any]:
+    """Return a record of 200 IDs. `shape` is one of `FULL_SIZE_SHAPES`."""
+    generate_id = {
+        "sha256": lambda: rng.randbytes(32).hex(),
+        "prefixed": lambda: "sha256:" + rng.randbytes(32).hex(),
+        "sha1": lambda: rng.randbytes(20).hex().upper(),
+        "uuid": lambda: str(uuid.UUID(bytes=rng.randbytes(16))),
+        "base64": lambda: base64.b64encode(rng.randbytes(32)).decode(),
+        "paths": lambda: f"tests/{'módulo/' * rng.randrange(30)}test_{rng.randrange(10**6)}[中]",
+    }.get(shape, lambda: f"{rng.choice(['django', 'sympy', 'shapely'])}-{rng.randrange(10**9)}")
+    ids = [generate_id() for _ in range(200)]
+    generate_score = {
+        "pass-fail": lambda: rng.choice([0, 1, True, False, 1.0]),
+        "graded": lambda: rng.random() * 10 ** rng.randrange(-3, 3),
+        "metrics": lambda: {"ok": rng.choices([0, 1], k=3), "cost": round(rng.random(), 4)},
+    }.get(shape)
+    if generate_score is None:
+        values = [rng.random(), 1e-5, -7, 'line\n"é😀', None, [True, {"b": 1, "a": {}}]]
+        metadata = {f"key-{rng.random()}": rng.choice(values) for _ in range(50)}
+        return make_fields(evidence={"test_case": ids}, metadata=metadata)
+    tags = {id_: {"repo": id_.split("-")[0], "level": rng.choice("12")} for id_ in sorted(ids)}
+    return {"worker_id": "w", "scores": {id_: generate_score() for id_ in ids}, "tags": tags}
+
+
 _names = st.text(min_size=1, max_size=8)
 _digests = st.integers(0, 20).map(make_digest) | st.integers(0, 300).map("{:064x}".format)
 _ids = st.one_of(
@@ -78,7 +128,7 @@ _json_values = st.recursive(
     lambda values: st.lists(values, max_size=3) | st.dictionaries(_names, values, max_size=3),
     max_leaves=4,
 )
-valid_fields = st.fixed_dictionaries(
+_unscored_fields = st.fixed_dictionaries(
     {
         "worker_id": _ids,
         "estimate": st.floats(-1e30, 1e30) | st.integers(-(10**29), 10**29),
@@ -95,3 +145,33 @@ valid_fields = st.fixed_dictionaries(
         ),
     },
 )
+_scores = st.booleans() | st.integers(0, 1) | st.floats(-1e30, 1e30) | st.floats(0, 1)
+_repeats = _scores | st.lists(_scores, min_size=1, max_size=4)
+_labels = st.sampled_from(["score", "cost", "é", 'a"\0'])
+
+
+@st.composite
+def _generate_scored_fields(draw: st.DrawFn) -> dict[str, Any]:
+    fields = draw(_unscored_fields)
+    for field in draw(
+        st.sets(st.sampled_from(["estimate", "precision", "sample_count", "evidence"]))
+    ):
+        del fields[field]
+    ids = draw(
+        st.lists(
+            _ids,
+            min_size=1,
+            max_size=20,
+            unique_by=lambda id_: resolve_id(unicodedata.normalize("NFC", id_))[0],
+        )
+    )
+    values = draw(
+        st.sampled_from(
+            [_scores, _repeats, _repeats | st.dictionaries(_labels, _repeats, min_size=1)]
+        )
+    )
+    tags = st.dictionaries(st.sampled_from(ids), st.dictionaries(_labels, st.text(max_size=3)))
+    return fields | {"scores": {id_: draw(values) for id_ in ids}, "tags": draw(st.none() | tags)}
+
+
+valid_fields = _unscored_fields | _generate_scored_fields()

@@ -1,11 +1,13 @@
 """Mutation fuzzer for the kernels that read untrusted bytes.
 
-Usage: NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d) python -m tests.records.fuzz TRIAL_COUNT
+Usage: export NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d)
+       python -m tests.records.fuzz TRIAL_COUNT [SEED]
 The empty cache directory matters: cached kernels have no bounds checks.
 """
 
 import json
 import random
+import struct
 import sys
 from collections import Counter
 from collections.abc import Callable
@@ -14,19 +16,51 @@ import numba
 import numpy as np
 
 from forkline.errors import CorruptDataError, InvalidRecordError
-from forkline.records import json_parser
+from forkline.records import canonical
 from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
-from forkline.records.encoding import decode_record, deduplicate_records, encode_record
-from forkline.records.ingest import decode_partial
+from forkline.records.compiled.record_writer import convert_records
+from forkline.records.compiled.workspace import thread_memory
+from forkline.records.encoding import deduplicate_records, encode_record, split_records
+from forkline.records.export import render_ndjson
 from forkline.records.intrinsics import copy_key
-from forkline.records.partial_format import encode_partial
-from tests.records.factories import make_varied_fields
+from forkline.records.json_parser import parse_declined_record
+from forkline.records.json_record import encode_json_record
+from forkline.records.layout import KEYS_OFFSET, RECORD_ID_SIZE
+from forkline.records.shortcuts import is_ordinary_record
+from forkline.records.verification import verify_record
+from tests.records.factories import (
+    FULL_SIZE_SHAPES,
+    make_fields,
+    make_full_size_fields,
+    make_scored_fields,
+    make_varied_fields,
+)
 
-FIELDS = make_varied_fields()
+FIELDS = make_varied_fields() + make_scored_fields()
+FULL_SIZE_FIELDS = [make_full_size_fields(shape, random.Random(0)) for shape in FULL_SIZE_SHAPES]
 RECORDS = deduplicate_records(map(encode_record, FIELDS))
-JSON_SEEDS = [json.dumps(item, indent=indent).encode() for item in FIELDS for indent in (None, 1)]
-BATCH_SEEDS = [pack_raw_batch(RECORDS), pack_coded_batch(RECORDS) * 2]
-FRAGMENTS = [*b'" , : [ ] { } \\ null 0 - e \\u0061 sha256: "x", "prompt":[],'.split(), b" ", b"\n"]
+FULL_SIZE_RECORDS = list(map(encode_record, FULL_SIZE_FIELDS))
+JSON_SEEDS, FULL_SIZE_JSON_SEEDS = (
+    [
+        json.dumps(item, **style).encode()
+        for item in items
+        for style in ({"ensure_ascii": False, "separators": (",", ":")}, {"indent": 1})
+    ]
+    for items in (FIELDS, FULL_SIZE_FIELDS)
+)
+BATCH_SEEDS = [pack_raw_batch(RECORDS), pack_coded_batch(RECORDS * 2) * 2]
+FRAGMENTS = [
+    *b'" , : [ ] { } \\ null true 0 1 - . e E+ 1e30'.split(),
+    *b"\\u0061 \\ud83d \\ude00 \\u0301 \\u0000".split(),
+    *b'sha256: 0x "x", "x":1, "prompt":[], "score":0, "tags":{}, "repo":"a", "estimate":1,'.split(),
+    *(b" ", b"\n", b"\xc2\x85", b"\xe0\x80\x80", b"\xed\xa0\x80", b"\xf4\x90\x80\x80"),
+]
+ID_PARTS = [
+    *("sha", "SHA", "md", "blake", "xxh", "ash", "urn:", "0x", "0X", "256", "2b", "-", "_", "/"),
+    *(":", "=", " ", "\t", "\x1c", "\xa0", "\u3000", "é", "e\u0301", "\u212a", "\u017f", "g", "\0"),
+    *("sha1:", "abcdef1", "ABCDEF12", "0123456789abcdef" * 4, "0" * 63, "F" * 65),
+]
+GUARD_SIZE, GUARD_BYTE = 256, 0xA5
 
 
 def mutate(data: bytes, rng: random.Random) -> bytes:
@@ -60,22 +94,58 @@ def get_outcome(encode: Callable[[], bytes]) -> bytes | str:
         return str(error)
 
 
-def check_json(text: bytes) -> bool:
-    """Check that the fast path gives the general parser's record or its error."""
+def generate_number(rng: random.Random) -> str:
+    value = struct.unpack("<d", rng.randbytes(8))[0] if rng.random() < 0.2 else rng.random()
+    value = rng.choice(
+        [value, value * 10.0 ** rng.randrange(-25, 25), 2.0 ** rng.randrange(-70, 70)]
+    )
+    tie = (2**53 + 2 * rng.getrandbits(52) + 1) << rng.randrange(6)
+    digit_count = rng.randrange(20)
+    spellings = [repr(value), repr(-value), f"{value:.{digit_count}e}", f"{value:.{digit_count}f}"]
+    return rng.choice(
+        [*spellings, f"{value:.17g}", f"{value:.16g}", f"{tie + rng.randrange(-1, 2)}.0"]
+    )
 
-    def parse_fast() -> bytes:
-        stored, end = json_parser.parse_record(text, 0)
-        assert stored == get_outcome(lambda: json_parser.encode_json_record(text[:end])), text
-        if text[end:].strip(b" \t\r\n"):
-            raise InvalidRecordError("malformed JSON")
-        return stored
 
-    actual = get_outcome(parse_fast)
-    expected = get_outcome(lambda: json_parser.encode_json_record(text))
-    # The scan stops at the first syntax error, so the text that such a message quotes can differ.
-    is_syntax_error = isinstance(expected, str) and expected.startswith(("malformed", "text is"))
-    assert isinstance(actual, str) if is_syntax_error else actual == expected, text
-    return isinstance(actual, bytes)
+def generate_json(rng: random.Random) -> bytes:
+    """Return a record with IDs and numbers near the edges of their rules."""
+    ids = ["".join(rng.choices(ID_PARTS, k=rng.randrange(1, 6))) for _ in range(2)]
+    number = generate_number(rng)
+    match rng.randrange(3):
+        case 0:
+            return json.dumps(make_fields(evidence=ids), ensure_ascii=rng.random() < 0.5).encode()
+        case 1:
+            return f'{{"worker_id":"w","scores":{{"a":1}},"metadata":{{"x":{number}}}}}'.encode()
+    numbers = rng.choices([number, generate_number(rng), "0.1", "1", "0"], k=rng.randrange(1, 9))
+    scores = [f'"t{index}":{value}' for index, value in enumerate(numbers)]
+    scores.append(f'"r":[{",".join(numbers)}]')
+    return f'{{"worker_id":"w","scores":{{{",".join(scores)}}}}}'.encode()
+
+
+def convert_with_guards(text: bytes, output_size: int) -> tuple[list[bytes], int]:
+    """Run the kernel on an output between guard bytes, which it must not change."""
+    memory = np.full(output_size + 2 * GUARD_SIZE, GUARD_BYTE, np.uint8)
+    output = memory[GUARD_SIZE:-GUARD_SIZE]
+    end, size = convert_records(text, 0, True, thread_memory.workspace, output)
+    guards = memory[:GUARD_SIZE].tobytes() + memory[-GUARD_SIZE:].tobytes()
+    assert guards.count(GUARD_BYTE) == len(guards), text
+    return list(split_records(output.data[:size])), end
+
+
+def check_json(text: bytes, rng: random.Random) -> bool:
+    """Check that the kernel gives the general parser's record or declines."""
+    output_size = rng.choice([2**18, 2**18, rng.randrange(8 * len(text) + 1)])
+    records, end = convert_with_guards(text, output_size)
+    if len(records) == 1:
+        assert records[0] == get_outcome(lambda: encode_json_record(text[:end])), text
+        assert json.loads(render_ndjson(records[0])) == canonical.decode_fields(records[0]), text
+    elif not records:
+        expected = get_outcome(lambda: encode_json_record(text))
+        actual = get_outcome(lambda: parse_declined_record(text, 0)[0])
+        # The scan stops at the first syntax error, so the outcome can then differ.
+        is_malformed = isinstance(expected, str) and expected.startswith(("malformed", "text is"))
+        assert is_malformed or actual == expected, text
+    return bool(records)
 
 
 def check_batches(data: bytes) -> bool:
@@ -87,22 +157,22 @@ def check_batches(data: bytes) -> bool:
     return True
 
 
-def check_encoder(buffer: bytes) -> bool:
+def is_valid(stored: bytes) -> bool:
+    return get_outcome(lambda: verify_record(stored)) is None
+
+
+def check_stored(stored: bytes) -> bool:
+    """Give a mutated stored record a correct ID, and pass it to every kernel that reads one."""
+    if len(stored) >= KEYS_OFFSET:
+        stored = canonical.compute_record_id(stored) + stored[RECORD_ID_SIZE:]
+    is_accepted = is_ordinary_record(stored)
+    assert not is_accepted or is_valid(stored), stored
     try:
-        batch = pack_coded_batch([buffer])
+        decoded = unpack_batches(pack_coded_batch([stored, stored]))
     except CorruptDataError:
-        return False
-    assert unpack_batches(batch) == buffer, buffer
-    return True
-
-
-def check_partial(data: bytes) -> bool:
-    try:
-        records = decode_partial(data)
-    except InvalidRecordError:
-        return False
-    assert [encode_record(decode_record(stored).to_dict()) for stored in records] == records, data
-    return True
+        decoded = None
+    assert decoded == stored * 2 or not is_valid(stored), stored
+    return is_accepted
 
 
 def are_bounds_checked() -> bool:
@@ -114,18 +184,27 @@ def are_bounds_checked() -> bool:
     return False
 
 
-def run_fuzzer(trial_count: int) -> dict[str, int]:
-    """Return how many mutations each decoder accepted."""
+def run_fuzzer(trial_count: int, seed: int = 0) -> dict[str, int]:
+    """Return how many inputs each kernel accepted."""
     assert are_bounds_checked(), "set NUMBA_BOUNDSCHECK=1 and an empty NUMBA_CACHE_DIR"
-    rng = random.Random(0)
+    rng = random.Random(seed)
     accepted_counts: Counter[str] = Counter()
-    for _ in range(trial_count):
-        accepted_counts["json"] += check_json(mutate(rng.choice(JSON_SEEDS), rng))
+    for trial in range(trial_count):
+        accepted_counts["json"] += check_json(mutate(rng.choice(JSON_SEEDS), rng), rng)
+        accepted_counts["generated"] += check_json(generate_json(rng), rng)
         accepted_counts["batch"] += check_batches(mutate(rng.choice(BATCH_SEEDS), rng))
-        accepted_counts["encoder"] += check_encoder(mutate(b"".join(RECORDS), rng))
-        accepted_counts["partial"] += check_partial(mutate(encode_partial(RECORDS), rng))
+        accepted_counts["stored"] += check_stored(mutate(rng.choice(RECORDS), rng))
+        if trial % 20 == 0:
+            text = mutate(rng.choice(FULL_SIZE_JSON_SEEDS), rng)
+            accepted_counts["full-size json"] += check_json(text, rng)
+            stored = mutate(rng.choice(FULL_SIZE_RECORDS), rng)
+            accepted_counts["full-size stored"] += check_stored(stored)
+    workspace = thread_memory.workspace
+    guards = [name for name in workspace.dtype.names if name.endswith("_guard")]
+    assert guards
+    assert not any(workspace[name].any() for name in guards)
     return accepted_counts
 
 
 if __name__ == "__main__":
-    print(json.dumps(run_fuzzer(int(sys.argv[1]))))
+    print(json.dumps(run_fuzzer(*map(int, sys.argv[1:]))))

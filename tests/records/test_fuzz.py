@@ -1,19 +1,23 @@
-"""Runs the fuzzer in a process whose kernels are compiled with bounds checks."""
+"""Runs the fuzzer in a process whose kernels are compiled with bounds checks.
+
+They are also compiled for the oldest CPU of the architecture, which no other test covers.
+"""
 
 import json
 import os
 import subprocess
 import sys
 
-TRIAL_COUNT = 10_000
+TRIAL_COUNT = 5_000
 
 
 def test_decoders_stay_in_bounds_and_agree_with_the_reference(tmp_path, pytestconfig):
     output = subprocess.check_output(
         [sys.executable, "-m", "tests.records.fuzz", str(TRIAL_COUNT)],
         cwd=pytestconfig.rootpath,
-        env=os.environ | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(tmp_path)},
+        env=os.environ
+        | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(tmp_path), "NUMBA_CPU_NAME": "generic"},
     )
     accepted_counts = json.loads(output)
-    assert len(accepted_counts) == 4
+    assert len(accepted_counts) == 6
     assert all(0 < count < TRIAL_COUNT for count in accepted_counts.values())

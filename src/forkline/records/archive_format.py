@@ -18,8 +18,8 @@ import xxhash
 
 from forkline.errors import CorruptDataError
 from forkline.records.encoding import Buffer
+from forkline.records.layout import ARCHIVE_MAGIC
 
-ARCHIVE_MAGIC = b"\x89FLA"
 ARCHIVE_VERSION = 2
 _VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2)}
 HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)

@@ -2,13 +2,13 @@
 
 import binascii
 import hashlib
-from collections.abc import Callable, Collection, Mapping
-from typing import Any, NamedTuple
+from collections.abc import Collection, Mapping
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
 from forkline.records import limits, score_columns, score_validation, validation
-from forkline.records.identifiers import SHA256_HEX_LENGTH, compute_name_key, resolve_id
+from forkline.records.identifiers import SHA256_HEX_LENGTH, compute_name_key, resolve_ids
 from forkline.records.layout import (
     ALIGNMENT,
     CANONICAL_HEADER,
@@ -26,9 +26,15 @@ from forkline.records.layout import (
 )
 from forkline.records.scores import summarize_columns
 
-_STRINGS_DECODER = msgspec.msgpack.Decoder(list[str])
-_NAMES_DECODER = msgspec.msgpack.Decoder(list[str | None])
-_TAGS_DECODER = msgspec.msgpack.Decoder(list[dict[str, str] | None])
+# The lengths bound the memory that an untrusted stored record can take.
+_BY_KEY = msgspec.Meta(max_length=limits.MAX_IDS_PER_RECORD)
+_STRINGS_DECODER = msgspec.msgpack.Decoder(Annotated[list[str], _BY_KEY])
+_NAMES_DECODER = msgspec.msgpack.Decoder(Annotated[list[str | None], _BY_KEY])
+_TAGS_DECODER = msgspec.msgpack.Decoder(Annotated[list[dict[str, str] | None], _BY_KEY])
+# JSON permits these in a string, but `str.splitlines` and some HTTP clients end a line at them.
+_LINE_BREAK_ESCAPES = {char.encode(): b"\\u%04x" % ord(char) for char in "\x85\u2028\u2029"}
+# An export can spell a byte as a 6-byte escape, and names an ID under 4 kinds, scores and tags.
+_MAX_EXPORT_GROWTH = 6 * 6
 _encode_sorted = msgspec.msgpack.Encoder(order="sorted").encode
 
 
@@ -57,17 +63,14 @@ def _decode_digests(ids: Collection[Any]) -> list[bytes] | None:
     return None
 
 
-def compute_keys(field: str, ids: Collection[Any], names: set[str]) -> list[bytes]:
+def _compute_keys(field: str, ids: Collection[Any], names: set[str]) -> list[bytes]:
     """Return the keys of `ids` in any order, and add the IDs that are not digests to `names`."""
-    keys = []
-    for key, name in map(resolve_id, set(validation.validate_names(field, ids))):
-        keys.append(key)
-        if name is not None:
-            names.add(name)
-    return keys
+    keys, given_names = zip(*resolve_ids(validation.validate_names(field, ids)), strict=True)
+    names.update(filter(None, given_names))
+    return list(keys)
 
 
-def encode_names(names: set[str]) -> bytes:
+def _encode_names(names: set[str]) -> bytes:
     """Return the names section."""
     return msgspec.msgpack.encode(sorted(names)) if names else b""
 
@@ -77,13 +80,13 @@ def encode_evidence(evidence: object) -> tuple[bytes, bytes, bytes]:
     masks_by_key: dict[bytes, int] = {}
     names: set[str] = set()
     for field, mask, ids in validation.split_evidence(evidence):
-        masks = dict.fromkeys(_decode_digests(ids) or compute_keys(field, ids, names), mask)
+        masks = dict.fromkeys(_decode_digests(ids) or _compute_keys(field, ids, names), mask)
         if masks_by_key:
             for key in masks.keys() & masks_by_key.keys():
                 masks[key] |= masks_by_key[key]
         masks_by_key |= masks
     keys = sorted(masks_by_key)
-    return b"".join(keys), bytes(map(masks_by_key.__getitem__, keys)), encode_names(names)
+    return b"".join(keys), bytes(map(masks_by_key.__getitem__, keys)), _encode_names(names)
 
 
 def join_sections(
@@ -165,7 +168,7 @@ def _encode_scored_fields(
     names, masks_by_key = dict(table.names), dict.fromkeys(table.names, TEST_CASE_MASK)
     evidence = fields.get("evidence")
     for field, mask, ids in validation.split_evidence(() if evidence is None else evidence, True):
-        for key, name in map(resolve_id, validation.validate_names(field, ids)):
+        for key, name in resolve_ids(validation.validate_names(field, ids)):
             names[key] = names.get(key) or name
             if mask != UNSPECIFIED_KIND_MASK or key not in masks_by_key:
                 masks_by_key[key] = masks_by_key.get(key, 0) | mask
@@ -182,7 +185,7 @@ def _encode_scored_fields(
         default if fields.get(field) is None else fields[field]
         for field, default in zip(validation.DERIVED_FIELDS, derived, strict=False)
     )
-    return join_sections(
+    stored = join_sections(
         validation.validate_estimate(estimate),
         validation.validate_precision(precision),
         validation.validate_sample_count(sample_count),
@@ -194,6 +197,28 @@ def _encode_scored_fields(
         _encode_sorted(list(map(tags.get, keys))) if tags else b"",
         score_columns.encode_columns(columns, masks),
     )
+    # An export repeats a metric's name for each test, and spells out a score of one bit.
+    metrics_size = sum(len(name) * len(scores) for name, scores in table.scores_by_metric.items())
+    _check_export_size(stored, metrics_size + sum(len(column.values) for column in columns))
+    return stored
+
+
+def _check_export_size(stored: bytes, scores_size: int = 0) -> None:
+    """Refuse a record whose export would be refused. `scores_size` is a lower bound on that."""
+    if _MAX_EXPORT_GROWTH * (len(stored) + scores_size) > limits.MAX_RECORD_SIZE:
+        size = scores_size
+        if size <= limits.MAX_RECORD_SIZE:
+            size = len(escape_line_breaks(msgspec.json.encode(decode_fields(stored))))
+        validation.check_limit("record", size, limits.MAX_RECORD_SIZE, "bytes of exported JSON")
+
+
+def escape_line_breaks(text: bytes) -> bytes:
+    """Return JSON `text` with no character in a string at which a reader might end the line."""
+    if not text.isascii():
+        for line_break, escape in _LINE_BREAK_ESCAPES.items():
+            if line_break[0] in text:  # Searching for one byte is much faster.
+                text = text.replace(line_break, escape)
+    return text
 
 
 def count_ids(masks: bytes) -> int:
@@ -203,7 +228,6 @@ def count_ids(masks: bytes) -> int:
 
 def encode_fields(
     fields: Mapping[str, Any],
-    evidence_encoder: Callable[[object], tuple[bytes, bytes, bytes]] = encode_evidence,
     score_range: object = None,
 ) -> bytes:
     """Validate a record given as a mapping and return its stored bytes.
@@ -221,8 +245,10 @@ def encode_fields(
     estimate = validation.validate_estimate(fields["estimate"])
     precision = validation.validate_precision(fields["precision"])
     sample_count = validation.validate_sample_count(fields["sample_count"])
-    keys, masks, names = evidence_encoder(fields["evidence"])
-    return join_sections(estimate, precision, sample_count, keys, masks, path, names, metadata)
+    keys, masks, names = encode_evidence(fields["evidence"])
+    stored = join_sections(estimate, precision, sample_count, keys, masks, path, names, metadata)
+    _check_export_size(stored)
+    return stored
 
 
 def decode_path(sections: Sections) -> list[str]:
@@ -282,9 +308,7 @@ def decode_tags(sections: Sections) -> dict[str, dict[str, str]]:
     return {id_: tags for id_, tags in pairs if tags}
 
 
-def decode_fields(
-    stored: bytes, evidence_decoder: Callable[[Sections], object] = decode_evidence
-) -> dict[str, Any]:
+def decode_fields(stored: bytes) -> dict[str, Any]:
     """Return the JSON form of a stored record. `encode_fields` is its inverse."""
     sections = split_sections(stored)
     *lineage, worker_id = decode_path(sections)
@@ -293,7 +317,7 @@ def decode_fields(
         "estimate": sections.estimate,
         "precision": sections.precision,
         "sample_count": sections.sample_count,
-        "evidence": evidence_decoder(sections),
+        "evidence": decode_evidence(sections),
         "lineage": lineage,
     }
     if sections.scores:

@@ -32,7 +32,7 @@ from forkline.records.intrinsics import (
     view_bytes,
 )
 from forkline.records.layout import ALL_KINDS_MASK, KEY_SIZE, KEYS_OFFSET
-from forkline.records.structure import read_record_sizes
+from forkline.records.structure import has_valid_columns, read_record_sizes
 
 # Keys, masks and successors. successors[i + 1] is the prediction after entry i, and successors[0]
 # is the prediction at the start of a record.
@@ -205,6 +205,8 @@ def decode_block(block: Bytes, entries: Entries, output: Bytes) -> bool:
             return False
         copy_bytes(block, position, output, tail_offset, offset - tail_offset)
         position += offset - tail_offset
+        if not has_valid_columns(output, offset - size):
+            return False
     return offset == len(output) and count == final_count
 
 

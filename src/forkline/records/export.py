@@ -1,49 +1,28 @@
 """Rendering of stored records as NDJSON that can be submitted again."""
 
 import msgspec
-import numpy as np
 
 from forkline.errors import CorruptDataError
 from forkline.records import canonical
+from forkline.records.compiled.record_renderer import insert_floats, render_records
+from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import Buffer, split_records
-from forkline.records.identifiers import SHA256_HEX_LENGTH
-from forkline.records.intrinsics import Bytes, compile_kernel, encode_hex_key, view_bytes
-from forkline.records.layout import KEY_SIZE, KIND_MASKS, UNSPECIFIED_KIND_MASK
+from forkline.records.intrinsics import Bytes, view_bytes
 from forkline.records.structure import is_record_buffer
 
-_QUOTE, _COMMA, _OPEN_ARRAY, _CLOSE_ARRAY = b'",[]'
-_ELEMENT_SIZE = SHA256_HEX_LENGTH + len(b'"",')
-# JSON permits these in a string, but `str.splitlines` and some HTTP clients end a line at them.
-_LINE_BREAK_ESCAPES = {char.encode(): b"\\u%04x" % ord(char) for char in "\x85\u2028\u2029"}
 
+def render_ordinary_records(buffer: Bytes, start: int) -> tuple[bytes, int]:
+    """Return the lines of the next records that the kernel accepts, and the end of the last.
 
-@compile_kernel
-def _render_digests(keys: bytes, masks: bytes, kind_mask: int, text: Bytes) -> int:
-    """Write the keys of one kind as a JSON array; return its size, or 0 if there are none."""
-    end = 0
-    for index in range(len(masks)):
-        if masks[index] & kind_mask:
-            text[end] = _COMMA
-            text[end + 1] = text[end + _ELEMENT_SIZE - 1] = _QUOTE
-            encode_hex_key(keys, index * KEY_SIZE, text, end + 2)
-            end += _ELEMENT_SIZE
-    text[0], text[end] = _OPEN_ARRAY, _CLOSE_ARRAY
-    return end + 1 if end else 0
-
-
-def _render_evidence(sections: canonical.Sections) -> object:
-    """Return a value whose JSON equals that of `canonical.decode_evidence`."""
-    if sections.names or sections.scores:
-        return canonical.decode_evidence(sections)
-    keys, masks = sections.keys, sections.masks
-    text = np.empty(len(masks) * _ELEMENT_SIZE + 1, np.uint8)
-    if masks[0] == UNSPECIFIED_KIND_MASK:
-        return msgspec.Raw(text.data[: _render_digests(keys, masks, masks[0], text)])
-    evidence = {}
-    for kind, kind_mask in KIND_MASKS.items():
-        if size := _render_digests(keys, masks, kind_mask, text):
-            evidence[kind] = msgspec.Raw(bytes(text.data[:size]))
-    return evidence
+    `buffer` must pass `is_record_buffer`.
+    """
+    memory = thread_memory
+    end, size, float_count = render_records(buffer, start, memory.workspace, memory.output)
+    if end == start:
+        return b"", end
+    floats_json = msgspec.json.encode(memory.floats[:float_count].tolist())
+    text_end = insert_floats(floats_json, size, memory.workspace, memory.output)
+    return bytes(memory.output_view[size:text_end]), end
 
 
 def render_ndjson(buffer: Buffer) -> bytes:
@@ -52,13 +31,14 @@ def render_ndjson(buffer: Buffer) -> bytes:
     Raises:
         CorruptDataError: A record is structurally invalid.
     """
-    if not is_record_buffer(view_bytes(buffer)):
+    data, parts, offset = view_bytes(buffer), [], 0
+    if not is_record_buffer(data):
         raise CorruptDataError("a record buffer holds a malformed stored record")
-    records = (
-        canonical.decode_fields(stored, _render_evidence) for stored in split_records(buffer)
-    )
-    ndjson = msgspec.json.Encoder().encode_lines(records)
-    if not ndjson.isascii():
-        for line_break, escape in _LINE_BREAK_ESCAPES.items():
-            ndjson = ndjson.replace(line_break, escape)
-    return ndjson
+    while offset < len(data):
+        lines, offset = render_ordinary_records(data, offset)
+        if not lines:
+            stored = next(split_records(data.data[offset:]))
+            lines = msgspec.json.encode(canonical.decode_fields(stored)) + b"\n"
+            offset += len(stored)
+        parts.append(canonical.escape_line_breaks(lines))
+    return b"".join(parts)

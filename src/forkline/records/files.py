@@ -1,22 +1,25 @@
-"""Parsing of record files as a stream. `forkline.importers.read_records` is the entry point."""
+"""Parsing of record files as a stream. `forkline.importers.read_records` is the entry point.
+
+A small JSON file is parsed without loading NumPy or Numba.
+"""
 
 import codecs
 import json
-import tempfile
 from collections.abc import Iterable, Iterator
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 from typing import BinaryIO
 
 from forkline.errors import CorruptDataError, InvalidRecordError
-from forkline.records.archive import iterate_archive, verify_archive
-from forkline.records.archive_format import ARCHIVE_MAGIC
 from forkline.records.encoding import split_records
 from forkline.records.ingest import iterate_partial
-from forkline.records.json_parser import RecordParser
+from forkline.records.json_record import encode_regular_records
+from forkline.records.layout import ARCHIVE_MAGIC
 from forkline.records.partial_format import PARTIAL_MAGIC
 
 CHUNK_SIZE = 2**20
+# Pure Python parses this much JSON in less time than Numba takes to load.
+_MAX_SMALL_FILE_SIZE = 2**18
 
 
 def iterate_file_chunks(file: BinaryIO) -> Iterator[bytes]:
@@ -39,6 +42,10 @@ def convert_to_utf8(chunks: Iterator[bytes]) -> Iterator[bytes]:
 
 
 def _iterate_archived_records(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    import tempfile
+
+    from forkline.records.archive import iterate_archive, verify_archive
+
     # An archive is read from its footer, and the input can be a pipe.
     with tempfile.NamedTemporaryFile() as file:
         file.writelines(chunks)
@@ -51,6 +58,18 @@ def _iterate_archived_records(chunks: Iterable[bytes]) -> Iterator[bytes]:
             yield from split_records(buffer)
 
 
+def _iterate_json_records(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    head = list(islice(chunks, 2))
+    if len(head) == 1 and len(head[0]) <= _MAX_SMALL_FILE_SIZE:
+        records = encode_regular_records(head[0])
+        if records is not None:
+            yield from records
+            return
+    from forkline.records.json_parser import RecordParser
+
+    yield from RecordParser(chain(head, chunks))
+
+
 def parse_record_chunks(chunks: Iterable[bytes]) -> Iterator[bytes]:
     """Yield the stored records of JSON, JSON Lines, an encoded Partial or an archive."""
     chunks = iter(chunks)
@@ -60,4 +79,4 @@ def parse_record_chunks(chunks: Iterable[bytes]) -> Iterator[bytes]:
         return iterate_partial(b"".join(chunks))
     if first_chunk.startswith(ARCHIVE_MAGIC):
         return _iterate_archived_records(chunks)
-    return iter(RecordParser(convert_to_utf8(chunks)))
+    return _iterate_json_records(convert_to_utf8(chunks))

@@ -1,5 +1,10 @@
-"""Conversion of untrusted input to stored records: request bodies, Partials and mappings."""
+"""Conversion of untrusted input to stored records: request bodies, Partials and mappings.
 
+The kernels load on first use. Without Numba, everything but JSON bodies works in pure Python.
+"""
+
+import functools
+import importlib.util
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypeAlias
 
@@ -7,8 +12,6 @@ from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records import limits
 from forkline.records.canonical import encode_fields
 from forkline.records.encoding import Buffer
-from forkline.records.fast_path import thread_state
-from forkline.records.json_parser import RecordParser, parse_record
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.partial_format import PARTIAL_MAGIC, split_partial
 from forkline.records.record import Record
@@ -20,6 +23,14 @@ RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes
 # `iterate_body` ends a slice at either limit, which is well under 1 ms for SHA-256 IDs.
 _SLICE_RECORD_COUNT = 32
 _SLICE_SIZE = 128 * 2**10
+
+
+_HAS_NUMBA = importlib.util.find_spec("numba") is not None
+
+
+@functools.cache
+def _load_shortcuts() -> Any:
+    return importlib.import_module("forkline.records.shortcuts")
 
 
 def parse_body(body: bytes) -> list[bytes]:
@@ -34,12 +45,10 @@ def parse_body(body: bytes) -> list[bytes]:
     """
     # Most requests hold one valid record, and need no parser state.
     if len(body) <= _SLICE_SIZE and body[:1] == b"{":
-        try:
-            stored, end = parse_record(body, 0)
-            if not body[end:].strip(b" \t\r\n"):
-                return [stored]
-        except InvalidRecordError:
-            pass  # `iterate_body` raises it again, with its location.
+        parsed: tuple[list[bytes], int] = _load_shortcuts().parse_ordinary_records(body, 0, is_in_array=False)
+        records, end = parsed
+        if records and not body[end:].strip(b" \t\r\n"):
+            return records
     return [stored for records in iterate_body(body) for stored in records]
 
 
@@ -48,7 +57,7 @@ def iterate_body(body: bytes) -> Iterator[list[bytes]]:
     check_limit("body", len(body), limits.MAX_BODY_SIZE, "bytes")
     records: list[bytes] = []
     stored_size = slice_start = 0
-    parser = RecordParser([body])
+    parser = _load_shortcuts().RecordParser([body])
     source = iterate_partial(body) if body.startswith(PARTIAL_MAGIC) else parser
     for index, stored in enumerate(source):
         if index == limits.MAX_RECORDS_PER_BODY:
@@ -67,6 +76,11 @@ def iterate_body(body: bytes) -> Iterator[list[bytes]]:
         raise InvalidRecordError("the body is empty; expected a record, an array or NDJSON")
 
 
+def _verify_stored(stored: bytes) -> None:
+    if not (_HAS_NUMBA and _load_shortcuts().is_ordinary_record(stored)):
+        verify_record(stored)
+
+
 def iterate_partial(data: Buffer) -> Iterator[bytes]:
     """Yield the stored records of an untrusted Partial, each validated and hashed again.
 
@@ -76,7 +90,7 @@ def iterate_partial(data: Buffer) -> Iterator[bytes]:
     previous_id = b""
     for index, stored in enumerate(split_partial(data)):
         try:
-            verify_record(stored)
+            _verify_stored(stored)
             if stored[:RECORD_ID_SIZE] <= previous_id:
                 raise InvalidRecordError("a Partial's records must be in ascending record ID order")
         except InvalidRecordError as error:
@@ -90,21 +104,31 @@ def decode_partial(data: Buffer) -> list[bytes]:
     return list(iterate_partial(data))
 
 
+def _encode_mapping(fields: Mapping[str, Any]) -> bytes:
+    return (_HAS_NUMBA and _load_shortcuts().encode_ordinary_fields(fields)) or encode_fields(
+        fields
+    )
+
+
 def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
     """Yield the stored form of each record. A record given as stored bytes is verified.
 
     Raises:
         InvalidRecordError: A record is invalid. The details name its `index` and `field`.
     """
+    if isinstance(records, Record | Mapping | str | bytes) or not isinstance(records, Iterable):
+        raise InvalidRecordError(
+            f"records must be an iterable of records, got {type(records).__name__}"
+        )
     for index, record in enumerate(records):
         try:
             if isinstance(record, Record):
                 stored = record.to_stored()
             elif isinstance(record, bytes):
-                verify_record(record)
+                _verify_stored(record)
                 stored = record
             else:
-                stored = encode_fields(record, thread_state.workspace.encode_evidence)
+                stored = _encode_mapping(record)
         except InvalidRecordError as error:
             raise prefix_error(error, f"record index {index}", index=index) from None
         yield stored

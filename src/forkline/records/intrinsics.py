@@ -1,4 +1,4 @@
-"""Numba intrinsics that convert one 32-byte key at a time with portable LLVM vector operations.
+"""Numba intrinsics: unaligned loads and stores, and portable LLVM vector operations on 32 bytes.
 
 LLVM lowers them to AVX-512, AVX2 or NEON. They honour NUMBA_BOUNDSCHECK.
 """
@@ -16,11 +16,13 @@ from numpy.typing import NDArray
 
 from forkline.kernel_cache import compile_cached
 from forkline.records.identifiers import SHA256_HEX_LENGTH
+from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import KEY_SIZE
 
 Bytes: TypeAlias = NDArray[np.uint8]
 Function = TypeVar("Function", bound=Callable[..., Any])
 
+to_int = cast(Callable[[Any], int], np.int64)  # Numba's `int` keeps the width and the sign.
 _check_bounds: Callable[..., None] = cgutils.do_boundscheck
 _copy_memory: Callable[..., None] = cgutils.raw_memcpy
 _BYTE = ir.IntType(8)
@@ -46,16 +48,20 @@ def view_bytes(buffer: bytes | bytearray | memoryview) -> Bytes:
     return np.frombuffer(memoryview(buffer).toreadonly(), np.uint8)
 
 
-def _define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
+def define_intrinsic(definition: Callable[..., Any]) -> Callable[..., Any]:
     return cast(Callable[..., Any], intrinsic(definition))
 
 
-def _get_pointer(
+def get_pointer(
     context: Any, builder: Any, signature: Any, arguments: Any, position: int, vector_type: Any
 ) -> Any:
     """Return a pointer to the vector at `arguments[position][arguments[position + 1]]`."""
     array = context.make_array(signature.args[position])(context, builder, arguments[position])
-    offset = arguments[position + 1]
+    return index_bytes(context, builder, array, arguments[position + 1], vector_type)
+
+
+def index_bytes(context: Any, builder: Any, array: Any, offset: Any, vector_type: Any) -> Any:
+    """Return a pointer to the vector of bytes at `array[offset]`."""
     if context.enable_boundscheck:
         _check_bounds(context, builder, offset, array.nitems)
         last_offset = builder.add(offset, offset.type(vector_type.count - 1))
@@ -63,11 +69,11 @@ def _get_pointer(
     return builder.bitcast(builder.gep(array.data, [offset]), vector_type.as_pointer())
 
 
-def _splat(vector: Any, value: int) -> Any:
+def splat(vector: Any, value: int) -> Any:
     return ir.Constant(vector.type, [value] * vector.type.count)
 
 
-def _shuffle(builder: Any, first: Any, second: Any, indexes: list[int]) -> Any:
+def shuffle(builder: Any, first: Any, second: Any, indexes: list[int]) -> Any:
     mask = ir.Constant(ir.VectorType(ir.IntType(32), len(indexes)), indexes)
     return builder.shuffle_vector(first, second, mask)
 
@@ -77,63 +83,59 @@ def _is_all_true(builder: Any, flags: Any) -> Any:
     return builder.icmp_signed("==", bits, bits.type(-1))
 
 
-@_define_intrinsic
+@define_intrinsic
 def decode_hex_key(_: Any, text: Any, text_offset: Any, keys: Any, key_offset: Any) -> Any:
     """Decode 64 characters of `text` into `keys`; return whether all of them are hex digits."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        text = builder.load(_get_pointer(context, builder, signature, arguments, 0, _HEX), align=1)
-        digits = builder.sub(text, _splat(text, ord("0")))
-        letters = builder.sub(builder.or_(text, _splat(text, 0x20)), _splat(text, ord("a")))
-        is_digit = builder.icmp_unsigned("<", digits, _splat(text, 10))
-        is_letter = builder.icmp_unsigned("<", letters, _splat(text, 6))
-        nibbles = builder.select(is_digit, digits, builder.add(letters, _splat(text, 10)))
-        high = _shuffle(builder, nibbles, nibbles, list(range(0, SHA256_HEX_LENGTH, 2)))
-        low = _shuffle(builder, nibbles, nibbles, list(range(1, SHA256_HEX_LENGTH, 2)))
-        key = builder.or_(builder.shl(high, _splat(high, 4)), low)
-        builder.store(key, _get_pointer(context, builder, signature, arguments, 2, _KEY), align=1)
-        return _is_all_true(builder, builder.or_(is_digit, is_letter))
+        text = builder.load(get_pointer(context, builder, signature, arguments, 0, _HEX), align=1)
+        is_hex, nibbles = _classify_hex(builder, text)
+        high = shuffle(builder, nibbles, nibbles, list(range(0, SHA256_HEX_LENGTH, 2)))
+        low = shuffle(builder, nibbles, nibbles, list(range(1, SHA256_HEX_LENGTH, 2)))
+        key = builder.or_(builder.shl(high, splat(high, 4)), low)
+        builder.store(key, get_pointer(context, builder, signature, arguments, 2, _KEY), align=1)
+        return _is_all_true(builder, is_hex)
 
     return types.boolean(text, types.intp, keys, types.intp), generate
 
 
-@_define_intrinsic
+@define_intrinsic
 def encode_hex_key(_: Any, keys: Any, key_offset: Any, text: Any, text_offset: Any) -> Any:
     """Write one key of `keys` to `text` as 64 lower-case hex digits."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        key = builder.load(_get_pointer(context, builder, signature, arguments, 0, _KEY), align=1)
-        high, low = builder.lshr(key, _splat(key, 4)), builder.and_(key, _splat(key, 15))
+        key = builder.load(get_pointer(context, builder, signature, arguments, 0, _KEY), align=1)
+        high, low = builder.lshr(key, splat(key, 4)), builder.and_(key, splat(key, 15))
         indexes = [index + half for index in range(KEY_SIZE) for half in (0, KEY_SIZE)]
-        nibbles = _shuffle(builder, high, low, indexes)
-        is_digit = builder.icmp_unsigned("<", nibbles, _splat(nibbles, 10))
-        bases = builder.select(is_digit, _splat(nibbles, ord("0")), _splat(nibbles, ord("a") - 10))
-        pointer = _get_pointer(context, builder, signature, arguments, 2, _HEX)
+        nibbles = shuffle(builder, high, low, indexes)
+        is_digit = builder.icmp_unsigned("<", nibbles, splat(nibbles, 10))
+        bases = builder.select(is_digit, splat(nibbles, ord("0")), splat(nibbles, ord("a") - 10))
+        pointer = get_pointer(context, builder, signature, arguments, 2, _HEX)
         builder.store(builder.add(nibbles, bases), pointer, align=1)
         return context.get_dummy_value()
 
     return types.none(keys, types.intp, text, types.intp), generate
 
 
-@_define_intrinsic
+@define_intrinsic
 def copy_key(_: Any, source: Any, source_offset: Any, target: Any, target_offset: Any) -> Any:
     """Copy 32 bytes from `source` to `target`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        key = builder.load(_get_pointer(context, builder, signature, arguments, 0, _KEY), align=1)
-        builder.store(key, _get_pointer(context, builder, signature, arguments, 2, _KEY), align=1)
+        key = builder.load(get_pointer(context, builder, signature, arguments, 0, _KEY), align=1)
+        builder.store(key, get_pointer(context, builder, signature, arguments, 2, _KEY), align=1)
         return context.get_dummy_value()
 
     return types.none(source, types.intp, target, types.intp), generate
 
 
-@_define_intrinsic
+@define_intrinsic
 def are_keys_equal(_: Any, left: Any, left_offset: Any, right: Any, right_offset: Any) -> Any:
     """Return whether 32 bytes of `left` equal 32 bytes of `right`."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         left, right = (
-            builder.load(_get_pointer(context, builder, signature, arguments, index, _KEY), align=1)
+            builder.load(get_pointer(context, builder, signature, arguments, index, _KEY), align=1)
             for index in (0, 2)
         )
         return _is_all_true(builder, builder.icmp_unsigned("==", left, right))
@@ -147,23 +149,110 @@ def _define_load(stored_type: Any, size: int, result_type: Any) -> Callable[...,
     def load(_: Any, data: Any, offset: Any) -> Any:
         def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
             vector_type = ir.VectorType(_BYTE, size)
-            pointer = _get_pointer(context, builder, signature, arguments, 0, vector_type)
+            pointer = get_pointer(context, builder, signature, arguments, 0, vector_type)
             vector = builder.load(pointer, align=1)
             value = builder.bitcast(vector, context.get_value_type(stored_type))
             return context.cast(builder, value, stored_type, result_type)
 
         return result_type(data, types.intp), generate
 
-    return _define_intrinsic(load)
+    return define_intrinsic(load)
 
 
+def _define_store(stored_type: Any, size: int) -> Callable[..., Any]:
+    """Return an intrinsic `(data, offset, value)` that stores `size` little-endian bytes."""
+
+    def store(_: Any, data: Any, offset: Any, value: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            vector_type = ir.VectorType(_BYTE, size)
+            pointer = get_pointer(context, builder, signature, arguments, 0, vector_type)
+            value = context.cast(builder, arguments[2], signature.args[2], stored_type)
+            builder.store(builder.bitcast(value, vector_type), pointer, align=1)
+            return context.get_dummy_value()
+
+        return types.none(data, types.intp, value), generate
+
+    return define_intrinsic(store)
+
+
+store_word = _define_store(types.uint64, 8)
+store_float = _define_store(types.float64, 8)
+store_uint32 = _define_store(types.uint32, 4)
+store_uint16 = _define_store(types.uint16, 2)
+store_byte = _define_store(types.uint8, 1)
 load_word = _define_load(types.uint64, 8, types.uint64)
 load_float: Callable[[Bytes, int], float] = _define_load(types.float64, 8, types.float64)
 load_uint32: Callable[[Bytes, int], int] = _define_load(types.uint32, 4, types.int64)
 load_uint16: Callable[[Bytes, int], int] = _define_load(types.uint16, 2, types.int64)
+load_byte: Callable[[Bytes, int], int] = _define_load(types.uint8, 1, types.int64)
 
 
-@_define_intrinsic
+def _define_search(is_match: Callable[[Any, Any], Any]) -> Callable[[Bytes, int], int]:
+    """Return an intrinsic `(data, offset)`: the index of the first match in 32 bytes, or 32."""
+
+    def search(_: Any, data: Any, offset: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            pointer = get_pointer(context, builder, signature, arguments, 0, _KEY)
+            flags = is_match(builder, builder.load(pointer, align=1))
+            index = builder.cttz(builder.bitcast(flags, ir.IntType(KEY_SIZE)), cgutils.false_bit)
+            return builder.zext(index, ir.IntType(64))
+
+        return types.int64(data, types.intp), generate
+
+    return define_intrinsic(search)
+
+
+def _is_special(builder: Any, text: Any) -> Any:
+    is_quote, is_backslash = (builder.icmp_signed("==", text, splat(text, c)) for c in b'"\\')
+    is_not_printable = builder.icmp_signed("<", text, splat(text, ord(" ")))
+    return builder.or_(builder.or_(is_quote, is_backslash), is_not_printable)
+
+
+def _classify_hex(builder: Any, text: Any) -> tuple[Any, Any]:
+    """Return which characters are hex digits, and their values."""
+    digits = builder.sub(text, splat(text, ord("0")))
+    letters = builder.sub(builder.or_(text, splat(text, 0x20)), splat(text, ord("a")))
+    is_digit = builder.icmp_unsigned("<", digits, splat(text, 10))
+    is_letter = builder.icmp_unsigned("<", letters, splat(text, 6))
+    nibbles = builder.select(is_digit, digits, builder.add(letters, splat(text, 10)))
+    return builder.or_(is_digit, is_letter), nibbles
+
+
+# A special byte is a quote, a backslash, a control character or not ASCII.
+find_special_byte = _define_search(_is_special)
+find_non_hex_byte = _define_search(
+    lambda builder, text: builder.not_(_classify_hex(builder, text)[0])
+)
+
+
+@define_intrinsic
+def cast_to_array(_: Any, text: Any) -> Any:
+    """`view_bytes` within a kernel, where it costs nothing: both types have one representation."""
+    return types.Array(types.uint8, 1, "C", readonly=True)(text), lambda *arguments: arguments[3][0]
+
+
+@define_intrinsic
+def multiply_high(_: Any, left: Any, right: Any) -> Any:
+    """Return the upper 64 bits of the product of two uint64."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        product = builder.mul(*(builder.zext(value, ir.IntType(128)) for value in arguments))
+        return builder.trunc(builder.lshr(product, product.type(64)), ir.IntType(64))
+
+    return types.uint64(types.uint64, types.uint64), generate
+
+
+@define_intrinsic
+def count_leading_zeros(_: Any, word: Any) -> Any:
+    """Return the number of leading zero bits of a uint64."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.ctlz(arguments[0], cgutils.false_bit)
+
+    return types.int64(types.uint64), generate
+
+
+@define_intrinsic
 def swap_bytes(_: Any, word: Any) -> Any:
     """Reverse the bytes of a uint64, so that integer order equals byte order."""
 
@@ -173,7 +262,7 @@ def swap_bytes(_: Any, word: Any) -> Any:
     return types.uint64(types.uint64), generate
 
 
-@_define_intrinsic
+@define_intrinsic
 def prefetch(_: Any, array: Any, index: Any) -> Any:
     """Start to load the element at flat `index` of `array` into the cache. It never faults."""
 
@@ -189,7 +278,7 @@ def prefetch(_: Any, array: Any, index: Any) -> Any:
     return types.none(array, types.intp), generate
 
 
-@_define_intrinsic
+@define_intrinsic
 def _copy_array(_: Any, source: Any, target: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         source, target = (
@@ -202,7 +291,7 @@ def _copy_array(_: Any, source: Any, target: Any) -> Any:
     return types.none(source, target), generate
 
 
-@compile_inline
+@compile_inline_helper
 def copy_bytes(source: Bytes, source_offset: int, target: Bytes, offset: int, size: int) -> None:
     """Copy `size` bytes with memcpy, after checking both ranges."""
     if min(source_offset, offset, size, len(source) - source_offset - size) < 0:
@@ -210,3 +299,30 @@ def copy_bytes(source: Bytes, source_offset: int, target: Bytes, offset: int, si
     if offset + size > len(target):
         raise IndexError("copy_bytes writes out of bounds")
     _copy_array(source[source_offset : source_offset + size], target[offset:])
+
+
+@compile_inline_helper
+def copy_text(source: Bytes, source_offset: int, target: Bytes, offset: int, size: int) -> int:
+    """Copy a short text and return its end in `target`, of which it can overwrite 32 more bytes."""
+    if size <= KEY_SIZE <= min(len(source) - source_offset, len(target) - offset):
+        copy_key(source, source_offset, target, offset)
+    else:
+        copy_bytes(source, source_offset, target, offset, size)
+    return offset + size
+
+
+@compile_inline_helper
+def are_texts_equal(left: Bytes, offset: int, right: Bytes, right_offset: int, size: int) -> bool:
+    """Return whether two ranges of `size` bytes are equal. It reads no byte outside them."""
+    difference = np.uint64(0)
+    if size < 8:
+        for index in range(size):
+            if load_byte(left, offset + index) != load_byte(right, right_offset + index):
+                return False
+        return True
+    index = 0
+    while index < size:
+        index = min(index, size - 8)
+        difference |= load_word(left, offset + index) ^ load_word(right, right_offset + index)
+        index += 8
+    return bool(difference == 0)

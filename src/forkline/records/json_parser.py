@@ -1,16 +1,17 @@
 """Parsing of JSON text that holds records: objects and arrays of objects, in any sequence."""
 
-import json
 import re
 from collections.abc import Iterable, Iterator
 from enum import StrEnum
-from typing import Any
 
 from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records import json_scan, limits
-from forkline.records.canonical import encode_fields
-from forkline.records.fast_path import thread_state
-from forkline.records.validation import JsonObject, check_limit, format_value, prefix_error
+from forkline.records.compiled.record_writer import convert_records
+from forkline.records.compiled.workspace import thread_memory
+from forkline.records.encoding import split_records
+from forkline.records.json_record import encode_json_record
+from forkline.records.layout import ENVELOPE
+from forkline.records.validation import check_limit, format_value, prefix_error
 
 # Concatenated files can have a byte-order mark before any record.
 _BYTE_ORDER_MARK = b"\xef\xbb\xbf"
@@ -39,59 +40,44 @@ _TRANSITIONS = {
 }
 
 
-def _load_json(text: bytes) -> Any:
-    # Unlike msgspec, `json` accepts NaN and lone surrogates, so validation can name the field.
-    try:
-        return json.loads(text.decode(), object_pairs_hook=JsonObject)
-    except UnicodeDecodeError as error:
-        line_offset = text.count(b"\n", 0, error.start)
-        message = f"text is not UTF-8 at byte 0x{text[error.start]:02x}"
-    except json.JSONDecodeError as error:
-        line_offset = error.lineno - 1
-        context = error.doc[max(0, error.pos - 30) : error.pos + 10]
-        message = f"malformed JSON near {context!r}: {error.msg.removesuffix(' at')}"
-    except ValueError:
-        line_offset, message = 0, "malformed JSON: an integer has too many digits"
-    if line_offset:
-        message += f" (at line {line_offset + 1} of the record)"
-    raise InvalidRecordError(message)
-
-
-def encode_json_record(text: bytes) -> bytes:
-    """Return the stored record of one JSON object. This is the general parser."""
-    return encode_fields(_load_json(text))
-
-
 def _build_limit_error(text: bytes, status: int, field_offset: int) -> LimitExceededError:
     match = _FIELD_NAME.match(text, field_offset)
     field = match[1].decode() if match else "record"
     message = {
         json_scan.TRUNCATED: f"makes the record larger than {limits.MAX_RECORD_SIZE} bytes",
         json_scan.TOO_DEEP: f"has more than {limits.MAX_METADATA_DEPTH} levels of nesting",
+        json_scan.TOO_MANY_SCORES: (
+            f"has too many values; the limits are {limits.MAX_SCORES_PER_RECORD} scores and "
+            f"{limits.MAX_TAGS_PER_RECORD} tags"
+        ),
         json_scan.TOO_MANY_VALUES: f"has more than {limits.MAX_IDS_PER_RECORD} values",
     }[status]
     return LimitExceededError(f"{field} {message}", field=field)
 
 
-def parse_record(text: bytes, start: int, is_final: bool = True) -> tuple[bytes, int]:
+def parse_declined_record(text: bytes, start: int, is_final: bool = True) -> tuple[bytes, int]:
     """Return the stored record of the JSON object at `text[start]`, and the offset of its end.
 
     If the object is incomplete and `is_final` is false, return no bytes and `start`.
     """
-    workspace = thread_state.workspace
-    status, end, key_count, residual_end, field_count, field_offset = json_scan.scan_record(
-        text, start, workspace.scratch
-    )
-    if status < json_scan.IRREGULAR:
-        if stored := workspace.encode_scanned(status, key_count, residual_end, field_count):
-            return stored, end
-    elif status > json_scan.TRUNCATED or (
+    status, end, field_offset = json_scan.find_record_end(text, start)
+    if status > json_scan.TRUNCATED or (
         status == json_scan.TRUNCATED and end - start == limits.MAX_RECORD_SIZE
     ):
         raise _build_limit_error(text, status, field_offset)
-    elif status == json_scan.TRUNCATED and not is_final:
+    if status == json_scan.TRUNCATED and not is_final:
         return b"", start
     return encode_json_record(text[start:end]), end
+
+
+def parse_ordinary_records(text: bytes, start: int, is_in_array: bool) -> tuple[list[bytes], int]:
+    """Return the next few records that the compiled parser accepts, and the end of the last."""
+    memory = thread_memory
+    end, size = convert_records(text, start, is_in_array, memory.workspace, memory.output)
+    buffer = memory.output_view[:size]
+    if size and ENVELOPE.unpack_from(buffer)[1] == size:
+        return [bytes(buffer)], end
+    return list(split_records(buffer)), end
 
 
 class RecordParser:
@@ -142,19 +128,23 @@ class RecordParser:
                 check_limit("input", empty_count, limits.MAX_EMPTY_ARRAYS, "empty arrays")
             state = next_state
             if character == _OPEN_OBJECT:
-                yield self._parse_record()
-                self._record_count += 1
+                records = self._parse_records(is_in_array=state is not _State.TOP_LEVEL)
+                yield from records
+                self._record_count += len(records)
                 self._whitespace_size = 0
             else:
                 self._offset += 1
         if state is not _State.TOP_LEVEL:
             raise InvalidRecordError(f"malformed JSON: expected {state.value}, got end of input")
 
-    def _parse_record(self) -> bytes:
+    def _parse_records(self, is_in_array: bool) -> list[bytes]:
         while True:
-            stored, self._offset = parse_record(self._text, self._offset, self._is_final)
+            records, self._offset = parse_ordinary_records(self._text, self._offset, is_in_array)
+            if records:
+                return records
+            stored, self._offset = parse_declined_record(self._text, self._offset, self._is_final)
             if stored:
-                return stored
+                return [stored]
             self._read_chunk()
 
     def _peek(self) -> int | None:

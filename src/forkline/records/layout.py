@@ -49,6 +49,7 @@ SCORED_VERSION = 2
 RECORD_ID_SIZE = 32
 KEY_SIZE = 32
 ALIGNMENT = 8
+ARCHIVE_MAGIC = b"\x89FLA"  # the start of an archive; see `archive_format`
 
 ENVELOPE = struct.Struct("<32sII")
 CANONICAL_HEADER = struct.Struct("<ddQIIII")

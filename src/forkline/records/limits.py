@@ -1,12 +1,13 @@
 """Limits on submitted input. A size past its limit raises `LimitExceededError`."""
 
 MAX_BODY_SIZE = 64 * 2**20
-MAX_RECORD_SIZE = 16 * 2**20  # of one record, as JSON and as a stored record
+MAX_RECORD_SIZE = 16 * 2**20  # of one record, as submitted, as stored and as exported
 MAX_RECORDS_PER_BODY = 100_000
 MAX_EMPTY_ARRAYS = 10_000  # `[]` in place of records, in one body or file
 MAX_WHITESPACE_SIZE = 2**20  # bytes between two records
-MAX_IDS_PER_RECORD = 100_000
+MAX_IDS_PER_RECORD = 100_000  # an ID counts once for each of its kinds
 MAX_ID_LENGTH = 1024  # characters of an evidence ID, a worker ID or a lineage element
+MAX_COMBINING_MARKS = 30  # consecutive, in a name that must be normalized
 MAX_LINEAGE_DEPTH = 256
 MAX_METADATA_SIZE = 64 * 2**10  # bytes of compact JSON
 MAX_METADATA_DEPTH = 32

@@ -4,26 +4,27 @@ A reader never reads at or past `end`. For a malformed value it returns an offse
 it also accepts as input, so a caller can read a sequence of values and check only the last offset.
 """
 
-from forkline.records.intrinsics import Bytes, compile_inline
+from forkline.records.intrinsics import Bytes, copy_text, load_byte, store_byte
+from forkline.records.kernel_helpers import compile_inline_helper
 
 NIL = 0xC0
 _FIXED_MAP, _FIXED_ARRAY, _FIXED_STRING = 0x80, 0x90, 0xA0
 _STRING_8, _STRING_16, _ARRAY_16, _ARRAY_32, _MAP_16 = 0xD9, 0xDA, 0xDC, 0xDD, 0xDE
 
 
-@compile_inline
+@compile_inline_helper
 def _read_big_endian(data: Bytes, offset: int, size: int) -> int:
     value = 0
     for index in range(size):
-        value = value << 8 | data[offset + index]
+        value = value << 8 | load_byte(data, offset + index)
     return value
 
 
-@compile_inline
+@compile_inline_helper
 def read_string(data: Bytes, offset: int, end: int) -> tuple[int, int]:
     """Return the offsets of the start and the end of the text of the string at `offset`."""
     if offset < end:
-        tag = data[offset]
+        tag = load_byte(data, offset)
         if tag & 0xE0 == _FIXED_STRING:
             return offset + 1, offset + 1 + (tag & 0x1F)
         size = tag - _STRING_8 + 1
@@ -32,11 +33,11 @@ def read_string(data: Bytes, offset: int, end: int) -> tuple[int, int]:
     return end + 1, end + 1
 
 
-@compile_inline
+@compile_inline_helper
 def read_container(data: Bytes, offset: int, end: int) -> tuple[int, int]:
     """Return the length of the array or map at `offset`, or -1, and its first member's offset."""
     if offset < end:
-        tag = data[offset]
+        tag = load_byte(data, offset)
         if tag & 0xE0 == _FIXED_MAP:
             return tag & 0x0F, offset + 1
         size = 4 if tag == _ARRAY_32 else 2
@@ -45,12 +46,12 @@ def read_container(data: Bytes, offset: int, end: int) -> tuple[int, int]:
     return -1, end + 1
 
 
-@compile_inline
+@compile_inline_helper
 def skip_element(data: Bytes, offset: int, end: int) -> int:
     """Return the offset after the nil, string or map of strings at `offset`."""
     if offset >= end:
         return end + 1
-    tag = data[offset]
+    tag = load_byte(data, offset)
     if tag == NIL:
         return offset + 1
     string_count = 1
@@ -61,3 +62,41 @@ def skip_element(data: Bytes, offset: int, end: int) -> int:
         offset = read_string(data, offset, end)[1]
         string_count -= 1
     return offset
+
+
+@compile_inline_helper
+def _write_header(output: Bytes, offset: int, tag: int, length: int, length_size: int) -> int:
+    store_byte(output, offset, tag)
+    for index in range(length_size):
+        store_byte(output, offset + length_size - index, length >> 8 * index)
+    return offset + 1 + length_size
+
+
+@compile_inline_helper
+def write_string(source: Bytes, source_offset: int, size: int, output: Bytes, offset: int) -> int:
+    """Write a string of less than 64 KiB with `copy_text`, and return its end."""
+    if size < 32:
+        offset = _write_header(output, offset, _FIXED_STRING | size, 0, 0)
+    elif size < 256:
+        offset = _write_header(output, offset, _STRING_8, size, 1)
+    else:
+        offset = _write_header(output, offset, _STRING_16, size, 2)
+    return copy_text(source, source_offset, output, offset, size)
+
+
+@compile_inline_helper
+def write_array_header(output: Bytes, offset: int, length: int) -> int:
+    """Write at most 5 bytes and return their end."""
+    if length < 16:
+        return _write_header(output, offset, _FIXED_ARRAY | length, 0, 0)
+    if length < 2**16:
+        return _write_header(output, offset, _ARRAY_16, length, 2)
+    return _write_header(output, offset, _ARRAY_32, length, 4)
+
+
+@compile_inline_helper
+def write_map_header(output: Bytes, offset: int, length: int) -> int:
+    """Write the header of a map of less than 65,536 pairs and return its end."""
+    if length < 16:
+        return _write_header(output, offset, _FIXED_MAP | length, 0, 0)
+    return _write_header(output, offset, _MAP_16, length, 2)

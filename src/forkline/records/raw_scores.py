@@ -7,7 +7,12 @@ from typing import Any, TypeAlias
 from forkline.records import validation
 from forkline.records.identifiers import resolve_id
 from forkline.records.layout import DEFAULT_METRIC, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
-from forkline.records.score_validation import build_range_error, get_metric_range, validate_score
+from forkline.records.score_validation import (
+    build_range_error,
+    get_metric_range,
+    resolve_test_cases,
+    validate_score,
+)
 from forkline.records.scores import summarize_scores
 from forkline.records.validation import build_field_error
 
@@ -40,10 +45,13 @@ def convert_raw_scores(scores: Any, evidence: Any, score_range: object) -> dict[
 
 def _merge_repeats(pairs: Iterable[tuple[Any, Any]]) -> dict[str, Any]:
     """Return the scores by test case. The entries for one test case become its repeats."""
+    entries = list(pairs)
+    resolved = resolve_test_cases("scores", [test_case for test_case, _ in entries])
+    if len(dict(resolved)) == len(entries):
+        return dict(entries)
     entries_by_key: dict[bytes, list[tuple[str, Any]]] = {}
-    for test_case, value in pairs:
-        key, _ = resolve_id(validation.validate_name("a key of scores", test_case))
-        entries_by_key.setdefault(key, []).append((test_case, value))
+    for (key, _), entry in zip(resolved, entries, strict=True):
+        entries_by_key.setdefault(key, []).append(entry)
     return {
         entries[0][0]: entries[0][1] if len(entries) == 1 else _join_entries(entries)
         for entries in entries_by_key.values()

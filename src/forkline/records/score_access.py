@@ -15,14 +15,8 @@ that these functions rely on, and every buffer from a batch or an archive has pa
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.records.intrinsics import (
-    Bytes,
-    compile_inline,
-    compile_kernel,
-    load_float,
-    load_uint16,
-    load_uint32,
-)
+from forkline.records.intrinsics import Bytes, compile_kernel, load_float, load_uint16, load_uint32
+from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import (
     COLUMN_HEADER_SIZE,
     EVIDENCE_COUNT_OFFSET,
@@ -39,7 +33,7 @@ from forkline.records.layout import (
 from forkline.records.message_pack import read_container, skip_element
 
 
-@compile_inline
+@compile_inline_helper
 def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
     """Return the offsets of a record's names, tags and scores, and of the end of its scores.
 
@@ -55,7 +49,7 @@ def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
     return start + TAIL_HEADER_SIZE, tags_offset, tags_offset + load_uint32(data, start + 4), end
 
 
-@compile_inline
+@compile_inline_helper
 def read_column(data: Bytes, offset: int, key_count: int) -> tuple[int, int, bool, int, int]:
     """Describe the column at `offset`, of a record with `key_count` keys.
 

@@ -1,11 +1,12 @@
 """Validation of `scores` and `tags`. Every error names the field, the test case and the value."""
 
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 
 from forkline.errors import InvalidRecordError, LimitExceededError
 from forkline.records import limits, validation
-from forkline.records.identifiers import resolve_id
+from forkline.records.identifiers import resolve_ids
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.score_columns import ScoreColumn
 from forkline.records.validation import build_field_error, check_limit, format_value
@@ -25,21 +26,44 @@ def validate_score(field: str, score: Any) -> float:
     return float(value) if isinstance(value, bool) else validation.validate_estimate(value, field)
 
 
-def _iterate_tests(field: str, values: object) -> Iterator[tuple[str, bytes, str | None, Any]]:
-    """Yield the field name, key, name and value of each test case of `scores` or `tags`."""
+def _resolve_tests(field: str, values: object) -> dict[bytes, str | None]:
+    """Return the name of each test case of `scores` or `tags` by key, in the order of `values`."""
     if not isinstance(values, dict | Mapping):
         raise build_field_error(field, "an object by test case ID", values)
     check_limit(field, len(values), limits.MAX_IDS_PER_RECORD, "test cases")
     validation.check_distinct_names(values, field + "['{}']")
-    ids_by_key: dict[bytes, str] = {}
-    for test_case, value in values.items():
-        key, name = resolve_id(validation.validate_name(f"a key of {field}", test_case))
-        test_field = f"{field}[{str(test_case)!r}]"
-        if key in ids_by_key:
-            message = f"{test_field} and {field}[{ids_by_key[key]!r}] name the same test case"
-            raise InvalidRecordError(message, field=test_field)
-        ids_by_key[key] = test_case
-        yield test_field, key, name, value
+    pairs = resolve_test_cases(field, list(values))
+    names = dict(pairs)
+    if len(names) < len(pairs):
+        ids_by_key: dict[bytes, str] = {}
+        for test_case, (key, _) in zip(values, pairs, strict=True):
+            if key in ids_by_key:
+                first, second = (_name_test(field, id_) for id_ in (ids_by_key[key], test_case))
+                raise InvalidRecordError(f"{first} and {second} are one test case", field=second)
+            ids_by_key[key] = test_case
+    return names
+
+
+def resolve_test_cases(field: str, ids: list[Any]) -> list[tuple[bytes, str | None]]:
+    """Validate the keys of `scores` or `tags`, and return the key and the name of each."""
+    if not validation.are_plain_names(ids):
+        ids = [validation.validate_name(f"a key of {field}", id_) for id_ in ids]
+    return resolve_ids(ids)
+
+
+def _name_test(field: str, test_case: str) -> str:
+    return f"{field}[{str(test_case)!r}]"
+
+
+def _convert_plain_scores(values: Collection[Any]) -> list[float] | None:
+    """Return `validate_score` of each of `values`, or None unless all are plainly valid."""
+    if not {bool, int, float}.issuperset(map(type, values)):
+        return None
+    try:
+        is_valid = sum(map(abs, values)) <= limits.MAX_ESTIMATE_MAGNITUDE / 2  # False for NaN
+    except OverflowError:
+        return None
+    return [value + 0.0 for value in values] if is_valid else None
 
 
 def _iterate_members(field: str, members: Mapping[Any, Any]) -> Iterator[tuple[str, str, Any]]:
@@ -61,15 +85,20 @@ def _validate_repeats(field: str, value: Any) -> Sequence[float]:
     if not len(value):
         raise build_field_error(field, "non-empty", value)
     check_limit(field, len(value), limits.MAX_REPEATS, "repeats")
-    return [validate_score(f"{field}[{index}]", score) for index, score in enumerate(value)]
+    return _convert_plain_scores(value) or [
+        validate_score(f"{field}[{index}]", score) for index, score in enumerate(value)
+    ]
 
 
-def validate_scores(scores: object) -> ValidScores:
+def validate_scores(scores: Any) -> ValidScores:
     """Return the scores of the field `scores`."""
-    result = ValidScores({}, {})
+    result = ValidScores(_resolve_tests("scores", scores), {})
+    if values := _convert_plain_scores(scores.values()):
+        result.scores_by_metric[DEFAULT_METRIC] = dict(zip(result.names, zip(values), strict=True))
+        return result
     score_count = 0
-    for field, key, name, value in _iterate_tests("scores", scores):
-        result.names[key] = name
+    for key, (test_case, value) in zip(result.names, scores.items(), strict=True):
+        field = _name_test("scores", test_case)
         if not isinstance(value, dict | Mapping):
             members = iter([(field, DEFAULT_METRIC, value)])
         elif value:
@@ -94,24 +123,44 @@ def _check_total(field: str, count: int, limit: int, unit: str) -> None:
         raise LimitExceededError(message, field=field)
 
 
-def validate_tags(tags: object, scored_keys: Container[bytes]) -> dict[bytes, dict[str, str]]:
+def _validate_test_tags(field: str, members: object) -> dict[str, str]:
+    if not isinstance(members, dict | Mapping):
+        raise build_field_error(field, "an object of strings by tag name", members)
+    check_limit(field, len(members), limits.MAX_TAG_NAMES_PER_RECORD, "tags")
+    return {
+        name: validation.validate_tag_value(tag_field, value)
+        for tag_field, name, value in _iterate_members(field, members)
+    }
+
+
+def validate_tags(tags: Any, scored_keys: Container[bytes]) -> dict[bytes, dict[str, str]]:
     """Return the non-empty tags of the field `tags` by key."""
     if tags is None:
         return {}
+    keys = _resolve_tests("tags", tags)
+    is_plain = set(map(type, tags.values())) == {dict} and validation.are_plain_names(
+        [*chain(*tags.values()), *chain(*map(dict.values, tags.values()))]
+    )
     tags_by_key: dict[bytes, dict[str, str]] = {}
     tag_names: set[str] = set()
     tag_count = 0
-    for field, key, _, members in _iterate_tests("tags", tags):
+    for key, (test_case, members) in zip(keys, tags.items(), strict=True):
         if key not in scored_keys:
+            field = _name_test("tags", test_case)
             raise InvalidRecordError(f"{field} names a test case that scores lacks", field=field)
-        if not isinstance(members, dict | Mapping):
-            raise build_field_error(field, "an object of strings by tag name", members)
-        for tag_field, name, value in _iterate_members(field, members):
-            tags_by_key.setdefault(key, {})[name] = validation.validate_tag_value(tag_field, value)
-            tag_names.add(name)
-            tag_count += 1
-            _check_total(tag_field, len(tag_names), limits.MAX_TAG_NAMES_PER_RECORD, "tag names")
-            _check_total(tag_field, tag_count, limits.MAX_TAGS_PER_RECORD, "tags")
+        if not is_plain:
+            members = _validate_test_tags(_name_test("tags", test_case), members)
+        if members:
+            tags_by_key[key] = members
+        tag_names.update(members)
+        tag_count += len(members)
+        if (
+            len(tag_names) > limits.MAX_TAG_NAMES_PER_RECORD
+            or tag_count > limits.MAX_TAGS_PER_RECORD
+        ):
+            field = _name_test("tags", test_case)
+            _check_total(field, len(tag_names), limits.MAX_TAG_NAMES_PER_RECORD, "tag names")
+            _check_total(field, tag_count, limits.MAX_TAGS_PER_RECORD, "tags")
     return tags_by_key
 
 

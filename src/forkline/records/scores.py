@@ -56,8 +56,9 @@ def summarize_scores(
     count, total = len(scores), math.fsum(scores)
     mean = total / count
     squared_deviations = math.fsum([(score - mean) * (score - mean) for score in scores])
-    lowest, highest = min(scores), max(scores)
-    is_pass_fail = {0, 1}.issuperset(scores)
+    distinct_scores = set(scores)
+    lowest, highest = min(distinct_scores), max(distinct_scores)
+    is_pass_fail = distinct_scores <= {0, 1}
     width = bounds[1] - bounds[0] if bounds else 0.0
     precision = compute_precision(
         count, total, squared_deviations, highest - lowest, is_pass_fail, width

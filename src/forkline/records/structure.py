@@ -1,8 +1,10 @@
 """The structural check that kernels apply to a stored record before they index into it."""
 
-from forkline.records.intrinsics import Bytes, compile_inline, compile_kernel, load_uint32
+from forkline.records.intrinsics import Bytes, compile_kernel, load_uint16, load_uint32
+from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import (
     ALIGNMENT,
+    COLUMN_HEADER_SIZE,
     EVIDENCE_COUNT_OFFSET,
     KEY_SIZE,
     KEYS_OFFSET,
@@ -10,13 +12,16 @@ from forkline.records.layout import (
     PATH_SIZE_OFFSET,
     SCORED_VERSION,
     STORED_SIZE_OFFSET,
+    TAIL_HEADER_SIZE,
     TAIL_SIZE_OFFSET,
+    TEST_CASE_MASK,
     UNSCORED_VERSION,
     VERSION_OFFSET,
 )
+from forkline.records.score_access import locate_tail, read_column
 
 
-@compile_inline
+@compile_inline_helper
 def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[int, int]:
     """Return the stored size and evidence count of the record whose header is at `offset`.
 
@@ -38,7 +43,41 @@ def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[in
     version = load_uint32(data, offset + VERSION_OFFSET)
     if evidence_count == 0 or not UNSCORED_VERSION <= version <= SCORED_VERSION:
         return 0, 0
+    if (
+        version == SCORED_VERSION
+        and load_uint32(data, offset + TAIL_SIZE_OFFSET) <= TAIL_HEADER_SIZE
+    ):
+        return 0, 0
     return size, evidence_count
+
+
+@compile_helper
+def has_valid_columns(data: Bytes, offset: int) -> bool:
+    """Return whether the columns fill the tail of a record that passed `read_record_sizes`."""
+    if load_uint32(data, offset + VERSION_OFFSET) == UNSCORED_VERSION:
+        return True
+    key_count = load_uint32(data, offset + EVIDENCE_COUNT_OFFSET)
+    masks = data[offset + KEYS_OFFSET + key_count * KEY_SIZE :]
+    test_count = 0
+    for index in range(key_count):
+        test_count += masks[index] & TEST_CASE_MASK
+    _, _, position, end = locate_tail(data, offset)
+    while position + COLUMN_HEADER_SIZE <= end:
+        name_offset, name_size, _, value_count, next_position = read_column(
+            data, position, key_count
+        )
+        if next_position > end:
+            return False
+        repeat_count = load_uint16(data, position + 4)
+        score_count = repeat_count * test_count
+        for index in range(0 if repeat_count else key_count):
+            score_count += load_uint16(data, name_offset + name_size + 2 * index)
+        if not 0 < value_count == score_count:
+            return False
+        if next_position == end:
+            return True
+        position = next_position
+    return False
 
 
 @compile_kernel
@@ -47,7 +86,7 @@ def is_record_buffer(data: Bytes) -> bool:
     offset = 0
     while offset < len(data):
         size, _ = read_record_sizes(data, offset, len(data) - offset)
-        if size == 0:
+        if size == 0 or not has_valid_columns(data, offset):
             return False
         offset += size
     return True

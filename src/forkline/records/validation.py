@@ -3,6 +3,7 @@
 import difflib
 import math
 import numbers
+import re
 import reprlib
 import unicodedata
 from collections import Counter
@@ -16,8 +17,10 @@ from forkline.records import limits
 from forkline.records.layout import KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 DERIVED_FIELDS = ("estimate", "precision", "sample_count", "evidence")  # optional with `scores`
-FIELDS = frozenset(("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags"))
+FIELDS = ("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags")
+_FIELD_SET = frozenset(FIELDS)
 
+_LONG_MARK_RUN = re.compile(f"(?:M.){{{limits.MAX_COMBINING_MARKS + 1},}}")  # of general categories
 _METADATA_ENCODER = msgspec.json.Encoder(order="sorted")
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = _VALUE_FORMATTER.maxother = 100
@@ -82,7 +85,7 @@ def validate_field_names(fields: object) -> None:
     """Check that `fields` is a mapping with every required field and no unknown one."""
     if not isinstance(fields, dict | Mapping):
         raise InvalidRecordError(f"a record must be an object, got {format_value(fields)}")
-    if not FIELDS.issuperset(fields):
+    if not _FIELD_SET.issuperset(fields):
         raise build_unknown_field_error(next(key for key in fields if key not in FIELDS), FIELDS)
     check_distinct_names(fields, "{}")
     check_distinct_names(fields.get("evidence"), "evidence.{}")
@@ -149,13 +152,23 @@ def _validate_text(field: str, value: str) -> str:
         raise build_field_error(field, "valid Unicode without lone surrogates", value) from None
 
 
+def _normalize_text(field: str, text: str) -> str:
+    if unicodedata.is_normalized("NFC", text):
+        return text
+    # Normalization takes quadratic time in the length of a run of marks.
+    if run := _LONG_MARK_RUN.search("".join(map(unicodedata.category, text))):
+        unit = "consecutive combining marks and is not in Unicode form NFC"
+        check_limit(field, len(run[0]) // 2, limits.MAX_COMBINING_MARKS, unit)
+    return unicodedata.normalize("NFC", text)
+
+
 def validate_name(field: str, value: object) -> str:
     """Return a worker ID, a lineage element or an evidence ID, in Unicode form NFC."""
     if not isinstance(value, str) or not value:
         raise build_field_error(field, "a non-empty string", value)
     check_limit(field, len(value), limits.MAX_ID_LENGTH, "characters")
     # The same file name is composed on Linux and decomposed on macOS. NFC can be longer.
-    name = unicodedata.normalize("NFC", _validate_text(field, value))
+    name = _normalize_text(field, _validate_text(field, value))
     check_limit(field, len(name), limits.MAX_ID_LENGTH, "characters")
     return name
 
@@ -167,14 +180,21 @@ def validate_tag_value(field: str, value: object) -> str:
     return validate_name(field, value) if value else ""
 
 
-def validate_names(field: str, values: Iterable[object]) -> list[str]:
+def are_plain_names(values: Collection[Any]) -> bool:
+    """Return whether all `values` are ASCII strings that `validate_name` returns unchanged."""
+    return (
+        set(map(type, values)) == {str}
+        and all(values)
+        and max(map(len, values)) <= limits.MAX_ID_LENGTH
+        and "".join(values).isascii()
+    )
+
+
+def validate_names(field: str, values: Collection[Any]) -> list[str]:
     """Return the elements of the list `field`, each checked by `validate_name`."""
-    return [
-        value
-        if type(value) is str and 0 < len(value) <= limits.MAX_ID_LENGTH and value.isascii()
-        else validate_name(f"{field}[{index}]", value)
-        for index, value in enumerate(values)
-    ]
+    if are_plain_names(values):
+        return list(values)
+    return [validate_name(f"{field}[{index}]", value) for index, value in enumerate(values)]
 
 
 def validate_path(lineage: object, worker_id: object) -> list[str]:
