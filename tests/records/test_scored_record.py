@@ -170,10 +170,12 @@ def test_records_and_small_files_need_no_compiled_package(tmp_path):
     script = """
 import json, sys
 sys.modules.update(dict.fromkeys(["numpy", "numba", "zstandard", "xxhash"]))
+from forkline import Partial
 from forkline.records import files, ingest
 text = sys.stdin.buffer.read()
 records = list(files.parse_record_chunks([text]))
 assert ingest.encode_records(json.loads(text)) == ingest.encode_records(records) == records
+assert len(Partial.from_bytes(Partial.from_records(records).to_bytes())) == len(records)
 sys.stdout.buffer.write(b"".join(records))
 """
     text = json.dumps(make_scored_fields()).encode()

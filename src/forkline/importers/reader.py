@@ -20,6 +20,8 @@ from forkline.importers.lm_eval_results import find_task_results
 from forkline.importers.score_table import import_table
 from forkline.importers.table_cells import PARQUET_MAGIC, read_parquet_table, read_text_table
 from forkline.importers.table_columns import count_known_columns
+from forkline.records import files
+from forkline.records.layout import ARCHIVE_MAGIC
 from forkline.records.partial_format import PARTIAL_MAGIC
 from forkline.records.validation import FIELDS, prefix_error
 
@@ -70,8 +72,6 @@ def _is_text_table(head: bytes, path: Path | None) -> bool:
 def _read_text(
     chunks: Iterator[bytes], path: Path | None, options: ImportOptions
 ) -> list[ImportedLog] | Iterator[bytes]:
-    from forkline.records import files
-
     head = next(chunks, b"")
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
@@ -94,9 +94,6 @@ def _read_text(
 def _read_stream(
     file: BinaryIO, path: Path | None, options: ImportOptions
 ) -> list[ImportedLog] | Iterator[bytes]:
-    from forkline.records import files  # loads Numba
-    from forkline.records.archive_format import ARCHIVE_MAGIC
-
     head = file.read(files.CHUNK_SIZE)
     if is_compressed := head.startswith(_GZIP_MAGIC):
         if file.seekable():
@@ -120,8 +117,6 @@ def _read_stream(
 
 
 def _defer_parsing(chunks: Iterator[bytes]) -> Iterator[bytes]:
-    from forkline.records import files
-
     yield from files.parse_record_chunks(chunks)
 
 

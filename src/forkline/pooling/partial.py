@@ -1,16 +1,19 @@
-"""Mergeable partial results."""
+"""Mergeable partial results. Only `result` and `explain` need NumPy and Numba."""
 
 from collections.abc import Iterable, Iterator
 from itertools import chain
-from typing import Self, Unpack
+from typing import TYPE_CHECKING, Self, Unpack
 
-from forkline.pooling.pool import ScoreArguments, encode_records, explain, pool
+import forkline
 from forkline.records import Record
 from forkline.records.encoding import Buffer, deduplicate_records
-from forkline.records.ingest import RecordLike, decode_partial
+from forkline.records.ingest import RecordLike, decode_partial, iterate_encoded_records
 from forkline.records.partial_format import encode_partial
 from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE
+
+if TYPE_CHECKING:
+    from forkline.pooling.pool import ScoreArguments
 
 
 class Partial:
@@ -28,7 +31,7 @@ class Partial:
     @classmethod
     def from_records(cls, records: Iterable[RecordLike]) -> Self:
         """Build a Partial from Records or their JSON form. Raises `InvalidRecordError`."""
-        return cls.from_stored(encode_records(records))
+        return cls.from_stored(iterate_encoded_records(records))
 
     @classmethod
     def from_stored(cls, stored_records: Iterable[bytes]) -> Self:
@@ -57,19 +60,19 @@ class Partial:
         self,
         confidence: float = DEFAULT_CONFIDENCE,
         fixed_kinds: Iterable[str] = (),
-        **arguments: Unpack[ScoreArguments],
+        **arguments: Unpack["ScoreArguments"],
     ) -> Result:
         """Return what `forkline.pool` returns for these records."""
-        return pool(self, confidence, fixed_kinds, **arguments)
+        return forkline.pool(self, confidence, fixed_kinds, **arguments)
 
     def explain(
         self,
         confidence: float = DEFAULT_CONFIDENCE,
         fixed_kinds: Iterable[str] = (),
-        **arguments: Unpack[ScoreArguments],
+        **arguments: Unpack["ScoreArguments"],
     ) -> Explanation:
         """Return what `forkline.explain` returns for these records."""
-        return explain(self, confidence, fixed_kinds, **arguments)
+        return forkline.explain(self, confidence, fixed_kinds, **arguments)
 
     def __iter__(self) -> Iterator[Record]:
         """Yield the records in record ID order, so that `submit_many` accepts a Partial."""

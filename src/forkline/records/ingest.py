@@ -45,7 +45,9 @@ def parse_body(body: bytes) -> list[bytes]:
     """
     # Most requests hold one valid record, and need no parser state.
     if len(body) <= _SLICE_SIZE and body[:1] == b"{":
-        parsed: tuple[list[bytes], int] = _load_shortcuts().parse_ordinary_records(body, 0, is_in_array=False)
+        parsed: tuple[list[bytes], int] = _load_shortcuts().parse_ordinary_records(
+            body, 0, is_in_array=False
+        )
         records, end = parsed
         if records and not body[end:].strip(b" \t\r\n"):
             return records

@@ -54,7 +54,9 @@ def _translate(function: Any, is_inlined: bool, argument_types: tuple[Any, ...])
     contexts = cpu_target.typing_context, cpu_target.target_context
     library_type: Any = _UnoptimizedLibrary
     library = library_type(contexts[1].codegen(), function.__name__)
-    return _core.compiler.compile_extra(*contexts, function, argument_types, None, flags, {}, library)
+    return _core.compiler.compile_extra(
+        *contexts, function, argument_types, None, flags, {}, library
+    )
 
 
 def _register(function: Function, is_inlined: bool) -> Function:

@@ -42,7 +42,9 @@ def _hash_with_hashlib(message: int, size: int, digest: int) -> None:
     ctypes.memmove(digest, hashlib.sha256(ctypes.string_at(message, size)).digest(), 32)
 
 
-hash_with_hashlib = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)(_hash_with_hashlib)
+hash_with_hashlib = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)(
+    _hash_with_hashlib
+)
 # Cached machine code refers to the function by name, because its address differs in each process.
 _function = getattr(ctypes.CDLL(getattr(_hashlib, "__file__", None)), "SHA256", hash_with_hashlib)
 binding.add_symbol(_SYMBOL, ctypes.cast(_function, ctypes.c_void_p).value)

@@ -11,13 +11,13 @@ from typing import Any
 import numpy as np
 
 from forkline.records.compiled.json_tokens import DECLINED, peek_byte, write_literal
-from forkline.records.intrinsics import to_int
 from forkline.records.intrinsics import (
     Bytes,
     count_leading_zeros,
     load_word,
     multiply_high,
     store_byte,
+    to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 

@@ -6,8 +6,14 @@ DECLINED it returns that, so a caller can read a sequence and check only the las
 
 import numpy as np
 
-from forkline.records.intrinsics import to_int
-from forkline.records.intrinsics import Bytes, copy_key, find_special_byte, load_byte, store_byte
+from forkline.records.intrinsics import (
+    Bytes,
+    copy_key,
+    find_special_byte,
+    load_byte,
+    store_byte,
+    to_int,
+)
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 
 DECLINED = -1

@@ -7,8 +7,6 @@ other way is declined, or rendered as text that does not convert back to it.
 
 from typing import Any
 
-import numpy as np
-
 from forkline.records import limits
 from forkline.records.compiled.id_entries import add_entry, sort_entries
 from forkline.records.compiled.json_numbers import write_digits
@@ -37,7 +35,6 @@ from forkline.records.compiled.workspace import (
     reset_workspace,
 )
 from forkline.records.identifiers import SHA256_HEX_LENGTH
-from forkline.records.intrinsics import to_int
 from forkline.records.intrinsics import (
     Bytes,
     are_keys_equal,
@@ -54,6 +51,7 @@ from forkline.records.intrinsics import (
     load_uint32,
     load_word,
     store_byte,
+    to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import (

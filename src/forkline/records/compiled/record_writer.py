@@ -35,7 +35,6 @@ from forkline.records.compiled.workspace import (
     TAGS_START,
     Workspace,
 )
-from forkline.records.intrinsics import to_int
 from forkline.records.intrinsics import (
     Bytes,
     cast_to_array,
@@ -48,6 +47,7 @@ from forkline.records.intrinsics import (
     store_uint16,
     store_uint32,
     store_word,
+    to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import (

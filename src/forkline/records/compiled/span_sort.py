@@ -10,8 +10,7 @@ from typing import Any
 import numpy as np
 
 from forkline.records.compiled.workspace import INDEX_BITS, OFFSET, SIZE, Workspace
-from forkline.records.intrinsics import to_int
-from forkline.records.intrinsics import Bytes, count_leading_zeros, load_word, swap_bytes
+from forkline.records.intrinsics import Bytes, count_leading_zeros, load_word, swap_bytes, to_int
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 
 _INDEX_MASK = 2**INDEX_BITS - 1
