@@ -4,7 +4,6 @@ from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import TYPE_CHECKING, Self, Unpack
 
-import forkline
 from forkline.records import Record
 from forkline.records.encoding import Buffer, deduplicate_records
 from forkline.records.ingest import RecordLike, decode_partial, iterate_encoded_records
@@ -63,7 +62,9 @@ class Partial:
         **arguments: Unpack["ScoreArguments"],
     ) -> Result:
         """Return what `forkline.pool` returns for these records."""
-        return forkline.pool(self, confidence, fixed_kinds, **arguments)
+        from forkline.pooling.pool import pool
+
+        return pool(self, confidence, fixed_kinds, **arguments)
 
     def explain(
         self,
@@ -72,7 +73,9 @@ class Partial:
         **arguments: Unpack["ScoreArguments"],
     ) -> Explanation:
         """Return what `forkline.explain` returns for these records."""
-        return forkline.explain(self, confidence, fixed_kinds, **arguments)
+        from forkline.pooling.pool import explain
+
+        return explain(self, confidence, fixed_kinds, **arguments)
 
     def __iter__(self) -> Iterator[Record]:
         """Yield the records in record ID order, so that `submit_many` accepts a Partial."""

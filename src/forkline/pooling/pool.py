@@ -6,14 +6,13 @@ from typing import Any, Protocol, TypedDict, TypeVar, Unpack
 import msgspec
 
 from forkline.documents import build_pooling_options
-from forkline.errors import InvalidRecordError
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, merge_answers
 from forkline.pooling.record_chunk import CHUNK_BYTES
 from forkline.pooling.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
-from forkline.records import Record, ingest
+from forkline.records import ingest
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
 from forkline.records.score_policy import ScorePolicy
@@ -147,10 +146,6 @@ def run_rounds(rounds: Rounds[T], snapshots: Sequence[QuerySource]) -> T:
 
 def encode_records(records: Iterable[RecordLike]) -> Iterable[bytes]:
     """Return the stored form of each record. An error names the index of the record."""
-    if isinstance(records, Record | Mapping | str | bytes) or not isinstance(records, Iterable):
-        raise InvalidRecordError(
-            f"records must be an iterable of records, got {type(records).__name__}"
-        )
     return ingest.iterate_encoded_records(records)
 
 

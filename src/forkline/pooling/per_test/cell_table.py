@@ -24,7 +24,7 @@ from forkline.pooling.per_test.score_queries import (
     Grouping,
 )
 from forkline.pooling.per_test.tag_table import TagTable
-from forkline.records.message_pack import read_string
+from forkline.records.message_pack import locate_string
 
 Cells: TypeAlias = tuple[Array, Array, Array]  # see score_kernels.py
 
@@ -115,7 +115,7 @@ class SelectedScores:
         text_bytes, start = self.log.text_bytes, int(self.log.key_facts[key, NAME_START])
         if not start:
             return str(self.log.key_words[key].tobytes().hex())
-        start, end = read_string(text_bytes, start, len(text_bytes))
+        start, end = locate_string(text_bytes, start)
         return text_bytes[start:end].tobytes().decode()
 
     def rank_context(self, query: ContextQuery) -> Array:
