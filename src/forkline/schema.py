@@ -213,8 +213,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     open_run_count: int
     recovering_run_count: int
     blocked_run_count: int = 0  # those of the recovering runs that wait for another node or a disk
+    damaged_run_count: int = 0  # those of the blocked runs whose majority of disks is damaged
     missing_archive_count: int  # runs with sealed records that this node should hold and does not
-    has_checked_archives: bool = True  # false from a start until it has compared all runs
+    has_checked_archives: bool = True  # false until it has compared all runs with its disk
     pending_run_count: int = 0  # runs that it has yet to archive, copy, move or delete
     archive_count: int
     archive_bytes: int

@@ -55,8 +55,9 @@ def test_lost_majority_is_refused_until_the_loss_is_accepted(start_cluster: Star
         for node in cluster.nodes[:2]:
             node.kill()
             shutil.rmtree(node.data_directory)
-        for index in range(3):
-            cluster.restart_node(index, wait=False)
+    cluster.stop()
+    cluster.start()  # must return, so that the operator can act
+    with forkline.Client(cluster.urls) as client:
         wait_for_problem(client, "nodes node-0, node-1 are empty")
         refusal = send_request(cluster.nodes[2], "POST", "/v1/runs/run/seal")
         assert refusal.status_code == 503

@@ -344,6 +344,22 @@ def test_status_reports_archives_that_no_node_holds():
     run_script(steps)
 
 
+def test_archive_that_is_removed_under_a_running_node_is_reported_and_restored():
+    async def steps(script):
+        a, _, _ = script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        await asyncio.sleep(SETTLE_SECONDS)
+        downloads = script.block("ReadArchive")
+        [path] = [path for path in a.file_system.files if path.endswith(".archive")]
+        a.file_system.link({path: None})
+        await asyncio.sleep(2 * SETTLE_SECONDS)
+        [problem] = await read_problems(script)
+        assert f"{a.node_name} lacks the archives of 1 " in problem
+        script.unblock(downloads)
+
+    run_script(steps)
+
+
 def test_returning_volumes_rebuild_an_archive_that_only_their_copies_held():
     async def steps(script):
         replicas = script.list_replicas()
@@ -461,6 +477,31 @@ def test_old_processes_of_successive_replacements_do_not_form_a_quorum():
         assert await script.client.submit(a, [RECORD]) == "unavailable"
 
     check_race(steps, "count_superseded_epoch")
+
+
+def test_recovery_does_not_count_a_superseded_process_at_its_successors_address():
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        script.block("reply list", targets=[a])
+        script.disable_repair(a)
+        to_old_process = script.block("Survey", targets=[a])
+        successor = start_successor(script, a, EMPTY_VOLUME)
+        await asyncio.sleep(SETTLE_SECONDS)
+        script.disable_repair(c)
+        script.block("Append", targets=[c])
+        assert await script.client.submit(successor, [RECORD]) == "ok"
+        servers = script.cluster.network.servers
+        server, servers[successor.replica_name] = (
+            servers[successor.replica_name],
+            servers[a.replica_name],
+        )
+        script.unblock(to_old_process)
+        await empty_disks([b])
+        script.block("ListBatches", targets=[successor])
+        await script.client.get_result(c)
+        servers[successor.replica_name] = server
+
+    check_race(steps, "count_superseded_survey")
 
 
 def test_superseded_process_exits_and_its_restart_leaves_the_name_to_its_successor():

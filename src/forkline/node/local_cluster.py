@@ -225,7 +225,7 @@ class LocalCluster:
         for node in nodes:
             node.start(arguments)
         if wait:
-            wait_until_ready(nodes)
+            wait_until_ready(nodes, allows_damage=True)
         document = {
             "nodes": [node.describe() for node in self.nodes],
             "metadata_urls": self.metadata.urls,

@@ -2,6 +2,7 @@
 
 import functools
 import http.client
+import json
 import os
 import signal
 import ssl
@@ -109,6 +110,15 @@ class LocalProcess:
 
     def is_ready(self) -> bool:
         """Probe `ready_path` once."""
+        return self._probe()[0] == http.client.OK
+
+    def has_damaged_majority(self) -> bool:
+        """Whether this node cannot become ready until an operator acts."""
+        status, body = self._probe()
+        is_refusal = status == http.client.SERVICE_UNAVAILABLE
+        return is_refusal and bool(json.loads(body).get("damaged_run_count"))
+
+    def _probe(self) -> tuple[int | None, bytes]:
         address = urlsplit(self.url).netloc
         connection = (
             http.client.HTTPSConnection(
@@ -120,11 +130,12 @@ class LocalProcess:
         try:
             with closing(connection):
                 connection.request("GET", self.ready_path)
-                return connection.getresponse().status == 200
+                response = connection.getresponse()
+                return response.status, response.read()
         except ssl.SSLCertVerificationError as error:
             raise ConfigurationError(f"cannot verify {self.url}: {error}") from error
         except (OSError, http.client.HTTPException):
-            return False
+            return None, b""
 
     def attach_log_tail(self, error: Exception) -> Exception:
         """Return `error`, with each of the last lines of the output as a note."""
@@ -147,11 +158,14 @@ class LocalProcess:
         }
 
 
-def wait_until_ready(processes: list[LocalProcess]) -> None:
-    """Wait until all of `processes` serve; fail as soon as one exits."""
+def wait_until_ready(processes: list[LocalProcess], *, allows_damage: bool = False) -> None:
+    """Wait until all of `processes` serve; fail as soon as one exits.
+
+    With `allows_damage`, do not wait for a node that needs an operator, who needs the cluster up.
+    """
     deadline = time.monotonic() + READY_TIMEOUT_SECONDS
     for pending in processes:
-        while not pending.is_ready():
+        while not (pending.is_ready() or (allows_damage and pending.has_damaged_majority())):
             for process in processes:
                 if not process.is_running():
                     raise process.attach_log_tail(

@@ -31,6 +31,7 @@ from forkline.schema import ReplicaStatus
 POLL_INTERVAL_SECONDS = 0.5
 REPAIR_INTERVAL_SECONDS = 1.0
 RECOVERY_INTERVAL_SECONDS = 0.1
+ARCHIVE_CHECK_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 7 * 86_400.0
 MAX_JOB_COUNT = 256
 VERSIONS_PER_EPOCH = 2**40
@@ -82,6 +83,7 @@ class Reconciler:
             group.create_task(repeat_forever(self.poll_metadata, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._sweep, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._free_space, POLL_INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
 
     async def load_metadata(self) -> None:
@@ -132,6 +134,7 @@ class Reconciler:
             pending_run_count=len(self._unsettled),
             has_checked_archives=self._has_swept,
             blocked_run_count=len(replica.obstacles),
+            damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.obstacles.values()),
             archive_count=len(replica.archives.sizes),
             archive_bytes=sum(replica.archives.sizes.values()),
             log_bytes=sum(segment.size for segment in log.segments.values()),
@@ -223,24 +226,19 @@ class Reconciler:
             self._note_missing_archives(run, has_failed=False)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
-        """Count the run if this node holds a final stream neither as an archive nor in its log.
+        if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):
+            self._missing_archives.add(run.run_id)
 
-        An archived stream has no manifest, so its batches stand in only until a copy has failed.
-        """
-        replica, store = self._replica, self._replica.store
-        for stream in () if run.is_deleted else run.streams:
-            stream_id = stream.stream_id
-            if (
-                stream.is_final
-                and replica.name in stream.replicas
-                and not replica.archives.has_intact_archive(stream_id)
-                and (
-                    has_failed or stream_id not in store.streams
-                    if stream.manifest is None
-                    else store.find_missing(stream_id, stream.manifest)
-                )
-            ):
-                self._missing_archives.add(run.run_id)
+    def _lacks_records(self, stream: Stream, has_failed: bool) -> bool:
+        """Whether this node should hold a final stream, and has neither its archive nor batches."""
+        replica, stream_id = self._replica, stream.stream_id
+        is_expected = stream.is_final and replica.name in stream.replicas
+        if not is_expected or replica.archives.has_intact_archive(stream_id):
+            return False
+        if stream.manifest is not None:
+            return bool(replica.store.find_missing(stream_id, stream.manifest))
+        # Nothing shows that the batches are complete, so they count only until a copy has failed.
+        return has_failed or stream_id not in replica.store.streams
 
     def _start_settling(self, run_id: str) -> None:
         self._settle_jobs.start(run_id, functools.partial(self._settle_run, run_id))
@@ -283,7 +281,14 @@ class Reconciler:
                     await self._scrub_run(run)
                 self._mark_if_unsettled(run)
             del self._requested_sweeps[0]
-            self._has_swept = True
+            self._has_swept |= not self._requested_sweeps
+
+    async def _check_archives(self) -> None:
+        """Notice files that vanish under the running process. Only a sweep finds their runs."""
+        if paths := await self._replica.archives.check_next_files():
+            logger.error("%d archives were removed or resized, such as %s", len(paths), paths[0])
+            self._has_swept = False
+            self._request_sweep(_Sweep(is_scrub=False))
 
     async def _scrub_run(self, run: Run) -> None:
         for stream in () if run.is_deleted else run.streams:

@@ -80,10 +80,11 @@ class ClusterService:
         if not status.has_metadata_copy:
             raise UnavailableError("the node is still copying the metadata to its disk")
         if count := status.recovering_run_count:
-            message = f"the node is still recovering {count} runs"
             # The message is served without a token, so it names no run.
+            hint = "; see `forkline cluster status`" if status.blocked_run_count else ""
             raise UnavailableError(
-                message + "; see `forkline cluster status`" * bool(status.blocked_run_count)
+                f"the node is still recovering {count} runs{hint}",
+                damaged_run_count=status.damaged_run_count,
             )
 
     async def set_draining(self, name: str, is_draining: bool) -> None:
@@ -171,5 +172,5 @@ def _describe_problem(node: Node, status: NodeStatus) -> str | None:
             "copies them while a peer that holds them is up; its log names a run that none holds"
         )
     if not replica.has_checked_archives:
-        return f"node {node.name} has restarted and is still checking its archives"
+        return f"node {node.name} is still checking its archives"
     return None

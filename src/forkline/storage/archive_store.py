@@ -7,6 +7,7 @@ from forkline.errors import UnavailableError
 from forkline.storage.disk import Disk
 
 ARCHIVE_DIRECTORY = "archives"
+FILES_PER_CHECK = 50
 
 
 class ArchiveStore:
@@ -16,6 +17,7 @@ class ArchiveStore:
         self.disk = disk
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self._damaged_paths: set[str] = set()
+        self._unchecked_paths: list[str] = []
 
     async def load(self) -> None:
         files = await self.disk.run(functools.partial(self.disk.list_files, ARCHIVE_DIRECTORY))
@@ -45,6 +47,24 @@ class ArchiveStore:
         """Stop serving the archive. It may be the last copy, so it stays until it is replaced."""
         self._damaged_paths.add(self.get_path(stream_id))
 
+    async def check_next_files(self) -> list[str]:
+        """Mark and return those of the next few archives that were removed or resized."""
+        self._unchecked_paths = self._unchecked_paths or list(self.sizes)
+        sizes = {
+            path: self.sizes[path]
+            for path in self._unchecked_paths[-FILES_PER_CHECK:]
+            if path in self.sizes and path not in self._damaged_paths
+        }
+        del self._unchecked_paths[-FILES_PER_CHECK:]
+
+        def find_changed_paths() -> list[str]:
+            return [path for path, size in sizes.items() if self._find_size(path) != size]
+
+        changed_paths = await self.disk.run(find_changed_paths) if sizes else []
+        changed_paths = [path for path in changed_paths if self.sizes.get(path) == sizes[path]]
+        self._damaged_paths.update(changed_paths)
+        return changed_paths
+
     async def read(self, stream_id: str, offset: int, size: int) -> bytes:
         path = self.require_archive(stream_id)
         [data] = await self.disk.run(lambda: self.disk.read_ranges(path, [(offset, size)]))
@@ -69,3 +89,9 @@ class ArchiveStore:
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    def _find_size(self, path: str) -> int | None:
+        try:
+            return self.disk.get_size(path)
+        except FileNotFoundError:
+            return None
