@@ -44,6 +44,7 @@ _GAUGES = {
 _REPLICA_GAUGES = {
     "open_run_count": ("open_runs", "Open runs that this node stores."),
     "recovering_run_count": ("recovering_runs", "Runs that this node is catching up on."),
+    "blocked_run_count": ("blocked_runs", "Runs that wait for another node or a disk."),
     "missing_archive_count": ("missing_archives", "Archives that this node has yet to obtain."),
     "archive_count": ("archives", "Archives that this node stores."),
     "archive_bytes": ("archive_bytes", "Size of this node's archives."),
