@@ -155,7 +155,7 @@ def test_gate_refuses_missing_and_unrelated_tests(run_command, get_source):
 
 def test_gate_refuses_a_subset_of_records_without_scores(run_command, write_records):
     records = generate_records(40)
-    paths = write_records(records[:30], "a.jsonl"), write_records(records, "b.jsonl")
+    paths = write_records(records[:1], "a.jsonl"), write_records(records, "b.jsonl")
     assert "a.jsonl lacks" in run_command("compare", *paths, "--at-least", -1, exit_code=4).stderr
 
 
