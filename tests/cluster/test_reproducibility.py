@@ -6,12 +6,13 @@ import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 
 import forkline
 from forkline.client.batches import RequestBatch
 from forkline.node.local_cluster import LocalCluster
-from forkline.results import Result
+from forkline.results import SCORE_METHOD_VERSION, Result
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.workload import Workload
 from tests.cluster.helpers import get_statistics, wait_until
@@ -34,6 +35,22 @@ def seal_while_killing_reducer(
         return seal.result()
 
 
+def submit_shuffled(
+    client: forkline.Client,
+    run_id: str,
+    generator: RecordGenerator,
+    seed: int,
+    batch_size: int,
+    on_progress: Callable[[int], object] = lambda _: None,
+) -> None:
+    shuffled = np.random.default_rng(seed).permutation(generator.plan_executions())
+    chunks = (shuffled[i : i + batch_size] for i in range(0, len(shuffled), batch_size))
+    batches = (
+        RequestBatch(b"\n".join(generator.generate_lines(chunk)), len(chunk)) for chunk in chunks
+    )
+    client.submit_batches(run_id, batches, on_progress=on_progress)
+
+
 def test_full_run_ignores_order_batching_partitions_and_reducer_death(
     start_cluster: Callable[..., LocalCluster],
 ) -> None:
@@ -46,15 +63,35 @@ def test_full_run_ignores_order_batching_partitions_and_reducer_death(
     with forkline.Client(cluster.urls, timeout_seconds=120) as client:
         for seed, batch_size, partition_count in [(0, 37, 3), (1, 500, 7)]:
             run_id = f"run-{seed}"
-            shuffled = np.random.default_rng(seed).permutation(executions)
-            chunks = (shuffled[i : i + batch_size] for i in range(0, len(shuffled), batch_size))
             client.create_run(run_id, partition_count=partition_count)
-            client.submit_batches(
-                run_id,
-                (
-                    RequestBatch(b"\n".join(generator.generate_lines(chunk)), len(chunk))
-                    for chunk in chunks
-                ),
-            )
+            submit_shuffled(client, run_id, generator, seed, batch_size)
             sealed = seal_while_killing_reducer(cluster, client, run_id, node_index=seed)
             assert get_statistics(sealed) == get_statistics(expected)
+
+
+def test_scored_run_ignores_order_partitions_and_a_killed_node(
+    start_cluster: Callable[..., LocalCluster],
+) -> None:
+    """Set SCORED_WORKER_COUNT=40000 in the environment to run this at full size."""
+    worker_count = int(os.environ.get("SCORED_WORKER_COUNT", "3000"))
+    workload = Workload(
+        worker_count=worker_count, score_type="pass-fail", noise_fraction=0.2, tag_count=12
+    )
+    generator = RecordGenerator(workload)
+    options = {"cluster_by": "repo", "score_range": [0, 1]}
+    lines = generator.generate_lines(generator.plan_executions())
+    expected = forkline.pool(map(msgspec.json.decode, lines), **options)
+    assert (expected.method, expected.worker_count) == (SCORE_METHOD_VERSION, worker_count)
+    cluster = start_cluster()
+
+    def kill_node_halfway(acknowledged_count: int) -> None:
+        if acknowledged_count > worker_count // 2 and cluster.nodes[0].is_running():
+            cluster.kill_node(0)
+
+    with forkline.Client(cluster.urls, timeout_seconds=120) as client:
+        for seed, batch_size, partition_count in [(0, 37, None), (1, 100, 5)]:
+            run_id = f"run-{seed}"
+            client.create_run(run_id, partition_count=partition_count, **options)
+            submit_shuffled(client, run_id, generator, seed, batch_size, kill_node_halfway)
+            assert not cluster.nodes[0].is_running()
+            assert get_statistics(client.seal(run_id)) == get_statistics(expected)
