@@ -1,10 +1,11 @@
 """Measurements behind journal/client-flow-control.md: a default AsyncClient at a fixed rate.
 
-Usage: python -m experiments.client_transport.faults gray|overload|outage
+Usage: python -m experiments.client_transport.faults gray|overload|outage [ABLATION]
 
 gray: latency while one of three nodes is paused, unreachable, slow, or answers only probes.
 overload: goodput and requests on the wire when stub nodes refuse two thirds of the offered load.
 outage: connections, and the time to catch up, after all nodes were killed.
+ABLATION: no-hedge-budget hedges only by probes and after 1 s; fixed-window ignores failures.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ import time
 import numpy as np
 
 from forkline import AsyncClient, ForklineError
+from forkline.client import flow_control
 from forkline.node.local_cluster import LocalCluster
 
 RECORD = {
@@ -157,6 +159,10 @@ async def measure_outage(cluster):
 
 
 async def main():
+    if "no-hedge-budget" in sys.argv:
+        flow_control.HedgeBudget.take_hedge = lambda self: False
+    if "fixed-window" in sys.argv:
+        flow_control.CongestionWindow.record_failure = lambda *arguments: None
     measure = {
         "gray": measure_gray_failures,
         "overload": measure_overload,

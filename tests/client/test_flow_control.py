@@ -147,7 +147,7 @@ def test_hedges_are_bounded_unless_they_overtake():
 
 def test_window_loses_no_slot_to_a_cancelled_waiter():
     async def scenario():
-        window, latest_start = CongestionWindow(1), time.monotonic() + 3600
+        window, latest_start = CongestionWindow(1, 1.0), time.monotonic() + 3600
         await window.acquire(latest_start)
         waiters = [asyncio.create_task(window.acquire(latest_start)) for _ in range(3)]
         await asyncio.sleep(0)

@@ -13,6 +13,10 @@ from forkline.errors import ForklineError, OverloadedError, UnavailableError, Un
 
 MAX_ATTEMPTS_IN_FLIGHT = 3  # of one request: five replicas tolerate two silent nodes
 MAX_NODES_PER_ROUND = 5
+MAX_BACKOFF_SECONDS = 2.0
+# Between the trials of a paused window. A client has one for the cluster, but one for each run.
+MAX_CLUSTER_PAUSE_SECONDS = 0.25
+MAX_RUN_PAUSE_SECONDS = 1.0
 # A node that answers probes is hedged after this long even if the budget is spent.
 HEDGE_DELAY_SECONDS = 1.0
 LONG_HEDGE_DELAY_SECONDS = 10.0
@@ -36,7 +40,10 @@ class ClientSession:
         self.nodes = NodeSelector(urls, self.pool)
         self.small_body_hedges, self.large_body_hedges = HedgeBudget(), HedgeBudget()
         self._sizes = {False: options.max_concurrency, True: options.max_concurrency // 4}
-        self._cluster_windows = {key: CongestionWindow(size) for key, size in self._sizes.items()}
+        self._cluster_windows = {
+            key: CongestionWindow(size, MAX_CLUSTER_PAUSE_SECONDS)
+            for key, size in self._sizes.items()
+        }
         self._run_windows: dict[tuple[str | None, bool], CongestionWindow] = {}
 
     async def close(self) -> None:
@@ -55,7 +62,7 @@ class ClientSession:
         """
         key = (request.run_id, request.is_long)
         if (window := self._run_windows.get(key)) is None:
-            window = CongestionWindow(self._sizes[request.is_long] * 3 // 4)
+            window = CongestionWindow(self._sizes[request.is_long] * 3 // 4, MAX_RUN_PAUSE_SECONDS)
             self._run_windows[key] = window
         window.user_count += 1
         try:
@@ -268,7 +275,7 @@ class _Delivery:
 
     def _draw_backoff_seconds(self) -> float:
         min_seconds = self._round_failure.retry_after_seconds if self._round_failure else 0.0
-        return draw_backoff_seconds(self._round_count, min_seconds)
+        return draw_backoff_seconds(self._round_count, min_seconds, MAX_BACKOFF_SECONDS)
 
     def _has_exceeded_connect_timeout(self) -> bool:
         timeout_seconds = self._options.connect_timeout_seconds

@@ -9,7 +9,6 @@ from collections import deque
 from forkline.errors import ForklineError
 
 INITIAL_BACKOFF_SECONDS = 0.05
-MAX_BACKOFF_SECONDS = 1.0
 SLOTS_PER_SUCCESS = 0.25  # above 0.5, a window would settle where the cluster refuses a part of it
 
 HEDGE_LATENCY_MULTIPLE = 4
@@ -21,9 +20,11 @@ MAX_HEDGE_BURST = 32.0
 _jitter = random.SystemRandom()
 
 
-def draw_backoff_seconds(failure_count: int, min_seconds: float = 0.0) -> float:
+def draw_backoff_seconds(
+    failure_count: int, min_seconds: float, max_jitter_seconds: float
+) -> float:
     """Return `min_seconds` plus a jittered time that doubles with each consecutive failure."""
-    limit = min(INITIAL_BACKOFF_SECONDS * 2 ** min(failure_count - 1, 16), MAX_BACKOFF_SECONDS)
+    limit = min(INITIAL_BACKOFF_SECONDS * 2 ** min(failure_count - 1, 16), max_jitter_seconds)
     return min_seconds + _jitter.uniform(0, limit + min_seconds)
 
 
@@ -35,13 +36,14 @@ class CongestionWindow:
     grow the size by a quarter with each round trip.
     """
 
-    def __init__(self, max_size: int) -> None:
+    def __init__(self, max_size: int, max_pause_seconds: float) -> None:
         self.user_count = 0  # calls that refer to this window, maintained by its owner
         self.last_error: ForklineError | None = None  # None after a success
         self._max_size = self._size = max(1.0, max_size)
         self._halved_at = -math.inf
         self._holder_count = 0
         self._waiters: deque[tuple[asyncio.Future[None], float]] = deque()
+        self._max_pause_seconds = max_pause_seconds
         self._pause_count = 0
         self._pause: asyncio.TimerHandle | None = None
 
@@ -78,7 +80,9 @@ class CongestionWindow:
             self._size, self._halved_at = self._size / 2, time.monotonic()
         elif self._pause is None:
             self._pause_count += 1
-            seconds = draw_backoff_seconds(self._pause_count, min_pause_seconds)
+            seconds = draw_backoff_seconds(
+                self._pause_count, min_pause_seconds, self._max_pause_seconds
+            )
             self._pause = asyncio.get_running_loop().call_later(seconds, self._resume)
 
     def _resume(self) -> None:
