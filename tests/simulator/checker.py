@@ -17,6 +17,8 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
+from forkline.metadata.store import Entry
+from forkline.records.layout import RECORD_ID_SIZE
 from tests.simulator.reducers import Document, count_records, list_record_ids
 
 STREAM_STATES = ("open", "fenced", "closed", "archived")
@@ -44,6 +46,7 @@ class Knowledge:
     is_created: bool = False
     is_sealed: bool = False
     is_deleted: bool = False
+    is_pinned: bool = False
     records: frozenset[bytes] = frozenset()  # acknowledged, or returned by a read
     late_records: frozenset[bytes] = frozenset()
 
@@ -61,12 +64,30 @@ class RunChecker:
     stored: Run | None = None  # the current value in the metadata store
     sealed_result: bytes | None = None
     sealed_records: frozenset[bytes] = frozenset()
+    first_seal: Run | None = None
+    is_result_published: bool = False
+    has_tombstone: bool = False  # in any history of the store
+    # Once the store has been replaced, it can hold values that no client may be told. These are
+    # the seals that it has held, by result, of which a client may be told one.
+    committed_seals: dict[bytes, Run] | None = None
 
     def learn(self, **changes: object) -> None:
         self.known = Knowledge(**{**vars(self.known), **changes})
 
+    def handle_store_replacement(self, run: Run | None) -> None:
+        if self.committed_seals is None:
+            self.committed_seals = {self.sealed_result: self.first_seal} if self.first_seal else {}
+        self.stored = run
+        if not self.is_result_published:
+            self.sealed_result, self.sealed_records = None, frozenset()
+
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
+        self.has_tombstone |= run.is_deleted
+        require(self.may_be_deleted or not run.is_deleted, "the run was deleted without a request")
+        if self.committed_seals is not None:
+            self.committed_seals |= {run.result: run} if run.result else {}
+            return
         if previous is not None:
             require(run.is_deleted or not previous.is_deleted, "a deleted run came back")
             require(len(run.streams) >= len(previous.streams), "a stream disappeared")
@@ -79,11 +100,12 @@ class RunChecker:
                     name = "forfeited" if new is run.streams[0] else "forfeited_late"
                     setattr(self, name, frozenset(self.submitted))
         if run.is_deleted:
-            require(self.may_be_deleted, "the run was deleted without a request")
-        elif self.sealed_result is not None:
+            return
+        if self.sealed_result is not None:
             require(run.result == self.sealed_result, "the sealed result changed")
         elif run.result is not None:
             self._check_seal(run, run.result)
+            self.first_seal = run
 
     def check_acknowledged(self, records: Collection[bytes]) -> None:
         if self.sealed_result is not None:
@@ -92,6 +114,11 @@ class RunChecker:
         self.learn(records=self.known.records.union(records))
 
     def check_late_verdict(self, records: Collection[bytes], late_record_ids: list[str]) -> None:
+        if self.sealed_result is None and self.committed_seals:  # checked once a result is told
+            late_records = {r for r in records if r[:RECORD_ID_SIZE].hex() in late_record_ids}
+            self.check_acknowledged(set(records) - late_records)
+            self.learn(is_sealed=True, late_records=self.known.late_records | late_records)
+            return
         require(self.sealed_result is not None, "409 run_sealed before the seal")
         late_records = set(records) - self.sealed_records
         expected_ids = [record_id.hex() for record_id in list_record_ids(late_records)]
@@ -114,6 +141,8 @@ class RunChecker:
 
     def check_document(self, before: Knowledge, encoded: bytes) -> Document:
         document = msgspec.json.decode(encoded, type=Document)
+        if document.state == "sealed":
+            self._publish_result(encoded)
         self.check_records(before, document.records)
         self._check_loss_notice(before.records, document)
         if document.record_ids is not None:
@@ -144,7 +173,7 @@ class RunChecker:
         if isinstance(error, RunNotFoundError):
             require(not before.is_created, "404 for a created run")
         elif isinstance(error, RunDeletedError):
-            require(self.stored and self.stored.is_deleted, "410 for a run that is not deleted")
+            require(self.has_tombstone, "410 for a run that is not deleted")
             self.learn(is_deleted=True)
         elif isinstance(error, RunIncompleteError):
             kept = before.records - self.forfeited
@@ -158,6 +187,14 @@ class RunChecker:
     def is_due_for_seal(self) -> bool:
         is_unsealed = self.stored.state in ("open", "sealing")
         return is_unsealed and self.is_complete(self.known.records - self.forfeited)
+
+    def _publish_result(self, encoded: bytes) -> None:
+        for result, run in (self.committed_seals or {}).items():
+            if self.sealed_result is None and encoded.startswith(result.removesuffix(b"}")):
+                self._check_seal(run, result)
+                is_disjoint = self.sealed_records.isdisjoint(self.known.late_records)
+                require(is_disjoint, "the seal holds records that were reported as late")
+        self.is_result_published = True
 
     def _check_loss_notice(self, expected: frozenset[bytes], document: Document) -> None:
         if document.lost_disks:
@@ -182,6 +219,12 @@ class RunChecker:
 class Checker:
     def __init__(self) -> None:
         self.runs: defaultdict[str, RunChecker] = defaultdict(RunChecker)
+
+    def handle_store_replacement(self, entries: Mapping[str, Entry]) -> None:
+        self.runs.default_factory = lambda: RunChecker(committed_seals={})
+        for run_id, checker in self.runs.items():
+            entry = entries.get(RUNS_PREFIX + run_id)
+            checker.handle_store_replacement(entry and decode_value(entry.value, Run))
 
     def check_metadata_writes(self, writes: Mapping[str, bytes | None]) -> None:
         for key, value in writes.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, RunSealedError
@@ -42,6 +43,7 @@ class RunClient:
             info = await runs.get_run(self.run_id)
             self.checker.check_not_deleted(before)
             require(info.state == "sealed" or not before.is_sealed, "a sealed run was reopened")
+            require(info.is_pinned or not before.is_pinned, "a pin was lost")
 
         return self._start_request(machine, get_run)
 
@@ -74,8 +76,8 @@ class RunClient:
         async def seal(runs: RunService, before: Knowledge) -> None:
             self.checker.may_be_incomplete |= allow_incomplete
             result = await runs.seal(self.run_id, allow_incomplete)
-            require(result == self.checker.sealed_result, "the seal returned another result")
             self.checker.check_document(before, result)
+            require(result == self.checker.sealed_result, "the seal returned another result")
 
         return self._start_request(machine, seal)
 
@@ -87,6 +89,14 @@ class RunClient:
             check(before, split_records(b"".join(pages)))
 
         return self._start_request(machine, export_records, "late" * late)
+
+    def pin_run(self, machine: Machine) -> asyncio.Future[str]:
+        async def pin_run(runs: RunService, before: Knowledge) -> None:
+            await runs.set_pinned(self.run_id, True)
+            self.checker.check_not_deleted(before)
+            self.checker.learn(is_pinned=True)
+
+        return self._start_request(machine, pin_run)
 
     def delete_run(self, machine: Machine) -> asyncio.Future[str]:
         async def delete_run(runs: RunService, before: Knowledge) -> None:
@@ -117,6 +127,9 @@ class RunClient:
 
         async def run_request() -> str:
             before = self.checker.known
+            if cluster.has_old_process():
+                # It and a lagging peer are a majority, which can have missed these in an outage.
+                before = dataclasses.replace(before, is_deleted=False, is_pinned=False)
             try:
                 await operation(ingress.runs, before)
             except RunSealedError as error:

@@ -37,6 +37,7 @@ from tests.simulator.metadata import (
     MetadataServer,
     SimulatedStore,
     SimulatedTable,
+    StoreImage,
 )
 from tests.simulator.network import Network, Server, SimulatedTransport
 from tests.simulator.reducers import SimulatedReducer
@@ -53,6 +54,7 @@ class ClusterOptions:
     segment_bytes: int = 16_384
     request_timeout_seconds: float = 1.0
     max_reducer_delay_seconds: float = 0.1
+    retention_seconds: float = 30 * 86_400.0
 
 
 @dataclass
@@ -103,6 +105,16 @@ class Cluster:
         machine.file_system.mount_volume(volume)
         self.nodes[machine.node_name] = machine
         machine.start()
+
+    def replace_store(self, image: StoreImage) -> None:
+        """Give the metadata store other data, as a restore does."""
+        self.record_event("store_replaced" if image.entries else "store_emptied")
+        self.metadata.load_image(image)
+        self.checker.handle_store_replacement(image.entries)
+
+    def has_old_process(self) -> bool:
+        """Whether the replica of a replaced machine still runs."""
+        return any(m.replica_loop and self.nodes.get(m.node_name) is not m for m in self.machines)
 
     def notify(self, event: str, process_name: str) -> None:
         if trigger := self.triggers.pop(event, None):
@@ -155,19 +167,20 @@ class Machine:
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
+        self.clock_offset_seconds = cluster.rng.uniform(-0.2, 0.2)
         self._cluster = cluster
         self._stop = asyncio.Event()
-        self._clock_skew_seconds = cluster.rng.uniform(-0.2, 0.2)
         addresses = {REPLICA_ROLE: (self.replica_name, 0)}
         addresses |= dict.fromkeys(REDUCER_ROLES, (self.reducer_name, 0))
         self._node = Node(
             name=node_name, url=host, addresses=addresses, protocol_version=WIRE_VERSION
         )
-        self._settings = NodeSettings(
+        self.settings = NodeSettings(
             name=node_name,
             data_directory=host,
             metadata_urls=(),
             replication_factor=cluster.options.replication_factor,
+            retention_seconds=cluster.options.retention_seconds,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
             request_timeout_seconds=cluster.options.request_timeout_seconds,
             reduce_timeout_seconds=4 * cluster.options.request_timeout_seconds,
@@ -291,13 +304,13 @@ class Machine:
         namespace = format_peer_namespace(CLUSTER_ID, registry.generation)
         directory = NodeDirectory(registry)
         context = NodeContext(
-            self._settings,
+            self.settings,
             CLUSTER_ID,
             registry,
             directory,
             SimulatedTransport(cluster.network, loop, directory, namespace, self._node),
             cluster.rng,
-            lambda: UNIX_TIME_AT_START + cluster.scheduler.now + self._clock_skew_seconds,
+            lambda: UNIX_TIME_AT_START + cluster.scheduler.now + self.clock_offset_seconds,
         )
         disk = SimulatedDisk(
             self.file_system, loop, cluster.controller, cluster.rng, self._handle_disk_event

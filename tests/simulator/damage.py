@@ -25,6 +25,7 @@ class DamageBudget:
 
     def __init__(self, cluster: Cluster) -> None:
         self.allows_majority = False
+        self.is_cumulative = False  # a recovered store can have forgotten a repair
         self._cluster = cluster
         # By node name: the flipped files. Such a node stays damaged until it has replaced them.
         self._damaged_nodes: dict[str, list[tuple[str, File]]] = {}
@@ -62,7 +63,7 @@ class DamageBudget:
 
     def _is_repaired(self, node_name: str) -> bool:
         machine = self._cluster.nodes.get(node_name)
-        if machine is None or not machine.is_settled():
+        if self.is_cumulative or machine is None or not machine.is_settled():
             return False
         if any(_has_lost_copy(self._cluster, node_name, s) for s in self._list_streams(node_name)):
             return False  # the replica has yet to hear of a stream that names an old epoch

@@ -27,8 +27,8 @@ class FaultInjector:
         self._workload = workload
         self._rng = cluster.rng
         self._controller = cluster.controller
-        self._budget = DamageBudget(cluster)
-        self._budget.allows_majority = self._rng.random() < 0.4
+        self.budget = DamageBudget(cluster)
+        self.budget.allows_majority = self._rng.random() < 0.4
         self._is_active = True
         self._label_numbers = itertools.count()
         self._reversals: list[Callable[[], None]] = []  # each brings back a volume or a machine
@@ -55,7 +55,7 @@ class FaultInjector:
 
     def take_snapshot(self, machine: Machine) -> None:
         """Remember a state to which `roll_back_disk` may return."""
-        if not self._budget.may_hide_damage(machine):
+        if not self.budget.may_hide_damage(machine):
             self._snapshots.setdefault(machine.host, []).append(machine.file_system.take_snapshot())
 
     def kill_process(self, machine: Machine) -> None:
@@ -117,7 +117,7 @@ class FaultInjector:
     def remove_segment(self, machine: Machine) -> None:
         files = machine.file_system.take_snapshot()
         paths = [path for path in files if path.endswith(".segment")]
-        if paths and not self._budget.may_hide_damage(machine):
+        if paths and not self.budget.may_hide_damage(machine):
             del files[self._rng.choice(paths)]
             self._restore_disk(machine, files)
 
@@ -129,7 +129,7 @@ class FaultInjector:
     def flip_bit(self, machine: Machine) -> None:
         files = machine.file_system.files
         paths = [path for path, file in files.items() if "/" in path and file.durable]
-        if paths and self._budget.try_damage(machine, path := self._rng.choice(paths)):
+        if paths and self.budget.try_damage(machine, path := self._rng.choice(paths)):
             self._cluster.record_event("flipped " + path.rpartition(".")[2][:7], path)
             machine.may_be_corrupt = True
             machine.file_system.flip_bit(path)
@@ -140,7 +140,7 @@ class FaultInjector:
 
     def clone_machine(self, machine: Machine) -> None:
         """Like `replace_machine`, on a copy of the files or of the block device."""
-        if not self._budget.may_hide_damage(machine):
+        if not self.budget.may_hide_damage(machine):
             file_system = machine.file_system
             inode = self._rng.choice((None, file_system.inode))
             volume = self._create_volume(file_system.take_snapshot(), inode)
@@ -175,7 +175,7 @@ class FaultInjector:
     def remove_node(self, machine: Machine) -> None:
         """Destroy a machine permanently. The operator repeats the removal after the faults end."""
         has_spare = len(self._cluster.nodes) > self._cluster.options.replication_factor
-        if has_spare and self._budget.try_damage(machine):
+        if has_spare and self.budget.try_damage(machine):
             self._cluster.record_event("destroyed", machine.host)
             machine.lose_power()
             machine.file_system.restore_snapshot({})
@@ -224,9 +224,9 @@ class FaultInjector:
         self._swap_volume(machine, self._create_volume(snapshot, inode), event)
 
     def _swap_volume(self, machine: Machine, volume: Volume, event: str) -> None:
-        is_reversible = not self._budget.may_hide_damage(machine)
+        is_reversible = not self.budget.may_hide_damage(machine)
         is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
-        if not self._budget.try_damage(machine, is_provable=is_provable):
+        if not self.budget.try_damage(machine, is_provable=is_provable):
             return
         self._cluster.record_event(event, machine.host)
         self._rng.choice((machine.lose_power, machine.kill_node))()
@@ -238,8 +238,8 @@ class FaultInjector:
         machine.file_system.mount_volume(volume)
 
     def _start_successor(self, machine: Machine, volume: Volume, *, is_provable: bool) -> None:
-        is_reversible = not self._budget.may_hide_damage(machine)
-        if not self._budget.try_damage(machine, is_provable=is_provable):
+        is_reversible = not self.budget.may_hide_damage(machine)
+        if not self.budget.try_damage(machine, is_provable=is_provable):
             return
         self._cluster.record_event("cloned" if volume.files else "replaced", machine.host)
         if not machine.kernel.commit_memory.get_epoch():  # it could take the name back, once
@@ -258,7 +258,7 @@ class FaultInjector:
         current = self._cluster.nodes.get(machine.node_name)
         volume = machine.file_system.export_volume()
         is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
-        if current and self._budget.try_damage(current, is_provable=is_provable):
+        if current and self.budget.try_damage(current, is_provable=is_provable):
             self._cluster.reinstate_machine(machine)
 
     def _set_temporarily(self, target: object, name: str, value: float, normal: float) -> None:

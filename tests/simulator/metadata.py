@@ -4,7 +4,7 @@ import asyncio
 import errno
 import random
 from collections.abc import Callable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -23,6 +23,11 @@ TIMEOUT_SECONDS = 0.5
 Writes = Mapping[str, bytes | None]
 
 
+class StoreImage(NamedTuple):
+    entries: dict[str, Entry]
+    revision: int
+
+
 class MetadataServer:
     def __init__(
         self, loop: ProcessLoop, rng: random.Random, observe: Callable[[Writes], None]
@@ -35,6 +40,13 @@ class MetadataServer:
         self.ambiguity_probability = 0.0
         self._rng = rng
         self._observe = observe
+
+    def take_image(self) -> StoreImage:
+        return StoreImage(self.entries.copy(), self.revision)
+
+    def load_image(self, image: StoreImage) -> None:
+        self.entries, self.revision = image.entries.copy(), image.revision
+        self.was_replaced = True
 
     def get_entry(self, key: str) -> Entry | None:
         return self.entries.get(key)

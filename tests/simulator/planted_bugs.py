@@ -12,16 +12,28 @@ from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
-from forkline.replication import checkpoints, disk_history, reader, repair, startup
+from forkline.reduce.local_storage import LocalStorage
+from forkline.replication import (
+    checkpoints,
+    disk_history,
+    metadata_recovery,
+    reader,
+    repair,
+    startup,
+    witness,
+)
 from forkline.replication.archiver import Archiver
+from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.disk_history import Trust
-from forkline.replication.messages import ListBatches, Listing
+from forkline.replication.messages import ListBatches, Listing, QuorumReply
 from forkline.replication.quorum import Epochs
 from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness_service import WitnessService
+from forkline.replication.witness_store import ClockReading
 from forkline.service import lifecycle
+from forkline.service.retention import Retention
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
 from forkline.storage.log import Log
@@ -334,3 +346,77 @@ def archive_on_one_replica() -> Patch:
         await original(archiver, run, replace(stream, replicas=(archiver._replica.name,)))
 
     return wrap_method(Archiver, "_confirm_archived", confirm_archived)
+
+
+@register_bug
+def ignore_anchor() -> Patch:
+    return mock.patch.object(witness, "_includes_anchor", return_value=True)
+
+
+@register_bug
+@contextmanager
+def witness_any_value() -> Iterator[None]:
+    with ignore_anchor(), mock.patch.object(witness, "includes_run", return_value=True):
+        yield
+
+
+@register_bug
+def reply_before_confirmation() -> Patch:
+    return mock.patch.object(ConfirmedRuns, "_confirm_value", return_value=True)
+
+
+@register_bug
+def forget_checkpoint_revision() -> Patch:
+    return mock.patch.object(witness.Witness, "record_revision", do_nothing)
+
+
+@register_bug
+def recover_from_minority() -> Patch:
+    return mock.patch.object(metadata_recovery._Recovery, "_require_few_missing")
+
+
+@register_bug
+def recover_oldest_copy() -> Patch:
+    def choose_run(stored, copies, missing_names):
+        return min(copies.values(), key=lambda run: run.version)
+
+    return mock.patch.object(metadata_recovery, "choose_run", choose_run)
+
+
+@register_bug
+def recall_from_own_disk() -> Patch:
+    async def recall_run(original, service, run_id):
+        run = await service._find_any_copy(run_id)
+        return run if run and run.result else await original(service, run_id)
+
+    return wrap_method(WitnessService, "_recall_run", recall_run)
+
+
+@register_bug
+def serve_archive_without_digest() -> Patch:
+    return mock.patch.object(LocalStorage, "_require_digest", do_nothing)
+
+
+@register_bug
+def expire_by_wall_clock() -> Patch:
+    def read_clocks(original, replica_witness):
+        unix_time = original(replica_witness).unix_time
+        return ClockReading(unix_time, unix_time)
+
+    return wrap_method(witness.Witness, "read_clocks", read_clocks)
+
+
+@register_bug
+def expire_without_majority() -> Patch:
+    async def check_expiry(retention, request):
+        return QuorumReply(retention._replica.get_epochs(request.replicas))
+
+    return mock.patch.object(Retention, "check_expiry", check_expiry)
+
+
+@register_bug
+def expire_pinned_run() -> Patch:
+    async def set_pinned(original, run_lifecycle, run_id, is_pinned):
+        await original(run_lifecycle, run_id, False)
+
+    return wrap_method(lifecycle.Lifecycle, "set_pinned", set_pinned)

@@ -88,6 +88,7 @@ async def finish_run(cluster: Cluster, client: RunClient) -> None:
 async def read_run(cluster: Cluster, client: RunClient) -> None:
     """Read everything back. By now only archives hold it."""
     for request in (
+        client.get_run,
         lambda machine: client.get_result(machine, include_record_ids=True),
         lambda machine: client.export_records(machine, late=True),
         lambda machine: client.submit(

@@ -8,6 +8,7 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector, list_process_names
 from tests.simulator.metadata import METADATA_NAME
+from tests.simulator.store_faults import StoreFaults
 from tests.simulator.workload import Workload
 
 Fault = Callable[[Machine], None]
@@ -17,6 +18,7 @@ TRIGGER_EVENTS = (
     *("receive Append", "reply Append", "reply ListBatches", "reply StoreBatches"),
     *("send ListBatches", "send StoreBatches", "send Locate", "send Survey", "send FetchBatches"),
     *("send ReadArchive", "reply CheckArchive", "send ApplyRun", "commit"),
+    *("send WitnessRuns", "reply WitnessRuns", "send ListCopies"),
     *("receive ComputeDocument", "reply ComputeDocument", "reply ReadExport", "send BuildArchive"),
     *("rename archive", "rename spare", "rename segment"),
 )
@@ -29,6 +31,7 @@ class FaultSchedule:
         self._cluster = cluster
         self._workload = workload
         self._faults = faults
+        self._store_faults = StoreFaults(cluster, faults)
         self._rng = cluster.rng
         self._call_later = cluster.controller.call_later
 
@@ -44,11 +47,13 @@ class FaultSchedule:
             *rng.sample(single_faults, rng.choice((0, 1, 2, 4, 8, len(single_faults)))),
             *rng.sample(composite_faults, rng.choice((1, 1, 2, 3))),
         ]
+        enabled_faults += self._store_faults.choose_faults()
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
             machine = rng.choice(list(self._cluster.nodes.values()))
             self._faults.take_snapshot(machine)
+            self._store_faults.take_image()
             fault = rng.choice(enabled_faults)
             if rng.random() < 0.35:
                 max_delay_seconds = rng.choice((0, 0.003, 0.02))

@@ -9,13 +9,24 @@ from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
 from forkline.reduce import client, liveness, local_storage
-from forkline.replication import archiver, checkpoints, reconciler, repair, replica, startup
+from forkline.replication import (
+    archiver,
+    checkpoints,
+    confirmation,
+    metadata_recovery,
+    reconciler,
+    repair,
+    replica,
+    startup,
+    witness_service,
+)
 from forkline.service import maintenance, replica_node, runs, submissions
 from forkline.storage import batch_store, log
 from tests.simulator import progress
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.schedule import FaultSchedule
+from tests.simulator.store_faults import recover_store
 from tests.simulator.workload import Workload
 
 Scenario = Callable[[Cluster], Awaitable[None]]
@@ -31,6 +42,16 @@ SHORT_DELAYS = {
     (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
     (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
     (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
+    (confirmation, "CONTACT_INTERVAL_SECONDS"): 0,  # a simulated restore takes no time
+    (confirmation, "OPTIONAL_REPLY_SECONDS"): 0.2,
+    (confirmation, "RECALL_DELAY_SECONDS"): 0.1,
+    (confirmation, "RECALL_TIMEOUT_SECONDS"): 0.5,
+    (metadata_recovery, "JOIN_SECONDS"): 0.2,
+    (metadata_recovery, "MAX_TRANSACTION_RUNS"): 2,
+    (metadata_recovery, "PAGE_SIZE"): 2,
+    (metadata_recovery, "POLL_INTERVAL_SECONDS"): 0.03,
+    (metadata_recovery, "PROBE_TIMEOUT_SECONDS"): 0.1,
+    (witness_service, "COPY_TIMEOUT_SECONDS"): 0.2,
     (log, "SPARE_LIFETIME_SECONDS"): 1.0,
     (maintenance, "LATE_STREAM_SECONDS"): 0.2,
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,
@@ -103,6 +124,7 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     await workload.run()
     injection.cancel()
     faults.heal()
+    await recover_store(cluster)
     await progress.complete_membership_changes(cluster, faults.removed_names)
     cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in workload.clients))

@@ -25,6 +25,7 @@ EXPECTED_EVENTS = (
     *("seal -> ok", "seal -> run_incomplete", "get_result -> ok", "export_records -> ok"),
     *("cloned", "superseded", "damaged_majority", "volume_returned", "accepted_loss"),
     *("wiped", "rolled_back", "replaced", "clean_exit", "failed_exit"),
+    *("store_replaced", "restart_to_recover", "shift_clock", "pin_run -> ok"),
     *("interrupted_disk_operation", "rename archive", "rename spare", "rename segment"),
 )
 

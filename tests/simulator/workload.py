@@ -64,6 +64,7 @@ class Workload:
             client.get_explanation: 0.3,
             client.get_run: 0.5,
             client.create_run: 0.2,
+            client.pin_run: 0.2,
         }
         rng.choices(list(requests), list(requests.values()))[0](machine)
 

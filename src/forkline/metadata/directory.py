@@ -24,9 +24,8 @@ class NodeDirectory:
 
     async def refresh(self) -> dict[str, Node]:
         """Read the nodes from the metadata store."""
-        nodes = {node.name: node for node in await self._registry.list_nodes()}
-        self.remember_nodes(nodes.values())
-        return nodes
+        self.remember_nodes(await self._registry.list_nodes())
+        return self.nodes
 
     def remember_nodes(self, nodes: Iterable[Node]) -> None:
         """Update the cache. An emptied or restored store does not take addresses away from it."""

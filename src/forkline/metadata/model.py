@@ -6,7 +6,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from forkline.batch_sets import BatchSet
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.schema import RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
@@ -151,7 +151,10 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
         return self.streams[2 if self.config.roster_digest else 1 :]
 
     def get_stream(self, stream_id: str) -> Stream:
-        return next(stream for stream in self.streams if stream.stream_id == stream_id)
+        for stream in self.streams:
+            if stream.stream_id == stream_id:
+                return stream
+        raise UnavailableError(f"the metadata store has lost the stream {stream_id!r}")
 
     def replace_stream(self, stream_id: str, **changes: object) -> "Run":
         streams = tuple(

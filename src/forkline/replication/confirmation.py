@@ -11,13 +11,13 @@ from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.model import Run, Stream
-from forkline.replication.messages import QuorumReply
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness_messages import (
     CheckStore,
     RecallRun,
     Recollection,
     StaleMetadataError,
+    WitnessReply,
     WitnessRuns,
 )
 from forkline.rpc.transport import Endpoint
@@ -133,25 +133,22 @@ class ConfirmedRuns:
 
     async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
-        try:
-            run = await self._registry.modify_run(run_id, change)
-        except RunNotFoundError:
-            await self.audit.require_majority()
-            raise
-        return await self.confirm_run(run)
+        while True:
+            try:
+                run = await self._registry.modify_run(run_id, change)
+            except RunNotFoundError:
+                await self._require_absent(run_id)
+                raise
+            if await self._confirm_value(run, None):
+                return run
 
     async def confirm_run(self, run: Run, timeout_seconds: float | None = None) -> Run:
-        """Return `run` once a majority has it. The replicas of an active late stream count too."""
-        if run.is_deleted and not run.is_unconfirmed:
-            return run  # nothing follows a tombstone, so even a stale store's is current
-        groups = {run.streams[0].replicas: run.streams[0]}
-        for stream in run.streams if run.is_active else ():
-            if stream.state != "archived":
-                groups.setdefault(stream.replicas, stream)
-        for stream in groups.values():
-            await self._send_to_majority(stream, [run], timeout_seconds)
-        if run.is_unconfirmed:
-            self._tasks.start(self._publish_confirmation(run))
+        """Return `run`, or a later value if a replica has one, once a majority has it."""
+        while not await self._confirm_value(run, timeout_seconds):
+            later = await self._registry.find_run(run.run_id)
+            if later is None or later.version <= run.version:
+                raise UnavailableError(f"the metadata store has an old value of run {run.run_id!r}")
+            run = later
         return run
 
     async def select_confirmed(self, open_runs: Iterable[Run]) -> list[Run]:
@@ -162,8 +159,9 @@ class ConfirmedRuns:
 
         async def confirm_group(runs: list[Run]) -> list[Run]:
             with suppress(UnavailableError, StorageFullError):
-                await self._send_to_majority(runs[0].streams[0], runs, OPTIONAL_REPLY_SECONDS)
-                return runs
+                stream = runs[0].streams[0]
+                outdated_ids = await self._send_to_majority(stream, runs, OPTIONAL_REPLY_SECONDS)
+                return [run for run in runs if run.run_id not in outdated_ids]
             return []
 
         confirmed = await asyncio.gather(*map(confirm_group, groups.values()))
@@ -184,13 +182,36 @@ class ConfirmedRuns:
         try:
             run = await self._registry.get_run(run_id)
         except RunNotFoundError:
-            await self.audit.require_majority()
+            await self._require_absent(run_id)
             raise
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
         except (UnavailableError, StorageFullError):
             await self.audit.require_any()
             return run, False
+
+    async def _require_absent(self, run_id: str) -> None:
+        await self.audit.require_majority()
+        if await self._registry.find_run(run_id):  # the audit may have seen another store
+            raise UnavailableError(f"run {run_id!r} has appeared in the metadata store")
+
+    async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
+        """Have a majority store `run`. Returns False if one of them has a later value.
+
+        So must a majority of each stream that is not archived, which may have other replicas.
+        """
+        if run.is_deleted and not run.is_unconfirmed:
+            return True  # nothing follows a tombstone, so even a stale store's is current
+        groups = {run.streams[0].replicas: run.streams[0]}
+        for stream in run.streams if run.is_active else ():
+            if stream.state != "archived":
+                groups.setdefault(stream.replicas, stream)
+        for stream in groups.values():
+            if await self._send_to_majority(stream, [run], timeout_seconds):
+                return False
+        if run.is_unconfirmed:
+            self._tasks.start(self._publish_confirmation(run))
+        return True
 
     async def _recall_run(self, run_id: str) -> Run:
         context = self._context
@@ -202,16 +223,18 @@ class ConfirmedRuns:
 
     async def _send_to_majority(
         self, stream: Stream, runs: list[Run], timeout_seconds: float | None
-    ) -> None:
+    ) -> set[str]:
+        """Return the IDs of those of `runs` of which a replica has a later value."""
         removed_names = self._context.directory.list_removed_names()
         remaining = tuple(name for name in stream.replicas if name not in removed_names)
         if not remaining:
-            return
+            return set()
         if len(remaining) < stream.majority:  # such a run must still be deletable
             stream = replace(stream, replicas=remaining)
         request = WitnessRuns(runs, stream.replicas)
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
-        await self._quorums.gather(stream, request, QuorumReply, timeout_seconds)
+        replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
+        return {run_id for reply in replies.values() for run_id in reply.outdated_run_ids}
 
     async def _publish_confirmation(self, run: Run) -> None:
         """Let later readers do without the replicas. If this fails, the next reader repeats it."""

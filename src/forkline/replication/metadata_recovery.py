@@ -43,7 +43,7 @@ from forkline.metadata.registry import (
 )
 from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import CopyPage, ListCopies, StaleMetadataError
-from forkline.replication.witness_store import WitnessHeader, WitnessStore
+from forkline.replication.witness_store import Completeness, WitnessHeader, WitnessStore
 from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.transport import Endpoint, Handlers
 from forkline.storage.archive_store import ArchiveStore
@@ -125,14 +125,17 @@ class _Recovery:
             raise NodeRestartError("a recovery of the metadata store has begun") from None
 
     async def _detect_old_disk(self) -> None:
-        """A disk that has missed an epoch of its node lacks runs until it is filled again."""
-        epoch = (await self._context.directory.refresh()).get(self._node.name, self._node).epoch
-        if self._copies.header.is_complete and 0 < self._get_own_epoch() < epoch:
+        await self._context.directory.refresh()
+        header = replace(self._copies.header, completeness=self._get_completeness())
+        if header != self._copies.header:
             with suppress(StorageFullError):
-                await self._copies.write(replace(self._copies.header, is_complete=False))
+                await self._copies.write(header)
 
-    def _get_own_epoch(self) -> int:
-        return self._copies.nodes.get(self._node.name, self._node).epoch
+    def _get_completeness(self) -> Completeness:
+        node = self._context.directory.nodes.get(self._node.name, self._node)
+        if self._copies.header.is_complete and 0 < self._witness.get_stored_epoch() < node.epoch:
+            return "outdated"
+        return self._copies.header.completeness
 
     async def _begin_generation(self) -> None:
         store, header = self._registry.store, self._copies.header
@@ -166,6 +169,7 @@ class _Recovery:
         loop = asyncio.get_running_loop()
         join_deadline = loop.time() + JOIN_SECONDS
         reported = ""
+        await self._context.directory.refresh()
         async with self._serve({ListCopies: self._list_copies}):
             while True:
                 try:
@@ -192,7 +196,7 @@ class _Recovery:
 
     async def _list_copies(self, request: ListCopies) -> CopyPage:
         runs = await self._witness.list_runs(request.after, request.limit)
-        return CopyPage(runs, self._copies.header.is_complete, self._get_own_epoch())
+        return CopyPage(runs, self._get_completeness())
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
@@ -209,9 +213,9 @@ class _Recovery:
         have_all_joined = names <= pages.keys() and not unknown_count
         if not (have_all_joined or may_omit_nodes):
             return
-        missing = names - {name for name, page in pages.items() if page.is_complete}
-        if not have_all_joined:  # a disk that has missed an epoch may have been rolled back
-            missing |= {name for name, page in pages.items() if 0 < page.epoch < nodes[name].epoch}
+        # A crash during a start also outdates a disk, so that alone does not stop a recovery.
+        accepted = ("complete", "outdated") if have_all_joined else ("complete",)
+        missing = names - {name for name, page in pages.items() if page.completeness in accepted}
         try:
             self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
             await self._rebuild_store(sorted(pages), missing, nodes.keys() - names)

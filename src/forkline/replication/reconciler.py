@@ -204,7 +204,8 @@ class Reconciler:
         replica = self._replica
 
         def clear_damage(node: Node | None) -> Node:
-            assert node is not None
+            if node is None:
+                raise UnavailableError(f"the metadata store has lost node {replica.name!r}")
             return replace(node, damaged_before_epoch=0) if node.epoch == replica.epoch else node
 
         node = replica.context.directory.nodes[replica.name]

@@ -63,27 +63,41 @@ class Witness:
         self._pending_runs: list[Run] = []
         self._pending_revisions: dict[str, int] = {}
         self._is_check_pending = False
-        self._has_all_runs = False
+        self.has_all_runs = False  # whether this process has compared every run with the disk
+        self._epoch = 0
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
         self._uptime_read_at = asyncio.get_running_loop().time()
 
-    async def record_runs(self, runs: Iterable[Run]) -> None:
-        """Return once the disk holds `runs`, or later values of them.
+    async def record_runs(self, runs: Iterable[Run]) -> list[str]:
+        """Wait until the disk holds `runs` or later values. Returns the IDs of the latter.
 
         Raises:
             StaleMetadataError: the store is behind this node's disk.
         """
         new_runs = [run for run in runs if self._active_runs.get(run.run_id) != run]
-        if new_runs or self.refusal:
-            self._pending_runs += new_runs
-            await self._commits.get(None)
+        if not (new_runs or self.refusal):
+            return []
+        self._pending_runs += new_runs
+        latest = await self._commits.get(None)
+        return [run.run_id for run in new_runs if latest[run.run_id].version > run.version]
 
     async def observe_runs(self, runs: Iterable[Run]) -> None:
         """Like `record_runs`, but a full disk is no error: deleting runs must free it."""
         with suppress(StorageFullError):
             await self.record_runs(runs)
+
+    async def adopt_epoch(self, epoch: int) -> None:
+        """Take note of the epoch that this process has begun. The next check stores it."""
+        if epoch <= self.get_stored_epoch():
+            with suppress(UnavailableError):
+                await self._refuse(f"it has given out epoch {epoch} twice", {})
+            raise NodeRestartError("the metadata store was replaced during the start")
+        self._epoch = epoch
+
+    def get_stored_epoch(self) -> int:
+        return _get_epoch(self.copies.nodes, self._name)
 
     async def record_revision(self, key: str, revision: int) -> None:
         """From now on, refuse a store in which `key` is older than `revision`."""
@@ -119,7 +133,7 @@ class Witness:
                 await record(page)
                 page = []
         await record(page)
-        self._has_all_runs = True
+        self.has_all_runs = True
         await self.check_store()
 
     async def record_active_runs(self, runs: list[Run], revision: int, table: StreamTable) -> None:
@@ -162,13 +176,13 @@ class Witness:
             return RunCopy(run, None)
         return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
 
-    async def _commit_group(self, _: None) -> None:
+    async def _commit_group(self, _: None) -> dict[str, Run]:
         runs, self._pending_runs = self._pending_runs, []
         key_revisions, self._pending_revisions = self._pending_revisions, {}
         is_check, self._is_check_pending = self._is_check_pending or bool(self.refusal), False
         try:
             with self._defer_fatal_errors():
-                await self._compare_and_write(runs, key_revisions, is_check)
+                return await self._compare_and_write(runs, key_revisions, is_check)
         except StaleMetadataError as error:
             if self.refusal is None:
                 logger.error("%s", error)
@@ -187,7 +201,8 @@ class Witness:
 
     async def _compare_and_write(
         self, runs: list[Run], key_revisions: dict[str, int], is_check: bool
-    ) -> None:
+    ) -> dict[str, Run]:
+        """Return the latest value of each of `runs`."""
         stored = await self.copies.read_copies(dict.fromkeys(run.run_id for run in runs))
         latest = {run_id: copy.run for run_id, copy in stored.items()}
         for run in runs:
@@ -208,6 +223,7 @@ class Witness:
                 self._active_runs[run_id] = run
             else:
                 self._active_runs.pop(run_id, None)
+        return latest
 
     async def _write(
         self,
@@ -216,22 +232,19 @@ class Witness:
         nodes: dict[str, Node] | None,
         key_revisions: dict[str, int],
     ) -> None:
-        header, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
-        is_complete = header.is_complete or self._has_all_runs
+        stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
+        changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
+        anchors = [stored.anchor, *(run for run in runs if run.run_id in changed_ids)]
+        header = replace(
+            stored,
+            anchor=max(anchors, key=lambda run: run.revision if run else -1),
+            key_revisions=stored.key_revisions | key_revisions,
+            completeness="complete" if self.has_all_runs else stored.completeness,
+        )
         nodes = None if nodes == self.copies.nodes else nodes
-        is_due = uptime_seconds > header.uptime_seconds + UPTIME_SAVE_SECONDS
-        if changes or nodes or key_revisions or is_due or is_complete != header.is_complete:
-            changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
-            anchors = [header.anchor, *(run for run in runs if run.run_id in changed_ids)]
-            anchor = max(anchors, key=lambda run: run.revision if run else -1)
-            header = replace(
-                header,
-                anchor=anchor,
-                key_revisions=header.key_revisions | key_revisions,
-                is_complete=is_complete,
-                uptime_seconds=uptime_seconds,
-            )
-            await self.copies.write(header, changes, nodes)
+        is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
+        if changes or nodes or is_due or header != stored:
+            await self.copies.write(replace(header, uptime_seconds=uptime_seconds), changes, nodes)
 
     async def _require_outdated(self, run: Run, latest: Run, stored: RunCopy | None) -> None:
         """Raise unless `run`, which does not include `latest`, was merely read before it."""
@@ -263,6 +276,8 @@ class Witness:
                 key = NODES_PREFIX + name
                 evidence = {key: next((e.revision for e in entries if e.key == key), 0)}
                 await self._refuse(f"it lacks a start or a drain of node {name!r}", evidence)
+        if _get_epoch(nodes, self._name) < self._epoch:
+            raise NodeRestartError("the metadata store was replaced during the start")
         if self.refusal:
             logger.info("the metadata store includes this node's disk again")
             self.refusal = None
@@ -312,6 +327,10 @@ class Witness:
             f"the metadata store is behind the disk of node {self._name!r}: {reason}; "
             f"{RECOVERY_HINT}"
         )
+
+
+def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
+    return nodes[name].epoch if name in nodes else 0
 
 
 def _includes_anchor(current: Run | None, anchor: Run) -> bool:

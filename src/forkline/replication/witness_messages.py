@@ -5,6 +5,7 @@ import msgspec
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Node, Run
 from forkline.replication.messages import QuorumReply
+from forkline.replication.witness_store import Completeness
 from forkline.rpc.transport import Request
 
 
@@ -15,10 +16,14 @@ class StaleMetadataError(UnavailableError):
 
 
 class WitnessRuns(Request, frozen=True):
-    """Store `runs` durably. Reply: `QuorumReply`. Fails if the store is behind the node's disk."""
+    """Store `runs` durably. Reply: `WitnessReply`. Fails if the store is behind the disk."""
 
     runs: list[Run]
     replicas: tuple[str, ...]
+
+
+class WitnessReply(QuorumReply, frozen=True):
+    outdated_run_ids: list[str]  # the node has later values of these
 
 
 class CheckStore(Request, frozen=True):
@@ -63,5 +68,4 @@ class ListCopies(Request, frozen=True):
 
 class CopyPage(msgspec.Struct, frozen=True):
     runs: list[Run]  # in run ID order
-    is_complete: bool  # whether the node has a copy of all of its runs
-    epoch: int  # the last one of the node that its disk has stored, or 0
+    completeness: Completeness

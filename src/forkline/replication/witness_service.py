@@ -3,7 +3,6 @@
 from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
-from forkline.replication.messages import QuorumReply
 from forkline.replication.quorum import Quorums
 from forkline.replication.replica import Replica
 from forkline.replication.witness import Witness
@@ -13,6 +12,7 @@ from forkline.replication.witness_messages import (
     ReadCopy,
     RecallRun,
     Recollection,
+    WitnessReply,
     WitnessRuns,
 )
 from forkline.rpc.broadcast import call_replicas
@@ -36,18 +36,18 @@ class WitnessService:
             RecallRun: self.recall_run,
         }
 
-    async def witness_runs(self, request: WitnessRuns) -> QuorumReply:
-        await self._witness.record_runs(request.runs)
+    async def witness_runs(self, request: WitnessRuns) -> WitnessReply:
+        outdated_run_ids = await self._witness.record_runs(request.runs)
         self._apply_fences(request.runs)
-        return QuorumReply(self._replica.get_epochs(request.replicas))
+        return WitnessReply(self._replica.get_epochs(request.replicas), outdated_run_ids)
 
     async def check_store(self, request: CheckStore) -> None:
         await self._witness.check_store()
 
     async def read_copy(self, request: ReadCopy) -> CopyReply:
-        copy = await self._witness.read_copy(request.run_id)
-        if copy is None and not self._witness.copies.header.is_complete:
+        if not self._witness.has_all_runs:  # the disk may be empty or old
             raise UnavailableError(f"{self._replica.name} is still copying the metadata")
+        copy = await self._witness.read_copy(request.run_id)
         return CopyReply(self._replica.get_epochs(request.replicas), copy.run if copy else None)
 
     async def recall_run(self, request: RecallRun) -> Recollection:

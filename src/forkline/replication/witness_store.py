@@ -11,7 +11,7 @@ Keys of the table:
 import functools
 import logging
 from collections.abc import Callable, Iterable, Mapping
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -21,6 +21,9 @@ from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
 
 T = TypeVar("T")
+# partial: the table has yet to be filled with every run of this node. outdated: it was, but has
+# missed an epoch of the node since, so the disk may have been rolled back.
+Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
 FORMAT_VERSION = 1
@@ -60,8 +63,12 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
     key_revisions: dict[str, int] = {}  # writes of other keys on which the disk depends
-    is_complete: bool = False  # whether the table has been filled with every run of this node
+    completeness: Completeness = "partial"
     uptime_seconds: float = 0.0
+
+    @property
+    def is_complete(self) -> bool:
+        return self.completeness != "partial"
 
 
 class WitnessStore:

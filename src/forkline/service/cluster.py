@@ -124,6 +124,8 @@ class ClusterService:
         self, name: str, membership: Literal["member", "draining", "removed"]
     ) -> None:
         def change_membership(nodes: dict[str, Node]) -> Node:
+            if name not in nodes:
+                raise UnavailableError(f"the metadata store has lost node {name!r}")
             if nodes[name].membership == "removed":  # since the caller's check
                 return nodes[name]
             others = [n for n in nodes.values() if n.name != name and n.membership == "member"]

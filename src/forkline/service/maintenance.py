@@ -30,6 +30,7 @@ class Maintenance:
         self._replica = replica
         self._reconciler = reconciler
         self._jobs = jobs
+        self._seen_since: dict[str, float] = {}  # of open late streams, on the monotonic clock
         self._due_since: dict[str, float] = {}
         self._incomplete_counts: dict[str, int] = {}  # stored records at the last refused seal
 
@@ -55,15 +56,20 @@ class Maintenance:
             if now - due_since[stream.stream_id] >= turn * TURN_SECONDS:
                 self._jobs.start(stream.stream_id, functools.partial(self._close, run, stream))
         self._due_since = due_since
-        for stream_id in self._incomplete_counts.keys() - self._replica.streams.states.keys():
-            del self._incomplete_counts[stream_id]
+        for values in self._incomplete_counts, self._seen_since:
+            for stream_id in values.keys() - self._replica.streams.states.keys():
+                del values[stream_id]
 
     def _is_due(self, run: Run, stream: Stream) -> bool:
         if stream.state != "open":
             return stream.state == "fenced"
         if run.state == "sealed":
             lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
-            age_seconds = self._context.get_unix_time() - stream.opened_at
+            now = asyncio.get_running_loop().time()
+            age_seconds = max(
+                self._context.get_unix_time() - stream.opened_at,  # counts across restarts
+                now - self._seen_since.setdefault(stream.stream_id, now),
+            )
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
         # Repair brings every acknowledged record to this replica, so its count is a safe trigger.
         record_count = self._replica.store.get_record_count(stream.stream_id)

@@ -58,6 +58,7 @@ async def run_replica_node(
     replica, checkpoint = await retry_until_available(
         lambda: begin_epoch(context, host, node, store, archives)
     )
+    await witness.adopt_epoch(checkpoint.epoch)
     checkpointer = Checkpointer(context, log, replica.streams, checkpoint, witness)
     try:
         async with asyncio.TaskGroup() as group:

@@ -1,0 +1,54 @@
+"""Which of a run's copies a recovery of the store chooses."""
+
+from msgspec.structs import replace
+
+from forkline.metadata.history import choose_run, includes_run, merge_nodes
+from forkline.metadata.model import Node, Run, Stream
+from forkline.schema import RunConfig
+
+STREAM = Stream(
+    stream_id="r#0", replicas=("a", "b", "c"), epochs=dict.fromkeys("abc", 1), opened_at=1
+)
+OPEN = Run(run_id="r", config=RunConfig(), created_at=1, streams=(STREAM,), version=1)
+FENCED = replace(OPEN.replace_stream("r#0", state="fenced"), version=2)
+
+
+def build_sealed_run(digest: str) -> Run:
+    run = FENCED.replace_stream("r#0", state="closed", record_set_digest=digest)
+    return replace(run, result=digest.encode(), sealed_at=2, version=3)
+
+
+FIRST, SECOND = build_sealed_run("first"), build_sealed_run("second")
+DELETED = replace(FIRST, is_deleted=True, result=None, version=4)
+
+
+def test_values_of_one_history_form_a_chain():
+    chain = [OPEN, FENCED, FIRST, DELETED]
+    for later_index, later in enumerate(chain):
+        for earlier_index, earlier in enumerate(chain):
+            assert includes_run(later, earlier) == (later_index >= earlier_index)
+    assert choose_run(None, dict(zip("abc", chain[1:], strict=True)), ()) == DELETED
+
+
+def test_higher_version_of_another_history_is_no_successor():
+    recreated = OPEN.replace_stream("r#0", opened_at=5)
+    for other in SECOND, recreated, FENCED:
+        assert not includes_run(replace(other, version=9), FIRST)
+        assert choose_run(replace(other, version=9), {"a": FIRST}, "b") == FIRST
+    assert not includes_run(DELETED, replace(FIRST, pin_version=1))
+
+
+def test_store_keeps_a_value_that_includes_every_copy():
+    assert choose_run(FIRST, {"a": OPEN, "b": FENCED}, ()) is FIRST
+
+
+def test_of_two_seals_only_one_that_a_majority_may_have_counts():
+    assert choose_run(FIRST, {"a": FIRST, "b": SECOND, "c": SECOND}, ()) == SECOND
+    assert choose_run(None, {"a": FIRST, "b": SECOND}, "c") is None
+
+
+def test_node_gets_the_newest_epoch_and_the_newest_membership():
+    restarted = Node(name="a", url="new", epoch=3)
+    drained = Node(name="a", url="old", epoch=2, membership="draining", membership_version=1)
+    expected = replace(restarted, membership="draining", membership_version=1)
+    assert merge_nodes(restarted, drained) == merge_nodes(drained, restarted) == expected

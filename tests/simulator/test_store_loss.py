@@ -1,0 +1,268 @@
+"""A restored, emptied or unreachable metadata store, and wrong clocks, step by step.
+
+Each script also runs with the planted bug that it guards against, which must break a promise.
+"""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.metadata.registry import RUNS_PREFIX
+from forkline.schema import RunConfig
+from forkline.service.cluster import ClusterService
+from forkline.storage.archive_store import ArchiveStore
+from tests.simulator import progress
+from tests.simulator.checker import require
+from tests.simulator.client import RunClient
+from tests.simulator.cluster import Machine
+from tests.simulator.disk import File
+from tests.simulator.metadata import METADATA_NAME, StoreImage
+from tests.simulator.network import Blockage
+from tests.simulator.reducers import create_record, encode_archive
+from tests.simulator.script import OTHER_RECORD, RECORD, RUN_ID, Script, check_race, run_script
+from tests.simulator.store_faults import DAY_SECONDS, recover_store, restart_to_recover
+
+EMPTY_STORE = StoreImage({}, 1)
+
+
+def restore_and_catch_up(script: Script, image: StoreImage) -> None:
+    script.cluster.replace_store(image._replace(revision=script.cluster.metadata.revision + 100))
+
+
+def block_store(script: Script, names: list[str]) -> Blockage:
+    blockage = Blockage(frozenset(names), frozenset([METADATA_NAME]), is_holding=False)
+    script.cluster.network.blockages.append(blockage)
+    return blockage
+
+
+def hide_changes(script: Script, machine: Machine) -> list[Blockage]:
+    """Keep the machine's disk from learning of any change of a run."""
+    return [
+        block_store(script, [machine.replica_name]),
+        script.block("WitnessRuns", targets=[machine]),
+    ]
+
+
+def restart_with_retention(machine: Machine, retention_seconds: float) -> None:
+    machine.settings = replace(machine.settings, retention_seconds=retention_seconds)
+    machine.kill_node()
+    machine.start()
+
+
+@pytest.mark.parametrize("node_count", [3, 6])
+def test_snapshot_from_before_a_creation_is_refused_at_once(node_count):
+    async def steps(script):
+        image = script.cluster.metadata.take_image()
+        client = RunClient(script.cluster, "new", RunConfig())
+        assert await client.create_run(script.cluster.machines[0]) == "ok"
+        restore_and_catch_up(script, image)
+        for request in client.get_run, client.create_run:
+            outcomes = await asyncio.gather(*map(request, script.cluster.machines))
+            assert set(outcomes) == {"unavailable"}
+        await recover_store(script.cluster)
+        await progress.finish_run(script.cluster, client)
+
+    check_race(steps, "ignore_anchor", node_count)
+
+
+def test_idle_nodes_refuse_a_snapshot_until_the_store_is_put_back():
+    async def steps(script):
+        machines = script.cluster.machines
+        image = script.cluster.metadata.take_image()
+        client = RunClient(script.cluster, "new", RunConfig())
+        assert await client.create_run(machines[0]) == "ok"
+        original = script.cluster.metadata.take_image()
+        restore_and_catch_up(script, image)
+        await asyncio.sleep(1.2)
+        require(all(m.get_status().metadata_error for m in machines), "a node accepts the store")
+        assert await script.client.submit(machines[1], [RECORD]) == "ok"
+        script.cluster.replace_store(original)
+        await asyncio.sleep(1.2)
+        assert not any(machine.get_status().metadata_error for machine in machines)
+        await progress.finish_run(script.cluster, client)
+
+    check_race(steps, "ignore_anchor")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_snapshot_from_before_the_seal_gives_no_second_one(is_deleted):
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        image = script.cluster.metadata.take_image()
+        assert await script.client.seal(a) == "ok"
+        if is_deleted:
+            assert await script.client.delete_run(a) == "ok"
+        restore_and_catch_up(script, image)
+        expected = "run_deleted" if is_deleted else "ok"
+        assert await script.client.get_run(b) == expected  # from the disks
+        assert await script.client.seal(b) == expected
+        await script.client.submit(b, [RECORD])
+        await recover_store(script.cluster)
+
+    check_race(steps, "witness_any_value")
+
+
+def test_seal_is_not_told_before_a_majority_has_it():
+    async def steps(script):
+        a, _, _ = machines = script.list_replicas()
+        image = script.cluster.metadata.take_image()
+        block_store(script, [machine.replica_name for machine in machines])
+        await script.client.seal(a)
+        for machine in machines:
+            machine.lose_power()
+        script.unblock(*script.cluster.network.blockages)
+        restore_and_catch_up(script, image)
+        for machine in machines:
+            restart_to_recover(machine)
+        await recover_store(script.cluster)
+        await script.client.get_result(a)
+
+    check_race(steps, "reply_before_confirmation")
+
+
+@pytest.mark.parametrize("bug_name", ["recover_from_minority", "recover_oldest_copy"])
+def test_recovery_waits_for_a_node_that_has_the_seal(bug_name):
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        hide_changes(script, c)
+        assert await script.client.seal(a) == "ok"
+        for machine in a, b, c:
+            machine.lose_power()
+        script.unblock(*script.cluster.network.blockages)
+        script.cluster.replace_store(EMPTY_STORE)
+        restart_to_recover(c)
+        await asyncio.sleep(2)
+        require(not script.cluster.metadata.is_in_order(), "one disk of three made a recovery")
+        b.start()
+        await asyncio.sleep(2)
+        require(await script.client.get_result(c) == "ok", "two disks of three made no recovery")
+        a.start()
+
+    check_race(steps, bug_name)
+
+
+def test_snapshot_with_an_old_checkpoint_does_not_condemn_the_disks():
+    async def steps(script):
+        a, _, _ = machines = script.list_replicas()
+        client = RunClient(script.cluster, "open", RunConfig())
+        assert await client.create_run(a) == "ok"
+        assert await script.client.seal(a) == "ok"
+        await progress.wait_until_resolved(
+            lambda: "archiving" if script.checker.stored.is_active else None
+        )
+        image = script.cluster.metadata.take_image()
+        await asyncio.sleep(2)  # the segments are freed
+        assert await client.submit(a, [create_record("open", 0)]) == "ok"
+        key = RUNS_PREFIX + RUN_ID
+        assert script.cluster.metadata.entries[key] == image.entries[key]
+        restore_and_catch_up(script, image)
+        for machine in machines:
+            machine.lose_power()
+            machine.start()
+        await recover_store(script.cluster)
+        await progress.finish_run(script.cluster, client)
+
+    check_race(steps, "forget_checkpoint_revision")
+
+
+def test_outage_serves_a_sealed_result_but_not_a_deleted_one():
+    async def steps(script):
+        a, _, c = script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        outage = block_store(
+            script,
+            [name for m in script.cluster.machines for name in (m.ingress_name, m.replica_name)],
+        )
+        for machine in script.cluster.machines:
+            assert await script.client.get_result(machine, include_record_ids=True) == "ok"
+        script.unblock(outage)
+        hide_changes(script, c)
+        assert await script.client.delete_run(a) == "ok"
+        block_store(script, [c.ingress_name])
+        await script.client.get_result(c)
+
+    check_race(steps, "recall_from_own_disk", node_count=4)
+
+
+def test_intact_archive_of_other_records_is_not_served():
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        await progress.wait_until_resolved(lambda: progress.find_unfinished_work(script.cluster))
+        content = encode_archive(OTHER_RECORD)
+        for machine in a, b:
+            machine.file_system.files[ArchiveStore(None).get_path(f"{RUN_ID}#0")] = File(
+                content, content
+            )
+        for machine in script.cluster.machines:
+            assert await script.client.export_records(machine) == "ok"
+        await progress.run_operation(script.cluster, ClusterService.start_scrub)
+
+    check_race(steps, "serve_archive_without_digest")
+
+
+@pytest.mark.parametrize(("days_at_seal", "days_later"), [(0, 40), (-40, 0)])
+def test_clock_that_all_nodes_share_deletes_nothing(days_at_seal, days_later):
+    async def steps(script):
+        machines = script.cluster.machines
+        for machine in machines:
+            machine.clock_offset_seconds = days_at_seal * DAY_SECONDS
+        assert await script.client.seal(machines[0]) == "ok"
+        await asyncio.sleep(1)
+        for machine in machines:
+            machine.clock_offset_seconds = days_later * DAY_SECONDS
+            restart_with_retention(machine, 20)
+        await asyncio.sleep(6)
+
+    check_race(steps, "expire_by_wall_clock")
+
+
+def test_one_node_that_finds_a_run_expired_deletes_nothing():
+    async def steps(script):
+        a, _, _ = script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        restart_with_retention(a, 0.5)
+        await asyncio.sleep(2)
+
+    check_race(steps, "expire_without_majority")
+
+
+def test_pinned_run_outlives_its_retention_period():
+    async def steps(script):
+        a, _, _ = script.list_replicas()
+        expiring = RunClient(script.cluster, "expiring", RunConfig())
+        expiring.checker.may_be_deleted = True
+        assert await script.client.pin_run(a) == "ok"
+        await asyncio.gather(
+            *(progress.finish_run(script.cluster, c) for c in (script.client, expiring))
+        )
+        for machine in script.cluster.machines:
+            restart_with_retention(machine, 2)
+        await asyncio.sleep(1.5)
+        assert await expiring.get_result(a) == "ok"
+        await asyncio.sleep(2)
+        assert await expiring.get_result(a) == "run_deleted"
+
+    check_race(steps, "expire_pinned_run")
+
+
+def test_tombstone_survives_the_replacement_of_all_its_nodes():
+    async def steps(script):
+        cluster, old_machines = script.cluster, script.list_replicas()
+        assert await script.client.delete_run(old_machines[0]) == "ok"
+        for machine in old_machines:
+            await progress.run_operation(
+                cluster, ClusterService.set_draining, machine.node_name, True
+            )
+        await asyncio.sleep(5)
+        for machine in old_machines:
+            machine.lose_power()
+            del cluster.nodes[machine.node_name]
+            await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
+        cluster.replace_store(EMPTY_STORE)
+        await recover_store(cluster)
+        assert progress.list_nodes(cluster, "removed") == sorted(m.node_name for m in old_machines)
+        assert await script.client.create_run(next(iter(cluster.nodes.values()))) == "run_deleted"
+
+    run_script(steps, node_count=6)

@@ -1,0 +1,31 @@
+"""The SQLite table that holds a node's copy of the metadata."""
+
+from contextlib import closing
+
+import pytest
+
+from forkline.errors import CorruptDataError
+from forkline.storage.sorted_table import SqliteTable
+
+
+def test_writes_last_and_scans_are_ordered_and_bounded(tmp_path):
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"b": b"2", "a": b"1", "d": b"", "c": b"3"})
+        table.write({"c": None, "a": b"4"})
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        assert list(table.scan("", "z", 9).items()) == [("a", b"4"), ("b", b"2"), ("d", b"")]
+        assert table.scan("b", "d", 9) == table.scan("b", "z", 1) == {"b": b"2"}
+
+
+@pytest.mark.parametrize("damaged_text", [b"sealed result", b"SQLite format"])
+def test_damage_is_reported_and_the_file_is_kept(tmp_path, damaged_text):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({"run": b"sealed result"})
+    path.write_bytes(content := path.read_bytes().replace(damaged_text, damaged_text.upper()))
+    with closing(SqliteTable(path)) as table:
+        with pytest.raises(CorruptDataError):
+            table.scan("", "z", 1)
+        table.discard()
+        assert table.scan("", "z", 1) == {}
+    assert (tmp_path / "table.damaged").read_bytes() == content
