@@ -2,7 +2,8 @@
 
 Figures are from four cores of a 32-core AMD EPYC virtual machine that ran other jobs, so repeats
 differ by up to 2x. Compare only within a table. `python -m experiments.client_transport.compare`
-repeats the first three measurements.
+repeats the measurements of libraries, uplinks and batches. [client-flow-control.md](client-flow-control.md)
+continues the section on failover.
 
 ## HTTP library
 
@@ -12,10 +13,20 @@ cost to the first request: 190 ms of imports, 77 ms of it in the module that cre
 
 | Transport | CPU of a process that sends one record | CPU a request, 32 in flight |
 |---|---|---|
-| aiohttp (`experiments/client_transport/aiohttp_transport.py`) | 441 ms | 385-410 us |
+| aiohttp | 441 ms | 385-410 us |
 | asyncio protocol with httptools (chosen) | 200 ms | 250-255 us |
 
-The price is about 200 lines, and no support for forward proxies. httptools still does all parsing.
+httptools still does all parsing. Forward proxies, which a library would have brought, added about 110
+lines, so the choice was measured again (`experiments/client_transport/library_pools.py`; medians of
+5, on a machine with a load average of 20 to 30):
+
+| Transport | CPU of a process that sends one record | CPU of each further blocking call |
+|---|---|---|
+| httptools (kept) | 256 ms | 1.36 ms |
+| aiohttp | 530 ms | 1.94 ms |
+| httpx, without loading authorities | 571 ms | 3.74 ms |
+
+Either library alone would exceed the 300 ms that a sandbox's command may take.
 
 With aiohttp, fork safety needed two precautions, because its finalizers close connections: a `poll`
 selector, so that a child could not unregister its parent's sockets from a shared epoll object, and a
@@ -64,6 +75,40 @@ with 512 KiB and 43 us with 2 MiB. 512 KiB keeps most of the gain and a quarter 
 link. Encoding is 19 us a record, against 12 us for msgspec alone. The difference is mostly a
 `msgspec.convert` to a strict type, without which NaN would become `null` and a `bytes` digest a base64
 ID that overlaps with nothing.
+
+## The cost of a record in `submit_many`
+
+Client CPU and rate for 200 IDs a record, against three local nodes on the same busy machine:
+
+| Form | Before | After | Change |
+|---|---|---|---|
+| `Record` | 110-128 us, 7,700-9,300/s | 17-19 us, 40,000-52,000/s | Sent as the Partial that it already holds, not decoded to JSON |
+| Scored `Record` | 294-350 us | 29-30 us, 24,000-31,000/s | The same |
+| Scored dict | 2,100-2,300 us, 450-490/s | 47-52 us, 19,000/s | A strict msgspec type, not validation in Python. It stayed at 2,000/s until the node's parser was compiled |
+| Dict | 54-63 us, 16,000-19,000/s | 48-52 us, 16,000-20,000/s | Batches of 1 MB, and no copy of the body behind its head |
+
+Batches of 1 MiB alone saved 5 to 27 us on dicts and 3 to 7 us on `Record` objects, in two noisy pairs of
+runs. 1 MB keeps a batch under nginx's default limit, and the three slow uplinks above then took 16.7,
+20.0 and 27.5 s with no byte sent twice.
+
+Dicts miss the goal of 25,000/s, which allows 40 us. Encoding takes 19 to 22 us, the kernel's copies 12
+to 15 us, and the rest is spent on each batch, including the hand-over between two threads that share
+the GIL. Checking a dict by decoding its JSON again (`records/plain_json.py`) would save the client's
+two record types, but takes 38 to 40 us against 19, or 58 against 32 with scores.
+
+## An install for sandboxes
+
+| Option | Verdict |
+|---|---|
+| Make the heavy dependencies an extra | `pip install .` would no longer give a node |
+| A second distribution that owns the client's files, on which the first depends | A clone could not be installed without an index that has it |
+| **A second distribution of the same files with two dependencies** | 7.4 MB installed. The two must not share an environment |
+
+Typer imports pydantic to parse any option: about 200 ms together. So the small install has its own
+command, on argparse, which sends the file as it is and lets the node validate it.
+
+Loopback bypasses the proxy variables. Otherwise every local cluster would stop working in a shell that
+has them. Redirects are reported and not followed: the target would receive the token.
 
 ## The command line
 

@@ -96,3 +96,13 @@ def test_command_stores_nothing_of_an_invalid_file(cluster, run_id, tmp_path, co
         assert process.returncode == 2
         assert message in process.stderr
         assert client.get_result(run_id).record_count == 0
+
+
+def test_full_command_submits_one_record_without_large_libraries(cluster, run_id, tmp_path):
+    (tmp_path / "record.json").write_text(json.dumps(RECORDS[0]))
+    command = [sys.executable, "-X", "importtime", "-m", "forkline", "runs", "submit", run_id]
+    command += [str(tmp_path / "record.json"), "--create", "--url", cluster.urls[0]]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+    imported = {line.rpartition("|")[2].strip() for line in process.stderr.splitlines()}
+    assert "forkline.client" in imported
+    assert imported.isdisjoint({"numba", "numpy", "rich", "scipy"})
