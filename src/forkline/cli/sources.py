@@ -29,7 +29,7 @@ from forkline.importers import FileSet, ImportOptions
 from forkline.importers.file_set import check_consistency
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.layout import ARCHIVE_MAGIC, DEFAULT_METRIC
 from forkline.results import Comparison, Explanation, Result
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
@@ -109,6 +109,13 @@ def _describe_gap(result: Result, labels: dict[str, str]) -> str | None:
     return labels.get(GAP_LABEL) and f"is marked as partial ({labels[GAP_LABEL]})"
 
 
+def _is_archive(path: Path) -> bool:
+    if not path.is_file():  # A pipe can be read only once.
+        return False
+    with path.open("rb") as file:
+        return file.read(len(ARCHIVE_MAGIC)) == ARCHIVE_MAGIC
+
+
 class FileSource:
     """Files that are pooled in this process. Use it as a context manager."""
 
@@ -178,15 +185,15 @@ class FileSource:
 
     def _add_archive_description(self, path: str | Path) -> None:
         """If `path` is the archive of a run, adopt the run's options and its gap."""
-        from forkline.records.archive import read_description
+        if not _is_archive(Path(path)):
+            return
+        from forkline.records.archive import read_description  # loads Numba
         from forkline.records.archive_description import decode_description
 
         try:
-            description = (
-                decode_description(read_description(path)) if Path(path).is_file() else None
-            )
+            description = decode_description(read_description(path))
         except CorruptDataError:
-            return  # Not an archive, or a damaged one, which reading its records reports.
+            return  # Reading its records reports the damage.
         if description is not None and description.content == "records":
             self._configs.append(description.config)
             result = msgspec.json.decode(description.result, type=Result | None)
