@@ -115,6 +115,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[ResultWarning, ...] = ()
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
+    # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
+    sequential_interval: Interval | None = None
     # Only SCORE_METHOD_VERSION sets the rest.
     metric: str | None = None  # of `estimate` and `interval`
     where: dict[str, str] = {}  # the slice that every statistic describes
@@ -192,6 +194,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     # Only SCORE_METHOD_VERSION sets the rest.
     shared_tests: ScoreSummary | None = None  # the tests that several workers hold
     private_tests: ScoreSummary | None = None  # the tests that one worker holds
+    branch_stddev: float | None = None  # of the branches' effects; None without replicates
     slice_count: int = 0
     slices: list[Slice] = []  # the 32 with the most tests, by tag and value
 

@@ -24,6 +24,7 @@ RUN_FIELDS = (
     "state",
     "expected_workers",
     "is_incomplete",
+    "sequential_interval",
     "missing_worker_count",
     "record_ids",
 )

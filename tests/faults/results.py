@@ -12,7 +12,14 @@ import msgspec
 
 import forkline
 
-RUN_FIELDS = ("run_id", "state", "expected_workers", "is_incomplete", "record_ids")
+RUN_FIELDS = (
+    "run_id",
+    "state",
+    "expected_workers",
+    "is_incomplete",
+    "record_ids",
+    "sequential_interval",
+)
 ROUNDING_TOLERANCE = 1e-9
 
 

@@ -152,7 +152,9 @@ def test_equal_requests_share_one_reduce_and_keep_their_run_fields(tmp_path, rec
             [result] = set(await asyncio.gather(*reads))
             await asyncio.sleep(0.5)  # the index is evicted, so a second reduce would read again
             sealed = json.loads(await client.compute_result(selection, "sealed"))
-            assert sealed == json.loads(result) | {"state": "sealed"}
+            provisional = json.loads(result)
+            assert provisional.pop("sequential_interval")["lower"] < sealed["interval"]["lower"]
+            assert sealed == provisional | {"state": "sealed"}
             assert (sealed["expected_workers"], sealed["is_incomplete"]) == (301, True)
             assert cluster.replicas[ROOT_NODE].located_batch_count == len(cluster.batches)
 

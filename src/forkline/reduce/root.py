@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from forkline.pooling import methods
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
+from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.archive import read_record_ids
@@ -166,7 +167,7 @@ class Root:
             key = selection.compute_key()
             missing_count = await self._missing_counts.get(key, count_missing_workers)
         progress = Progress(result.record_count, result.worker_count, missing_count)
-        return replace(
+        result = replace(
             result,
             run_id=selection.run_id,
             state=state,
@@ -175,6 +176,7 @@ class Root:
             lost_disks=tuple(sorted(selection.stream.accepted_losses)),
             missing_worker_count=missing_count,
         )
+        return add_sequential_interval(result)
 
     async def _compute_result(
         self, selection: Selection, options: PoolingOptions, purpose: Purpose

@@ -1,0 +1,58 @@
+"""Intervals that may be read again and again while a run's records arrive. Needs no NumPy.
+
+They assume that the order of arrival is independent of the scores and of the branches.
+"""
+
+import math
+from statistics import NormalDist
+
+import msgspec
+
+from forkline.results import Comparison, Interval, Result
+
+# Robbins's boundary is tightest near a quarter of the expected workers with this value.
+_MIXTURE_SCALE = 32
+
+
+def add_sequential_interval(result: Result) -> Result:
+    """Return `result`, with `sequential_interval` if it is provisional and incomplete."""
+    progress = _get_progress(result)
+    if not progress or result.estimate is None or result.interval is None:
+        return result
+    interval = _widen_interval(result.estimate, result.interval, progress)
+    if result.score_range:
+        lower = min(result.interval.lower, max(interval.lower, result.score_range[0]))
+        upper = max(result.interval.upper, min(interval.upper, result.score_range[1]))
+        interval = Interval(lower=lower, upper=upper, confidence=interval.confidence)
+    return msgspec.structs.replace(result, sequential_interval=interval)
+
+
+def compute_sequential_difference(comparison: Comparison) -> Interval | None:
+    """Return the interval of `comparison` for repeated looks.
+
+    It is None unless one of the runs has a `sequential_interval`.
+    """
+    progress = min(filter(None, map(_get_progress, (comparison.a, comparison.b))), default=None)
+    return (
+        _widen_interval(comparison.difference, comparison.interval, progress) if progress else None
+    )
+
+
+def _get_progress(result: Result) -> float | None:
+    """Return the fraction of the workers that have reported, if more are expected."""
+    if result.state == "provisional" and result.is_incomplete and result.expected_workers:
+        return result.worker_count / result.expected_workers
+    return None
+
+
+def _widen_interval(estimate: float, interval: Interval, progress: float) -> Interval:
+    """Scale both margins from the normal critical value to that of Robbins's normal mixture."""
+    error_rate, ratio = 1 - interval.confidence, _MIXTURE_SCALE * progress
+    boundary = math.sqrt((1 + 1 / ratio) * (math.log1p(ratio) - 2 * math.log(error_rate)))
+    critical_value = -NormalDist().inv_cdf(error_rate / 2)
+    factor = boundary / critical_value if critical_value else 1.0
+    return Interval(
+        lower=estimate - factor * (estimate - interval.lower),
+        upper=estimate + factor * (interval.upper - estimate),
+        confidence=interval.confidence,
+    )
