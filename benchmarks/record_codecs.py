@@ -1,15 +1,18 @@
 """CPU time and size of parsing, batches, archives and export, on one core.
 
-Usage: python -m benchmarks.record_codecs [--record-count 40000] [--directory DIRECTORY]
+Usage: python -m benchmarks.record_codecs [--record-count N] [--directory DIRECTORY] [--unscored]
 Each time is the least of several repeats, in microseconds of process CPU time for one record.
 """
 
 import argparse
+import base64
 import functools
+import hashlib
 import json
 import random
 import tempfile
 import time
+import uuid
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -27,6 +30,10 @@ SHAPES = ("shared", "tree", "zipf", "distinct")
 ID_COUNT = 200
 SUBTREE_SIZES = (5000, 500, 100, 20, 5)
 ZIPF_POPULATION = 200_000
+REPOSITORIES = [
+    *("django__django", "sympy__sympy", "sphinx-doc__sphinx", "matplotlib__matplotlib"),
+    *("scikit-learn__scikit-learn", "astropy__astropy", "pydata__xarray", "pytest-dev__pytest"),
+]
 
 
 def generate_fields(shape: str, record_count: int, is_shuffled: bool) -> Iterator[dict[str, Any]]:
@@ -83,29 +90,61 @@ def encode_compact_json(value: object) -> bytes:
     return json.dumps(value, separators=(",", ":")).encode()
 
 
-def report_parsing() -> None:
-    fields = list(generate_fields("shared", 500, is_shuffled=True))
-    records = deduplicate_records(encode_records(fields))
-    extended = [
-        item | {"evidence": item["evidence"] | {"base_model": ["m"]}, "metadata": {"attempt": 1}}
-        for item in fields
-    ]
-    named = [item | {"evidence": [f"case-{index}" for index in range(200)]} for item in fields]
-    indented = [json.dumps(item, indent=2).encode() for item in fields]
-    cases: dict[str, tuple[Callable[[Any], object], Sequence[Any]]] = {
-        "one compact record": (parse_body, list(map(encode_compact_json, fields))),
-        "one indented record": (parse_body, indented),
-        "array": (parse_body, [encode_compact_json(fields)]),
-        "with a name and metadata": (parse_body, list(map(encode_compact_json, extended))),
-        "200 names": (parse_body, list(map(encode_compact_json, named))),
-        "Partial": (parse_body, [encode_partial(records)]),
-        "dict, compiled": (encode_records, [fields]),
-        "dict, pure Python": (encode_record, fields),
-        "export": (render_ndjson, [b"".join(records)]),
-        "export with a name": (render_ndjson, [b"".join(encode_records(extended))]),
-    }
-    for name, (function, inputs) in cases.items():
-        print(f"{name:26} {measure_cpu_time(function, inputs, len(fields)):6.1f} us")
+def convert_to_name(digest: str) -> str:
+    repository = REPOSITORIES[int(digest[:2], 16) % len(REPOSITORIES)]
+    return f"{repository}-{int(digest[2:10], 16)}"
+
+
+ID_FORMS: dict[str, Callable[[str], str]] = {
+    "SHA-256": str,
+    "sha256: prefix": "sha256:".__add__,
+    "SHA-1": lambda digest: digest[:40],
+    "UUID": lambda digest: str(uuid.UUID(digest[:32])),
+    "base64": lambda digest: base64.b64encode(bytes.fromhex(digest)).decode(),
+    "names": convert_to_name,
+}
+SCORED_FORMS = ("pass/fail", "pass/fail, a tag", "graded")
+FORMS = (*ID_FORMS, "2 KB of metadata", *SCORED_FORMS)
+
+
+def convert_form(fields: dict[str, Any], form: str, rng: random.Random) -> dict[str, Any]:
+    """Return a record of `generate_fields` with other IDs, with metadata or with scores."""
+    digests = fields["evidence"]["test_case"]
+    if form in ID_FORMS:
+        return fields | {"evidence": {"test_case": list(map(ID_FORMS[form], digests))}}
+    if form not in SCORED_FORMS:
+        settings = {f"setting_{index}": rng.random() for index in range(12)}
+        return fields | {"metadata": {"log": "step done\n" * 150, "settings": settings}}
+    names = list(map(convert_to_name, digests))
+    scores = {name: rng.random() if form == "graded" else rng.randrange(2) for name in names}
+    record = {"worker_id": fields["worker_id"], "lineage": fields["lineage"], "scores": scores}
+    if "tag" in form:
+        record["tags"] = {name: {"repo": name.partition("__")[0]} for name in names}
+    return record
+
+
+def generate_form(shape: str, form: str, record_count: int) -> Iterator[dict[str, Any]]:
+    rng = random.Random(2)
+    return (convert_form(item, form, rng) for item in generate_fields(shape, record_count, True))
+
+
+def report_parsing(forms: Sequence[str]) -> None:
+    columns = ("one JSON", "array", "Partial", "pool dict", "from_dict", "export", "ID hash")
+    print(f"{'':18}", *(f"{column:>9}" for column in columns))
+    for form in forms:
+        fields = list(generate_form("shared", form, 320))
+        records = deduplicate_records(encode_records(fields))
+        cases: list[tuple[Callable[[Any], object], Sequence[Any]]] = [
+            (parse_body, list(map(encode_compact_json, fields))),
+            (parse_body, [encode_compact_json(fields)]),
+            (parse_body, [encode_partial(records)]),
+            (encode_records, [fields]),
+            (encode_record, fields),
+            (render_ndjson, [b"".join(records)]),
+            (hashlib.sha256, records),
+        ]
+        times = [measure_cpu_time(function, inputs, len(fields), 15) for function, inputs in cases]
+        print(f"{form:18}", *(f"{duration:9.1f}" for duration in times), flush=True)
 
 
 def report_batches(label: str, records: list[bytes]) -> None:
@@ -116,8 +155,8 @@ def report_batches(label: str, records: list[bytes]) -> None:
             content = b"".join(map(pack, groups))
             pack_time = measure_cpu_time(pack, groups, len(records), 10)
             unpack_time = measure_cpu_time(batch.unpack_batches, [content], len(records), 10)
-            cells.append(f"{len(content) // len(records):4} B {pack_time:4.1f} {unpack_time:3.1f}")
-        print(f"{label:16} {size:4} a batch; raw | coded | chosen:", " | ".join(cells))
+            cells.append(f"{len(content) // len(records):5} B {pack_time:4.1f} {unpack_time:3.1f}")
+        print(f"{label:24} {size:4} a batch; raw | coded | chosen:", " | ".join(cells))
 
 
 def report_archive(label: str, records: list[bytes], path: Path) -> None:
@@ -130,22 +169,25 @@ def report_archive(label: str, records: list[bytes], path: Path) -> None:
     }
     times = {name: measure_cpu_time(step, [path], len(records), 3) for name, step in steps.items()}
     cells = ", ".join(f"{name} {duration:.1f} us" for name, duration in times.items())
-    print(f"{label:16} archive {path.stat().st_size / 1e6:.1f} MB, {cells}")
+    print(f"{label:24} archive {path.stat().st_size / 1e6:.1f} MB, {cells}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--record-count", type=int, default=40_000)
     parser.add_argument("--directory", help="for the temporary archive")
+    parser.add_argument("--unscored", action="store_true", help="omit records with scores")
     options = parser.parse_args()
     load_kernels()
-    report_parsing()
+    forms = [form for form in FORMS if not (options.unscored and form in SCORED_FORMS)]
+    report_parsing(forms)
     report_batches("shared, in order", encode_records(generate_fields("shared", 2000, False)))
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        for shape in SHAPES:
-            records = encode_records(generate_fields(shape, options.record_count, True))
-            report_batches(shape, records[:2000])
-            report_archive(shape, records, Path(directory) / "run.archive")
+        named_cases = [("shared", form) for form in forms if form in ("names", *SCORED_FORMS)]
+        for shape, form in [*((shape, "SHA-256") for shape in SHAPES), *named_cases]:
+            records = encode_records(generate_form(shape, form, options.record_count))
+            report_batches(f"{shape}, {form}", records[:2000])
+            report_archive(f"{shape}, {form}", records, Path(directory) / "run.archive")
 
 
 if __name__ == "__main__":

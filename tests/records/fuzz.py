@@ -5,12 +5,14 @@ Usage: export NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d)
 The empty cache directory matters: cached kernels have no bounds checks.
 """
 
+import hashlib
 import json
 import random
 import struct
 import sys
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 
 import numba
 import numpy as np
@@ -25,7 +27,7 @@ from forkline.records.export import render_ndjson
 from forkline.records.intrinsics import copy_key
 from forkline.records.json_parser import parse_declined_record
 from forkline.records.json_record import encode_json_record
-from forkline.records.layout import KEYS_OFFSET, RECORD_ID_SIZE
+from forkline.records.layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
 from forkline.records.shortcuts import is_ordinary_record
 from forkline.records.verification import verify_record
 from tests.records.factories import (
@@ -48,7 +50,11 @@ JSON_SEEDS, FULL_SIZE_JSON_SEEDS = (
     ]
     for items in (FIELDS, FULL_SIZE_FIELDS)
 )
-BATCH_SEEDS = [pack_raw_batch(RECORDS), pack_coded_batch(RECORDS * 2) * 2]
+BATCH_SEEDS = [
+    pack_raw_batch(RECORDS),
+    pack_coded_batch(RECORDS * 2) * 2,
+    (Path(__file__).parent / "fixtures/batches-v1.bin").read_bytes(),
+]
 FRAGMENTS = [
     *b'" , : [ ] { } \\ null true 0 1 - . e E+ 1e30'.split(),
     *b"\\u0061 \\ud83d \\ude00 \\u0301 \\u0000".split(),
@@ -164,7 +170,10 @@ def is_valid(stored: bytes) -> bool:
 def check_stored(stored: bytes) -> bool:
     """Give a mutated stored record a correct ID, and pass it to every kernel that reads one."""
     if len(stored) >= KEYS_OFFSET:
-        stored = canonical.compute_record_id(stored) + stored[RECORD_ID_SIZE:]
+        stored = (
+            hashlib.sha256(stored[CANONICAL_OFFSET : canonical.get_canonical_end(stored)]).digest()
+            + stored[RECORD_ID_SIZE:]
+        )
     is_accepted = is_ordinary_record(stored)
     assert not is_accepted or is_valid(stored), stored
     try:

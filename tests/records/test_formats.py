@@ -1,19 +1,20 @@
-"""Files written by format version 1 stay readable, and record IDs never change."""
+"""Files written by every format version stay readable, and record IDs never change."""
 
 import hashlib
 import struct
 from pathlib import Path
 
 from forkline.records import Record
-from forkline.records.archive import iterate_archive, verify_archive
+from forkline.records.archive import iterate_archive, read_description, verify_archive
 from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
 from forkline.records.encoding import deduplicate_records, encode_record
 from forkline.records.ingest import decode_partial
 from forkline.records.partial_format import encode_partial
-from tests.records.factories import make_varied_fields
+from tests.records.factories import make_scored_fields, make_varied_fields
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RECORDS = [encode_record(fields) for fields in make_varied_fields()]
+ALL_RECORDS = RECORDS + [encode_record(fields) for fields in make_scored_fields()]
 
 
 def test_record_id_follows_the_documented_encoding():
@@ -26,7 +27,7 @@ def test_record_id_follows_the_documented_encoding():
 def test_batches_of_version_1():
     content = (FIXTURE_DIRECTORY / "batches-v1.bin").read_bytes()
     assert unpack_batches(content) == b"".join(RECORDS * 2)
-    assert pack_raw_batch(RECORDS) + pack_coded_batch(RECORDS) == content
+    assert content.startswith(pack_raw_batch(RECORDS))
 
 
 def test_partial_of_version_1():
@@ -40,3 +41,33 @@ def test_archive_of_version_1():
     path = FIXTURE_DIRECTORY / "archive-v1.bin"
     assert verify_archive(path).record_count == len(RECORDS)
     assert b"".join(iterate_archive(path)) == b"".join(RECORDS)
+    assert read_description(path) == b""
+
+
+def test_scored_record_id_follows_the_documented_encoding():
+    record = Record("w", 0.5, 4.0, 1, scores={"a": [1, 0, 1]}, tags={"a": {"t": "v"}})
+    path, names, tags = b"\x91\xa1w", b"\x91\xa1a", b"\x91\x81\xa1t\xa1v"
+    column = struct.pack("<IHHB", 3, 3, 5, 1) + b"score" + bytes([0b101])
+    tail = struct.pack("<II", len(names), len(tags)) + names + tags + column
+    header = struct.pack("<ddQIIII", 0.5, 4.0, 1, 1, len(path), len(tail), 2)
+    encoding = header + hashlib.sha256(b"forkline.id\0a").digest() + b"\x01" + path + tail
+    assert record.record_id == hashlib.sha256(encoding).hexdigest()
+
+
+def test_batches_of_version_2():
+    content = (FIXTURE_DIRECTORY / "batches-v2.bin").read_bytes()
+    assert unpack_batches(content) == b"".join(ALL_RECORDS * 3)
+    assert pack_raw_batch(ALL_RECORDS) + pack_coded_batch(ALL_RECORDS * 2) == content
+
+
+def test_partial_with_records_of_version_2():
+    content = (FIXTURE_DIRECTORY / "partial-v2.bin").read_bytes()
+    assert decode_partial(content) == deduplicate_records(ALL_RECORDS)
+    assert encode_partial(deduplicate_records(ALL_RECORDS)) == content
+
+
+def test_archive_of_version_2():
+    path = FIXTURE_DIRECTORY / "archive-v2.bin"
+    assert verify_archive(path).record_count == len(ALL_RECORDS)
+    assert b"".join(iterate_archive(path)) == b"".join(ALL_RECORDS)
+    assert read_description(path) == b"description"

@@ -20,10 +20,11 @@ import zstandard
 from forkline.errors import CorruptDataError
 from forkline.records import archive_format, limits
 from forkline.records.archive_format import ArchiveInfo, FrameReader
-from forkline.records.canonical import compute_record_id
-from forkline.records.dictionary import BlockDecoder, BlockEncoder
+from forkline.records.block_decoder import BlockDecoder
+from forkline.records.block_encoder import BlockEncoder
 from forkline.records.encoding import Buffer, get_metadata, iterate_record_views, rank_metadata
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.set_digest import hash_sorted_ids
 
 __all__ = [
@@ -38,7 +39,8 @@ __all__ = [
 ]
 
 CHUNK_SIZE = 4 * 2**20
-DICTIONARY_CAPACITY = 2**20  # part of the format: 37 MiB in a reader
+# Part of the format. A reader needs up to 45 MiB for the entries, and the texts.
+DICTIONARY_CAPACITY, TEXT_CAPACITY = 2**20, 64 * 2**20
 _MAX_BLOCK_SIZE = 2 * (CHUNK_SIZE + limits.MAX_RECORD_SIZE)
 _COMPRESSION_LEVEL = 1
 _ORDINAL = np.dtype("<u8")
@@ -53,18 +55,29 @@ class _CopyFilter:
         self._metadata_file = metadata_file
         self._metadata_offsets = array("Q", [0])
 
-    def accept(self, stored: memoryview) -> bool:
-        """Return whether `stored` is a new record or a smaller copy, and remember it if so."""
-        record_id = bytes(stored[:RECORD_ID_SIZE])
-        metadata = get_metadata(stored)
+    def iterate_accepted(self, buffer: Buffer) -> Iterator[memoryview]:
+        """Yield runs of the new records and smaller copies in `buffer`."""
+        view, start, end = memoryview(buffer), 0, 0
+        for record_id, size, metadata_size in list_records(buffer):
+            offset, end = end, end + size
+            metadata = get_metadata(view[offset:end]) if metadata_size else b""
+            if not self._accept(record_id, metadata):
+                yield view[start:offset]
+                start = end
+            elif end - start >= CHUNK_SIZE // 4:
+                yield view[start:end]
+                start = end
+        yield view[start:]
+
+    def _accept(self, record_id: bytes, metadata: bytes) -> bool:
         previous_ordinal = self.ordinals_by_id.get(record_id)
         if previous_ordinal is not None:
             if rank_metadata(metadata) >= rank_metadata(self._read_metadata(previous_ordinal)):
                 return False
             self.superseded_ordinals.append(previous_ordinal)
-        self.ordinals_by_id[record_id] = len(self._metadata_offsets) - 1
-        self._metadata_offsets.append(self._metadata_offsets[-1] + len(metadata))
-        self._metadata_file.write(metadata)
+        offsets = self._metadata_offsets
+        self.ordinals_by_id[record_id] = len(offsets) - 1
+        offsets.append(offsets[-1] + (self._metadata_file.write(metadata) if metadata else 0))
         return True
 
     def _read_metadata(self, ordinal: int) -> bytes:
@@ -75,12 +88,12 @@ class _CopyFilter:
 
 def _iterate_chunks(record_buffers: Iterable[Buffer], copies: _CopyFilter) -> Iterator[memoryview]:
     """Yield the accepted records in chunks, each valid until the next is requested."""
-    chunk = np.empty(CHUNK_SIZE + limits.MAX_RECORD_SIZE, np.uint8).data
+    chunk = np.empty(2 * CHUNK_SIZE + limits.MAX_RECORD_SIZE, np.uint8).data
     size = 0
     for buffer in record_buffers:
-        for stored in filter(copies.accept, iterate_record_views(buffer)):
-            chunk[size : size + len(stored)] = stored
-            size += len(stored)
+        for records in copies.iterate_accepted(buffer):
+            chunk[size : size + len(records)] = records
+            size += len(records)
             if size >= CHUNK_SIZE:
                 yield chunk[:size]
                 size = 0
@@ -100,7 +113,7 @@ def write_archive(
     The caller passes a temporary path, renames the file and fsyncs the directory.
     `description` is stored with a checksum and is not interpreted.
     """
-    encoder = BlockEncoder(DICTIONARY_CAPACITY)
+    encoder = BlockEncoder(DICTIONARY_CAPACITY, TEXT_CAPACITY)
     compressor = zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL)
     with open(path, "wb") as file, tempfile.TemporaryFile(dir=Path(path).parent) as metadata_file:
         copies = _CopyFilter(metadata_file)
@@ -160,7 +173,7 @@ def _iterate_buffers(reader: FrameReader) -> Iterator[memoryview]:
     if len(encoded_ordinals) % _ORDINAL.itemsize:
         raise reader.build_error("the list of superseded ordinals is truncated")
     superseded = set(np.frombuffer(encoded_ordinals, _ORDINAL).tolist())
-    decoder = BlockDecoder(DICTIONARY_CAPACITY)
+    decoder = BlockDecoder(DICTIONARY_CAPACITY, TEXT_CAPACITY, reader.version)
     first_ordinal = 0
     for chunk in reader.iterate_chunks():
         try:
@@ -198,11 +211,10 @@ def verify_archive(path: str | Path) -> ArchiveInfo:
     with open(path, "rb") as file:
         reader = FrameReader(file)
         for buffer in _iterate_buffers(reader):
-            for stored in iterate_record_views(buffer):
-                record_id = compute_record_id(stored)
-                if record_id != stored[:RECORD_ID_SIZE]:
-                    raise reader.build_error(f"record {record_id.hex()} has another record ID")
-                record_ids += record_id
+            records = list_records(buffer)
+            if record_id := find_incorrect_id(buffer, records):
+                raise reader.build_error(f"record {record_id.hex()} has another record ID")
+            record_ids += b"".join(record[0] for record in records)
         if _join_sorted(record_ids) != _read_record_ids(reader):
             raise reader.build_error("the records do not match the list of record IDs")
         return reader.info

@@ -9,24 +9,22 @@ import struct
 import numpy as np
 
 from forkline.errors import CorruptDataError
-from forkline.records.dictionary import (
-    BlockEncoder,
-    Entries,
-    allocate_entries,
-    decode_block,
-    get_max_key_count,
-    read_block_header,
-)
+from forkline.records.block_decoder import decode_block, read_block_header
+from forkline.records.block_encoder import BlockEncoder, count_entries
+from forkline.records.block_format import BLOCK_VERSION, Dictionary, allocate_dictionary
+from forkline.records.canonical import split_sections
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import Bytes, compile_kernel, copy_bytes, load_uint32, view_bytes
-from forkline.records.layout import ALIGNMENT, KEY_SIZE, KEYS_OFFSET
+from forkline.records.kernel_helpers import compile_inline_helper
+from forkline.records.layout import ALIGNMENT, KEY_SIZE, KEYS_OFFSET, SCORED_VERSION, VERSION_OFFSET
 from forkline.records.structure import is_record_buffer
 
-# The format tag is b"FB", the version and the coding.
+# The format tag is b"FB", the version and the coding: 0, or the version of the block.
 _HEADER = struct.Struct("<II")  # format tag, payload size
 _HEADER_SIZE = _HEADER.size
 _RAW = int.from_bytes(b"FB\x01\x00", "little")
-_DICTIONARY_CODED = int.from_bytes(b"FB\x01\x01", "little")
+_CODING_SHIFT = 24
+_DICTIONARY_CODED = _RAW | BLOCK_VERSION << _CODING_SHIFT
 
 # Coding costs more CPU time than it saves below these values: see journal/batch-coding.md.
 _MIN_CODED_RECORD_COUNT = 2
@@ -39,77 +37,90 @@ def _estimate_repeated_key_fraction(records: list[bytes]) -> float:
     return 1 - len(first_keys) / len(records)
 
 
+def _has_scored_names(stored: bytes) -> bool:
+    """Return whether a block would omit most keys of `stored`, even if no other record has them."""
+    if stored[VERSION_OFFSET] != SCORED_VERSION:
+        return False
+    sections = split_sections(stored)
+    return len(sections.names) > 2 * len(sections.masks)
+
+
 def pack_raw_batch(records: list[bytes]) -> bytes:
     """Return a batch that holds `records` unchanged."""
     return b"".join((_HEADER.pack(_RAW, sum(map(len, records))), *records))
 
 
 def pack_coded_batch(records: list[bytes]) -> bytes:
-    """Return a batch that holds each distinct key of `records` once."""
+    """Return a batch that holds each distinct key, name and set of tags of `records` once."""
     buffer = b"".join(records)
-    block = BlockEncoder(get_max_key_count(len(buffer))).encode(buffer)
+    block = BlockEncoder(count_entries(buffer), len(buffer)).encode(buffer)
     padding = bytes(-len(block) % ALIGNMENT)
     return b"".join((_HEADER.pack(_DICTIONARY_CODED, len(block)), block, padding))
 
 
 def pack_batch(records: list[bytes]) -> bytes:
-    """Return one batch of stored records, dictionary-coded if they share enough evidence."""
-    if (
-        len(records) >= _MIN_CODED_RECORD_COUNT
-        and _estimate_repeated_key_fraction(records) >= _MIN_REPEATED_KEY_FRACTION
+    """Return one batch of stored records, dictionary-coded if that makes it much smaller."""
+    if len(records) >= _MIN_CODED_RECORD_COUNT and (
+        _has_scored_names(records[0])
+        or _estimate_repeated_key_fraction(records) >= _MIN_REPEATED_KEY_FRACTION
     ):
         return pack_coded_batch(records)
     return pack_raw_batch(records)
 
 
-@compile_kernel
-def _read_batch(batches: Bytes, offset: int) -> tuple[int, Bytes, int]:
-    """Return the format tag, or 0 if the batch is incomplete, the payload and the next offset."""
-    start = offset + _HEADER_SIZE
-    if start > len(batches):
-        return 0, batches, offset
-    end = start + load_uint32(batches, offset + 4)
-    next_offset = (end + ALIGNMENT - 1) & -ALIGNMENT
-    if next_offset > len(batches):
-        return 0, batches, offset
-    return load_uint32(batches, offset), batches[start:end], next_offset
+@compile_inline_helper
+def _read_batch(batches: Bytes, offset: int) -> tuple[int, int, int]:
+    """Return the coding, or -1 if unknown or incomplete, the payload's end and the batch's."""
+    if offset + _HEADER_SIZE > len(batches):
+        return -1, offset, offset
+    tag, end = (
+        load_uint32(batches, offset),
+        offset + _HEADER_SIZE + load_uint32(batches, offset + 4),
+    )
+    coding, next_offset = tag >> _CODING_SHIFT, (end + ALIGNMENT - 1) & -ALIGNMENT
+    if (
+        next_offset > len(batches)
+        or tag != _RAW | coding << _CODING_SHIFT
+        or coding > BLOCK_VERSION
+    ):
+        return -1, offset, offset
+    return coding, end, next_offset
 
 
 @compile_kernel
-def _measure_batches(batches: Bytes) -> tuple[int, int, int]:
-    """Return the end of the valid batches, their decoded size and their largest dictionary size."""
-    offset = total_size = capacity = 0
+def _measure_batches(batches: Bytes) -> tuple[int, int, int, int]:
+    """Return the end of the valid batches, their decoded size and the capacities that they need."""
+    offset = total_size = capacity = text_capacity = 0
     while offset < len(batches):
-        tag, payload, next_offset = _read_batch(batches, offset)
-        if tag == _RAW and is_record_buffer(payload):
+        coding, end, next_offset = _read_batch(batches, offset)
+        payload = batches[offset + _HEADER_SIZE : end]
+        if coding == 0 and is_record_buffer(payload):
             total_size += len(payload)
-        elif tag == _DICTIONARY_CODED:
-            decoded_size, first_index, key_count = read_block_header(payload)
+        elif coding > 0:
+            decoded_size, first_index, entry_count, text_size = read_block_header(payload, coding)
             if decoded_size < 0 or first_index != 0:
                 break
             total_size += decoded_size
-            capacity = max(capacity, key_count)
+            capacity, text_capacity = max(capacity, entry_count), max(text_capacity, text_size)
         else:
             break
         offset = next_offset
-    return offset, total_size, capacity
+    return offset, total_size, capacity, text_capacity
 
 
 @compile_kernel
-def _decode_batches(batches: Bytes, entries: Entries, output: Bytes) -> int:
+def _decode_batches(batches: Bytes, dictionary: Dictionary, output: Bytes) -> int:
     """Decode batches that `_measure_batches` accepted; return the end of the valid ones."""
-    offset = output_offset = 0
+    offset = start = 0
     while offset < len(batches):
-        tag, payload, next_offset = _read_batch(batches, offset)
-        if tag == _RAW:
-            size = len(payload)
-            copy_bytes(payload, 0, output, output_offset, size)
-        else:
-            size = read_block_header(payload)[0]
-            if not decode_block(payload, entries, output[output_offset : output_offset + size]):
-                break
-        output_offset += size
-        offset = next_offset
+        coding, end, next_offset = _read_batch(batches, offset)
+        payload = batches[offset + _HEADER_SIZE : end]
+        size = read_block_header(payload, coding)[0] if coding else len(payload)
+        if coding == 0:
+            copy_bytes(payload, 0, output, start, size)
+        elif not decode_block(payload, coding, dictionary, output[start : start + size]):
+            break
+        start, offset = start + size, next_offset
     return offset
 
 
@@ -120,10 +131,10 @@ def unpack_batches(buffer: Buffer) -> memoryview:
         CorruptDataError: A batch or one of its records is structurally invalid.
     """
     batches = view_bytes(buffer)
-    valid_size, decoded_size, capacity = _measure_batches(batches)
+    valid_size, decoded_size, capacity, text_capacity = _measure_batches(batches)
     if valid_size == len(batches):
         output = np.empty(decoded_size, np.uint8)
-        valid_size = _decode_batches(batches, allocate_entries(capacity), output)
+        valid_size = _decode_batches(batches, allocate_dictionary(capacity, text_capacity), output)
         if valid_size == len(batches):
             return output.data
     raise CorruptDataError(f"the batch at offset {valid_size} is malformed or of another version")

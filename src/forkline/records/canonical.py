@@ -125,11 +125,6 @@ def get_canonical_end(stored: bytes | memoryview) -> int:
     return int(KEYS_OFFSET + evidence_count * (KEY_SIZE + 1) + path_size + tail_size)
 
 
-def compute_record_id(stored: bytes | memoryview) -> bytes:
-    """Return the SHA-256 of the canonical encoding in `stored`."""
-    return hashlib.sha256(stored[CANONICAL_OFFSET : get_canonical_end(stored)]).digest()
-
-
 def split_sections(stored: bytes) -> Sections:
     """Return the sections of one stored record."""
     metadata_size = ENVELOPE.unpack_from(stored)[2]

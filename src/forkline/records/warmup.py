@@ -1,10 +1,13 @@
 """Loading of this package's compiled kernels, so that no request waits for the compiler."""
 
 from forkline.records.batch import pack_batch, unpack_batches
-from forkline.records.dictionary import BlockDecoder, BlockEncoder
+from forkline.records.block_decoder import BlockDecoder
+from forkline.records.block_encoder import BlockEncoder
+from forkline.records.block_format import BLOCK_VERSION
 from forkline.records.export import render_ndjson
 from forkline.records.ingest import parse_body
 from forkline.records.json_scan import count_line_feeds, find_record_end
+from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.score_policy import ScorePolicy
 
 _SAMPLE = b'{"worker_id":"w","scores":{"a":1}}' * 2
@@ -17,4 +20,6 @@ def load_kernels() -> None:
     records = parse_body(_SAMPLE)
     ScorePolicy(score_range=(0, 1)).check_records(records)
     render_ndjson(unpack_batches(pack_batch(records)))
-    BlockDecoder(capacity=1).decode(BlockEncoder(capacity=1).encode(records[0]))
+    buffer = records[0]
+    BlockDecoder(1, len(buffer), BLOCK_VERSION).decode(BlockEncoder(1, len(buffer)).encode(buffer))
+    find_incorrect_id(buffer, list_records(buffer))
