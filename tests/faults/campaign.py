@@ -17,6 +17,7 @@ from tests.faults.failpoints import SEAL_STEPS
 from tests.faults.history import Recorder, read_history
 from tests.faults.injector import Injector
 from tests.faults.isolation import Network
+from tests.faults.store_loss import StoreInjector
 from tests.faults.testbed import TOKEN, Servers, run_servers
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "kill_process", "pause_process")
@@ -28,6 +29,7 @@ DISPLACING_FAULTS = (
     "replace_running_majority",
     "replace_running_node",
 )
+STORE_FAULTS = ("restore_old_etcd", "empty_etcd", "shift_clock")  # likewise
 CLUSTER_FAULTS = (
     "kill_all_nodes",
     "kill_all_servers",
@@ -72,8 +74,8 @@ def draw_episodes(
         disk_faults = rng.choices(DISK_FAULTS, k=rng.choice([0, rng.randint(1, node_count // 2)]))
         other_faults = list(dict.fromkeys(rng.sample(names, rng.randint(1, 3))))
         first_faults = [next(failpoints)] if rng.random() < 0.6 else []
-        if rng.random() < 0.25:
-            first_faults, disk_faults = [rng.choice(DISPLACING_FAULTS)], []
+        if rng.random() < 0.4:
+            first_faults, disk_faults = [rng.choice(DISPLACING_FAULTS + STORE_FAULTS)], []
         yield Episode(
             (*first_faults, *disk_faults, *other_faults),
             rng.choice(DURATIONS_SECONDS),
@@ -102,11 +104,13 @@ def run_campaign(
         urls = [node.url for node in servers.nodes]
         driver = LoadDriver(urls, Recorder(history_path, TOKEN), seed, requests_per_second)
         injector = Injector(servers, driver, rng)
+        store_injector = StoreInjector(servers, driver, rng)
         with closing(driver):
             driver.start_load()
             driver.require_progress()
             for episode in schedule(fault_counts):
-                fault_counts.update(_run_episode(servers, injector, episode, rng))
+                fault_counts.update(_run_episode(servers, injector, store_injector, episode, rng))
+                store_injector.wait_for_recovery()
                 injector.wait_for_repair()
                 driver.require_progress()
             driver.stop_load()
@@ -115,7 +119,11 @@ def run_campaign(
 
 
 def _run_episode(
-    servers: Servers, injector: Injector, episode: Episode, rng: random.Random
+    servers: Servers,
+    injector: Injector,
+    store_injector: StoreInjector,
+    episode: Episode,
+    rng: random.Random,
 ) -> list[str]:
     """Inject the faults in order, heal them in random order, and return those that took effect."""
 
@@ -128,6 +136,8 @@ def _run_episode(
     for name in episode.fault_names:
         if name in FAILPOINTS:
             fault = injector.trigger_failpoint(name, episode.failpoint_signal)
+        elif name in STORE_FAULTS:
+            fault = getattr(store_injector, name)()
         elif name in DISK_FAULTS:
             fault = getattr(injector, name)(undamaged_nodes.pop())
         elif name in NODE_FAULTS:

@@ -1,12 +1,14 @@
 """`python tests/faults/failpoints.py DIRECTORY ARGUMENTS...` is `forkline` with failpoints.
 
 A file in DIRECTORY arms the failpoint of its name, and holds a signal number. The first process to
-reach that failpoint renames the file to NAME.fired-PID and sends itself the signal.
+reach that failpoint renames the file to NAME.fired-PID and sends itself the signal. A file
+clock-NODE holds the seconds to add to that node's wall clock from its next start.
 """
 
 import contextlib
 import os
 import sys
+import time
 from pathlib import Path
 
 SEAL_STEPS = ("checked", "fenced", "listed", "written_back", "reduced", "committed")
@@ -70,10 +72,18 @@ def install_failpoints(directory: Path) -> None:
     )
 
 
+def shift_clock(directory: Path) -> None:
+    [name] = (item.removeprefix("--name=") for item in sys.argv if item.startswith("--name="))
+    with contextlib.suppress(FileNotFoundError):
+        offset_seconds, get_time = float((directory / f"clock-{name}").read_text()), time.time
+        time.time = lambda: get_time() + offset_seconds
+
+
 if __name__ == "__main__":
     from forkline.cli import main
     from forkline.node.supervisor import BLAS_THREAD_VARIABLES
 
     os.environ.update(dict.fromkeys(BLAS_THREAD_VARIABLES, "1"))  # the supervisor would be too late
+    shift_clock(Path(sys.argv[1]))
     install_failpoints(Path(sys.argv.pop(1)))
     main()

@@ -26,6 +26,8 @@ SCHEDULES = {
             Episode(("unmount_majority",), 0.1),
             Episode(("roll_back_majority",), 0.1),
             Episode(("replace_running_majority",), 0.1),
+            Episode(("restore_old_etcd", "shift_clock"), 0.5),
+            Episode(("empty_etcd", "kill_node"), 0.1),
             *(Episode((name,), 0.0) for name in SHORT_FAILPOINTS),
         ],
     ),

@@ -18,6 +18,7 @@ TOKEN = create_token(SECRET, "admin")
 ETCD_MEMBER_COUNT = 3
 DISK_BYTES = 768 * MIB
 RESERVED_DISK_BYTES = 128 * MIB
+RETENTION_SECONDS = 30 * 86_400
 FAILPOINTS_PATH = Path(__file__).with_name("failpoints.py")
 
 
@@ -95,6 +96,7 @@ def _create_node(
         f"--metadata-urls={','.join(member.url for member in servers.etcd_members)}",
         f"--secret-file={servers.directory / 'secret'}",
         f"--reserved-disk-gib={RESERVED_DISK_BYTES / GIB}",
+        f"--retention-seconds={RETENTION_SECONDS}",
         "--ingress-count=2",
         "--reducer-count=1",
     ]
