@@ -282,7 +282,8 @@ def _extract_result_bytes(operation: Operation) -> str:
     if operation.kind == "explain":
         fields = msgspec.json.decode(operation.response, type=dict[str, msgspec.Raw])
         return bytes(fields["result"]).decode().removesuffix("}")
-    return operation.response.partition(',"record_ids":')[0].removesuffix("}")
+    result, separator, _ = operation.response.partition(',"record_ids":')
+    return result if separator else result.removesuffix("}")
 
 
 def check_history(operations: Iterable[Operation]) -> tuple[list[Violation], Counter[str]]:
