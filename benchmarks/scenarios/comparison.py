@@ -18,7 +18,7 @@ from benchmarks.system import wait_until
 from forkline import Client, compare
 from forkline.client.batches import join_lines
 from forkline.node.local_cluster import LocalCluster
-from forkline.reduce import index_cache, tailer
+from forkline.reduce import index_cache
 from forkline.simulation.generator import RecordGenerator
 from forkline.simulation.workload import Workload
 
@@ -50,7 +50,7 @@ def check_missing_worker(client: Client, run_id: str, worker_id: str) -> None:
     assert client.get_missing_workers(run_id).missing_worker_ids == [worker_id]
 
 
-def wait_until_archived(client: Client, size: int) -> None:
+def wait_until_archived(client: Client) -> None:
     """Wait until only the archives hold the records, and the reducers have dropped the indexes."""
 
     def is_settled() -> bool:
@@ -59,8 +59,7 @@ def wait_until_archived(client: Client, size: int) -> None:
             item and not (item.open_run_count or item.pending_run_count) for item in replicas
         )
 
-    time.sleep(tailer.FULL_LISTING_INTERVAL_SECONDS + index_cache.CLOSED_STREAM_EXPIRY_SECONDS)
-    time.sleep(2.2 * size * index_cache.CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD)
+    time.sleep(index_cache.ARCHIVED_STREAM_EXPIRY_SECONDS + 1)
     wait_until(is_settled, "the archives", timeout_seconds=1800)
 
 
@@ -81,12 +80,13 @@ def measure_size(client: Client, size: int, options: argparse.Namespace) -> None
         client.seal(run_id, allow_incomplete=True)
     time_call("just sealed", lambda: client.compare(a, b, confidence=0.91))
     for index in range(options.repeats):
-        wait_until_archived(client, size)
+        wait_until_archived(client)
         time_call(
             "archived", lambda index=index: client.compare(a, b, confidence=0.8 + index / 1e3)
         )
+    time_call("once more", lambda: client.compare(a, b, confidence=0.7))
     time_call("missing, sealed", lambda: check_missing_worker(client, a, f"worker-{size}"))
-    wait_until_archived(client, size)
+    wait_until_archived(client)
     command = [sys.executable, "-m", "forkline", "compare", a, b, "--allow-incomplete"]
     started_at = time.perf_counter()
     peak_kib = int(subprocess.check_output([sys.executable, "-c", PEAK_MEMORY_SCRIPT, *command]))

@@ -58,8 +58,13 @@ class EvidenceIndex:
         arrays = self.key_classes, self.classes, self.class_parents, self.held_classes
         return sum(part.size_bytes for part in (self.keys, self.segments, *arrays))
 
-    def add_records(self, chunk: RecordChunk, first_row: int) -> None:
-        """Index the records of `chunk` as the rows from `first_row`."""
+    def add_records(
+        self, chunk: RecordChunk, first_row: int, key_indexes: Array | None = None
+    ) -> None:
+        """Index the records of `chunk` as the rows from `first_row`.
+
+        `key_indexes` has an element for every key of `chunk`, if they are interned already.
+        """
         id_counts = chunk.records[:, EVIDENCE_COUNT]
         key_offsets = np.empty(id_counts.sum() + 1, np.uint32)
         max_segment_count = np.minimum(id_counts, ALL_KINDS_MASK).sum()
@@ -70,13 +75,18 @@ class EvidenceIndex:
             chunk.octets,
             chunk.records,
             self.selection,
+            key_indexes is not None,
             scratch,
             key_offsets,
             segments,
         )
         segments = segments[:segment_count]
         segments[:, ROW] += first_row
-        self._refine_classes(self.intern_keys(chunk.words, key_offsets[:key_count]), segments)
+        if key_indexes is None:
+            key_indexes = self.intern_keys(chunk.words, key_offsets[:key_count])
+        else:
+            key_indexes = key_indexes.view(np.uint32).take(key_offsets[:key_count])
+        self._refine_classes(key_indexes, segments)
         self.segments.extend(segments)
 
     def intern_keys(self, words: Array, key_offsets: Array) -> Array:
@@ -106,16 +116,22 @@ def _select_keys(
     octets: Any,
     records: Any,
     selection: Any,
+    lists_ordinals: bool,
     owned_masks: Any,
     key_offsets: Any,
     segments: Any,
 ) -> tuple[int, int]:
-    """List the counted keys of this partition, grouped into segments."""
+    """List the counted keys of this partition, grouped into segments.
+
+    A key is listed by its word offset, or with `lists_ordinals` by its ordinal in the chunk.
+    """
     fixed_mask, partition, partition_count = selection
-    key_count = segment_count = 0
+    key_count = segment_count = ordinal = 0
     for row in range(len(records)):
         keys_offset = records[row, WORD_OFFSET] + KEYS_WORD
         masks = octets[records[row, MASKS_OFFSET] :][: records[row, EVIDENCE_COUNT]]
+        first, stride = (ordinal, 1) if lists_ordinals else (keys_offset, KEY_WORDS)
+        ordinal += len(masks)
         counted_kinds = get_counted_kinds(masks, fixed_mask)
         record_kinds = present_masks = 0
         for i in range(len(masks)):
@@ -132,7 +148,7 @@ def _select_keys(
                 continue
             first_key = key_count
             for i in range(len(masks)):  # branch-free: ownership is unpredictable
-                key_offsets[np.uint64(key_count)] = keys_offset + i * KEY_WORDS
+                key_offsets[np.uint64(key_count)] = first + i * stride
                 key_count += owned_masks[i] == mask
             if key_count > first_key:
                 segment = segments[segment_count]

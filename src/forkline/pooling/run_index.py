@@ -90,8 +90,8 @@ class RunIndex:
             chunk = replace(chunk, records=chunk.records[maxima[1:] > maxima[:-1]])
         if self.table:
             self.table.add_records(chunk)
-        self.evidence.add_records(chunk, first_row)
-        self._scores.add_records(chunk, first_row)
+        key_indexes = self._scores.add_records(chunk, first_row)
+        self.evidence.add_records(chunk, first_row, key_indexes)
         return rows
 
     def sort_records(self, rows: Array | None = None) -> RecordOrder:

@@ -17,6 +17,8 @@ T = TypeVar("T")
 # Until the archive exists, the index answers the lookups of late records that follow a seal.
 CLOSED_STREAM_EXPIRY_SECONDS = 2
 CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD = 5e-5
+# One read of an archived run, such as an explanation, is often followed by slices or comparisons.
+ARCHIVED_STREAM_EXPIRY_SECONDS = 60
 # Frees the indexes of abandoned runs, and of partitions that were computed for a failed node.
 OPEN_STREAM_EXPIRY_SECONDS = 1800
 IDLE_SECONDS = 60
@@ -52,6 +54,7 @@ class IndexCache:
 
         async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
             entry = self._get_entry(key)
+            entry.is_archived |= any(item.stream.state == "archived" for item in selections)
             async with entry.lock:
                 for selection in selections:
                     await entry.add_missing_batches(self._reader, selection)
@@ -69,7 +72,8 @@ class IndexCache:
         [(key, [selection])] = _list_keys(reduction, partition)
         if key not in self.indexes and (
             key.stream_ids in self.evicted_at
-            or self.size_bytes > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
+            or sum(entry.size_bytes for entry in self.indexes.values() if not entry.is_archived)
+            > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
         ):
             return
         entry = self._get_entry(key)
@@ -98,7 +102,9 @@ class IndexCache:
         def get_eviction_priority(entry: StreamIndex) -> tuple[bool, bool, float]:
             # Among active runs the newest index goes first. Least-recently-used eviction would miss
             # on every read when more runs than fit are polled in turn.
-            is_idle = not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
+            is_idle = (
+                entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
+            )
             return is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
 
         entries = sorted(self.indexes.items(), key=lambda item: get_eviction_priority(item[1]))
@@ -140,7 +146,9 @@ def _list_keys(
 
 
 def _get_expiry_seconds(entry: StreamIndex) -> float:
+    archiving_seconds = entry.index.row_count * CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD
+    if entry.is_archived:
+        return ARCHIVED_STREAM_EXPIRY_SECONDS
     if entry.is_stream_open:
         return OPEN_STREAM_EXPIRY_SECONDS
-    archiving_seconds = entry.index.row_count * CLOSED_STREAM_EXPIRY_SECONDS_PER_RECORD
     return CLOSED_STREAM_EXPIRY_SECONDS + archiving_seconds

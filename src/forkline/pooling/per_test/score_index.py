@@ -35,9 +35,9 @@ from forkline.pooling.record_chunk import (
     WORD_OFFSET,
     RecordChunk,
 )
-from forkline.records.intrinsics import load_word
+from forkline.records.intrinsics import are_texts_equal, load_word
 from forkline.records.layout import ALL_KINDS_MASK, TEST_CASE_MASK
-from forkline.records.message_pack import NIL
+from forkline.records.message_pack import NIL, read_container, skip_element
 from forkline.records.score_access import expand_column, locate_elements, locate_tail, read_column
 
 # Columns of `segments`. SUBJECT is the text index of a metric's name, TAGS, or CONTEXT minus a
@@ -118,12 +118,15 @@ class ScoreIndex:
         key_arrays = key_facts, table.keys.values[: len(key_facts)], table.slots
         return ScoreLog(*(segments, self._summaries.values, *arrays, *key_arrays))
 
-    def add_records(self, chunk: RecordChunk, first_row: int) -> None:
-        """Index the scored records of `chunk`, whose rows start at `first_row`."""
+    def add_records(self, chunk: RecordChunk, first_row: int) -> Array | None:
+        """Index the scored records of `chunk`, whose rows start at `first_row`.
+
+        If there are any, returns the index of every key of `chunk`, or -1 in another partition.
+        """
         sizes = np.zeros(len(self._arrays), np.int64)
         max_value_count = _measure_records(chunk.octets, chunk.records, sizes)
         if not max_value_count:
-            return
+            return None
         key_indexes = self._intern_keys(chunk)
         max_key_count = int(chunk.records[:, EVIDENCE_COUNT].max())
         self._texts.reserve(int(sizes[_TEXT_SPANS]))
@@ -144,6 +147,7 @@ class ScoreIndex:
             array.length = length
         self._summaries.length = self._arrays[_SEGMENTS].length
         self._texts.keys.length = self._arrays[_TEXT_SPANS].length
+        return key_indexes
 
     def _intern_keys(self, chunk: RecordChunk) -> Array:
         """Return the index of every key of `chunk`, or -1 if it is in another partition."""
@@ -152,8 +156,10 @@ class ScoreIndex:
         count = _select_keys(
             chunk.words, chunk.records, self._evidence.selection, is_owned, offsets
         )
-        key_indexes = np.full(len(is_owned), -1, np.int64)
-        key_indexes[is_owned] = self._evidence.intern_keys(chunk.words, offsets[:count])
+        key_indexes = self._evidence.intern_keys(chunk.words, offsets[:count]).view(np.int32)
+        if count < len(is_owned):
+            owned_indexes, key_indexes = key_indexes, np.full(len(is_owned), -1, np.int32)
+            key_indexes[np.flatnonzero(is_owned)] = owned_indexes
         new_keys = self._evidence.keys.keys.values[self._key_facts.length :]
         _start_key_facts(new_keys, self._key_facts.reserve(len(new_keys))[self._key_facts.length :])
         self._key_facts.length += len(new_keys)
@@ -226,10 +232,10 @@ def _append_records(
             if not locate_elements(data, names_offset, tags_offset, offsets[: len(keys) + 1]):
                 return False
             _append_names(log, data, offsets, keys, key_facts)
-        if tags_offset < offset:
-            if not locate_elements(data, tags_offset, offset, offsets[: len(keys) + 1]):
-                return False
-            _append_tags(log, data, offsets, keys, key_facts, row)
+        if tags_offset < offset and not _append_tags(
+            log, data, (tags_offset, offset), keys, key_facts, row
+        ):
+            return False
         while offset < end:
             name_offset, name_size, is_pass_fail, _, next_offset = read_column(
                 data, offset, len(keys)
@@ -313,22 +319,40 @@ def _append_names(log: Any, data: Any, offsets: Any, keys: Any, key_facts: Any) 
 
 
 @compile_inline
-def _append_tags(log: Any, data: Any, offsets: Any, keys: Any, key_facts: Any, row: Any) -> None:
+def _append_tags(log: Any, data: Any, bounds: Any, keys: Any, key_facts: Any, row: Any) -> bool:
+    """Return whether the tags section between `bounds` is well-formed."""
     arrays, lengths, key_count = log[0], log[1], 0
-    for i in range(len(keys)):
-        if keys[i] < 0 or data[offsets[i]] == NIL:
+    text_bytes, spans = arrays[_TEXT_BYTES], arrays[_TEXT_SPANS]
+    stored_keys, end = arrays[_KEYS][lengths[_KEYS] :], bounds[1]
+    element_count, offset = read_container(data, bounds[0], end)
+    if element_count != len(keys):
+        return False
+    for key in keys:
+        # Most tests arrive with the tags that they have already. No MessagePack value is a prefix
+        # of another, so equal bytes need no parsing or hashing.
+        first_tags = key_facts[np.uint64(key), FIRST_TAGS] if key >= 0 else 0
+        if first_tags:
+            start = spans[np.uint64(first_tags - 1), 0]
+            size = spans[np.uint64(first_tags - 1), 1] - start
+            if offset + size <= end and are_texts_equal(data, offset, text_bytes, start, size):
+                stored_keys[np.uint64(key_count)] = key
+                key_count, offset = key_count + 1, offset + size
+                continue
+        start, offset = offset, skip_element(data, offset, end)
+        if offset > end:
+            return False
+        if key < 0 or data[start] == NIL:
             continue
-        text = _intern_text(log, data, offsets[i], offsets[i + 1])
-        if key_facts[keys[i], FIRST_TAGS] == 0:
-            key_facts[keys[i], FIRST_TAGS] = text + 1
-        if key_facts[keys[i], FIRST_TAGS] == text + 1:
-            arrays[_KEYS][lengths[_KEYS] + key_count] = keys[i]
-            key_count += 1
-        else:
+        text = _intern_text(log, data, start, offset)
+        if first_tags:
             other = arrays[_OTHER_TAGS][lengths[_OTHER_TAGS]]
-            other[0], other[1], other[2] = row, keys[i], text
+            other[0], other[1], other[2] = row, key, text
             lengths[_OTHER_TAGS] += 1
+        else:
+            key_facts[key, FIRST_TAGS], stored_keys[key_count] = text + 1, key
+            key_count += 1
     _append_segment(log, row, TAGS, key_count, 0)
+    return bool(offset == end)
 
 
 @compile_inline

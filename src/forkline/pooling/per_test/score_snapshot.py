@@ -217,11 +217,13 @@ class ScoreSnapshot:
 
     def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
         assert sample.other_grouping
-        groups = self._get_table(sample).sole_groups
-        other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
-        is_pair = self._select_tests(sample) & (groups >= 0) & (other_groups >= 0)
-        first_keys = groups[is_pair].astype(np.int64) * sample.other_grouping.group_count
-        return _count_values(first_keys + other_groups[is_pair])
+        groups, key = self._get_table(sample).sole_groups, ("pairs", sample.other_grouping.digest)
+        if key not in self._cache:
+            other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
+            pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
+            self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
+        is_pair, pairs = self._cache[key]
+        return _count_values(pairs[np.flatnonzero(is_pair & self._select_tests(sample))])
 
     def _count_slices(self, sample: Sample) -> dict[str, dict[str, int]]:
         names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
@@ -276,4 +278,5 @@ def _find_range(values: Array) -> tuple[float, float]:
 
 
 def _count_values(values: Array) -> KeyedSums:
-    return KeyedSums.from_rows(values, np.ones((len(values), 1), np.int64))
+    distinct, counts = np.unique(values, return_counts=True)
+    return KeyedSums(distinct, counts[:, None])
