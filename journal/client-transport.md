@@ -102,7 +102,7 @@ two record types, but takes 38 to 40 us against 19, or 58 against 32 with scores
 |---|---|
 | Make the heavy dependencies an extra | `pip install .` would no longer give a node |
 | A second distribution that owns the client's files, on which the first depends | A clone could not be installed without an index that has it |
-| **A second distribution of the same files with two dependencies** | 7.4 MB installed. The two must not share an environment |
+| **A second distribution of the same files with two dependencies** | 8.4 MB installed. The two must not share an environment |
 
 Typer imports pydantic to parse any option: about 200 ms together. So the small install has its own
 command, on argparse, which sends the file as it is and lets the node validate it.

@@ -16,7 +16,7 @@ from forkline.client.exchange import (
     classify_exchange_error,
     classify_reply,
 )
-from forkline.client.http_connection import HttpConnection
+from forkline.client.http_connection import NodeConnection
 from forkline.client.proxies import select_proxy
 from forkline.errors import UnavailableError
 
@@ -32,7 +32,7 @@ class ApiReply:
 
     url: str
     body: bytes
-    stream: HttpConnection | None = None
+    stream: NodeConnection | None = None
 
     async def iterate_lines(self, timeout_seconds: float) -> AsyncGenerator[bytes, None]:
         """Yield the body in chunks of whole lines. Raises `UnavailableError` if it is cut short."""
@@ -60,7 +60,7 @@ class _NodeRoute:
         self.base = urlsplit(url)
         self.proxy = select_proxy(self.base) if options.use_proxy else None
         self.is_tunneled = self.base.scheme == "https"
-        self.idle: deque[tuple[HttpConnection, float]] = deque()  # oldest first
+        self.idle: deque[tuple[NodeConnection, float]] = deque()  # oldest first
         self._target_prefix = self.base.path
         self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline\r\n"
         if options.token:
@@ -77,7 +77,7 @@ class _NodeRoute:
             f"{self._headers}{content_type}{length}\r\n"
         ).encode("ascii")
 
-    def take_idle_connection(self) -> HttpConnection | None:
+    def take_idle_connection(self) -> NodeConnection | None:
         while self.idle:
             connection, idle_since = self.idle.pop()
             if connection.is_reusable and time.monotonic() - idle_since < MAX_IDLE_SECONDS:
@@ -94,7 +94,7 @@ class ConnectionPool:
 
     def __init__(self, options: ClientOptions) -> None:
         self._options = options
-        self._connections: weakref.WeakSet[HttpConnection] = weakref.WeakSet()
+        self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
 
     async def close(self) -> None:
@@ -128,7 +128,7 @@ class ConnectionPool:
             return classify_exchange_error(url, error)
 
     async def _exchange(
-        self, connection: HttpConnection, url: str, route: _NodeRoute, request: ApiRequest
+        self, connection: NodeConnection, url: str, route: _NodeRoute, request: ApiRequest
     ) -> ApiReply | AttemptFailure:
         seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
         connection.send_request(route.encode_head(request), request.body)
@@ -146,13 +146,13 @@ class ConnectionPool:
             return ApiReply(url, b"".join(chunks))
         return classify_reply(url, connection.status, connection.headers, b"".join(chunks))
 
-    async def _connect(self, url: str, route: _NodeRoute) -> HttpConnection | AttemptFailure:
+    async def _connect(self, url: str, route: _NodeRoute) -> NodeConnection | AttemptFailure:
         self._trim_idle_connections()
         first_hop = route.proxy.url if route.proxy else route.base
         tls_context = self._options.tls_context if first_hop.scheme == "https" else None
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             _, connection = await asyncio.get_running_loop().create_connection(
-                HttpConnection, str(first_hop.hostname), _get_port(first_hop), ssl=tls_context
+                NodeConnection, str(first_hop.hostname), _get_port(first_hop), ssl=tls_context
             )
             self._connections.add(connection)
             if not (route.proxy and route.is_tunneled):
@@ -167,7 +167,7 @@ class ConnectionPool:
         return connection
 
     async def _open_tunnel(
-        self, connection: HttpConnection, base: SplitResult, authorization_header: str
+        self, connection: NodeConnection, base: SplitResult, authorization_header: str
     ) -> None:
         target = base.netloc if base.port else f"{base.netloc}:{_get_port(base)}"
         head = f"CONNECT {target} HTTP/1.1\r\nHost: {target}\r\n{authorization_header}\r\n"

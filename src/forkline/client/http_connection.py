@@ -14,7 +14,7 @@ MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slow
 MAX_COPIED_BODY_BYTES = 2**16
 
 
-class HttpConnection(asyncio.Protocol):
+class NodeConnection(asyncio.Protocol):
     """Carries one exchange at a time. Every failure is an `OSError`."""
 
     _transport: asyncio.Transport
