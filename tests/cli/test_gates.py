@@ -3,6 +3,7 @@
 import gzip
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pandas as pd
@@ -12,6 +13,7 @@ from markdown_it import MarkdownIt
 from scipy import stats
 
 import forkline
+from forkline.cli import early_stopping
 from forkline.records.archive import write_archive
 from forkline.records.archive_description import ArchiveDescription
 from forkline.schema import RunConfig
@@ -108,6 +110,62 @@ def test_runs_are_compared_without_downloading_them(run_on_cluster, run_id, monk
     ]
     assert comparisons[0]["interval"] == comparisons[1]["interval"]
     run_on_cluster("check", run_ids[0], "--at-least", 0.5, *options)
+
+
+def build_worker_records(indexes, failure_period):
+    """Return workers of 10 tests each, of which one in `failure_period` fails."""
+    return [
+        forkline.Record(
+            f"w{index}",
+            scores={
+                f"t{test}": test % failure_period > 0 for test in range(10 * index, 10 * index + 10)
+            },
+        )
+        for index in indexes
+    ]
+
+
+def test_early_gate_uses_the_interval_for_repeated_looks(run_on_cluster, cluster, run_id):
+    run, baseline_id = run_on_cluster, f"{run_id}-baseline"
+    with forkline.Client(cluster.urls) as client:
+        client.create_run(baseline_id)
+        client.submit_many(baseline_id, build_worker_records(range(100), 2))
+        gate = ["check", baseline_id, "--at-least", 0, "--stop-early"]
+        assert "--expected-workers" in run(*gate, exit_code=4).stderr
+        client.seal(baseline_id)
+        client.create_run(run_id, expected_workers=100)
+        look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least"]
+        run(*look, 0, exit_code=4)
+        client.submit_many(run_id, build_worker_records(range(20), 10))
+        result = client.get_result(run_id)
+    bound = (result.sequential_interval.lower + result.interval.lower) / 2
+    assert "after 20 of 100 workers" in run(*look, bound, exit_code=3).stdout
+    run(*look, result.sequential_interval.lower)
+    run("check", run_id, "--stop-early", "--at-most", 0.5, exit_code=1)
+
+    compare = ["compare", run_id, baseline_id, "--stop-early", "--json", "--at-least"]
+    comparison = run(*compare, 0).parse_json()
+    bounds = [comparison[name]["lower"] for name in ("sequential_interval", "interval")]
+    assert 0 < bounds[0] < bounds[1]
+    run(*compare, sum(bounds) / 2, "--max-wait", 0, exit_code=3)
+
+
+@pytest.mark.parametrize(("worker_count", "exit_code"), [(100, 0), (21, 4)])
+def test_undecided_early_gate_ends_as_a_gate_on_the_sealed_run(
+    run_on_cluster, cluster, run_id, monkeypatch, worker_count, exit_code
+):
+    with forkline.Client(cluster.urls) as client:
+
+        def finish_run(_):
+            client.submit_many(run_id, build_worker_records(range(worker_count), 10))
+            client.seal(run_id, allow_incomplete=True)
+
+        client.create_run(run_id, expected_workers=100)
+        client.submit_many(run_id, build_worker_records(range(20), 10))
+        monkeypatch.setattr(
+            early_stopping, "time", SimpleNamespace(monotonic=float, sleep=finish_run)
+        )
+        run_on_cluster("check", run_id, "--at-least", 0.87, "--stop-early", exit_code=exit_code)
 
 
 def test_archive_is_gated_as_its_run(run_command):

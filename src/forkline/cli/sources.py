@@ -212,17 +212,29 @@ class RunSource:
         """Return the options of the method that the run was created with."""
         return [get_run_arguments(self.run)]
 
-    def check_complete(self, allow_incomplete: bool) -> None:
+    def refresh(self) -> None:
+        """Read the run and its result again. In this order, a sealed run has its sealed result."""
+        self.run = self.client.get_run(self.name)
+        self.result = self.client.get_result(self.name)
+
+    def check_complete(self, allow_incomplete: bool, *, allow_open: bool = False) -> None:
         """Raise a `ConflictError` unless the run is sealed, with all of its workers and samples."""
-        run, result = _require_sealed(self.run), self.result
-        if not result.record_count:
+        run, result = self.run if allow_open else _require_sealed(self.run), self.result
+        if run.state != "sealed":
+            if run.expected_workers is None:
+                raise ConflictError(
+                    f"run {self.name!r} has no expected workers, which --stop-early needs; "
+                    "create it with --expected-workers or --roster"
+                )
+            result = msgspec.structs.replace(result, is_incomplete=False)
+        elif not result.record_count:
             raise RunIncompleteError(f"run {self.name!r} has no records")
         if (gap := _describe_gap(result, run.labels)) and not allow_incomplete:
             raise RunIncompleteError(
                 f"run {self.name!r} {gap}, which may bias it; "
                 "pass --allow-incomplete to decide on it anyway"
             )
-        if run.has_late_records:
+        if run.has_late_records and not allow_open:
             print_notice(f"run {self.name} has late records; `forkline runs amend` can add them")
 
     def iterate_records(self) -> Iterator[bytes]:
