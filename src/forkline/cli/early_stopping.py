@@ -42,5 +42,8 @@ def poll_open_runs(
         for source in runs:
             source.refresh()
         if is_last and any(source.run.state != "sealed" for source in runs):
-            raise RunIncompleteError(f"no score to decide on after {max_wait_seconds:g} s")
+            raise RunIncompleteError(
+                f"no interval for repeated looks after {max_wait_seconds:g} s: the run has no "
+                "scores, or it has all of its workers and must be sealed"
+            )
     return None
