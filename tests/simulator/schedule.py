@@ -48,6 +48,8 @@ class FaultSchedule:
             *rng.sample(composite_faults, rng.choice((1, 1, 2, 3))),
         ]
         enabled_faults += self._store_faults.choose_faults()
+        if self._faults.budget.allows_majority:
+            enabled_faults.append(rng.choice((self.damage_majority, self.replace_majority)))
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
@@ -142,8 +144,10 @@ class FaultSchedule:
 
     def replace_majority(self, _: Machine) -> None:
         """Replace a majority whose old processes still reach each other."""
-        _, group = self._choose_group()
+        client, group = self._choose_group()
         self._replace_and_split(group[: len(group) // 2 + 1], [])
+        self._call_later(0.2, self._workload.submit_records, client, group[0])
+        self._call_later(0.3, lambda: client.get_result(self._cluster.machines[-1]))
 
     def damage_majority(self, _: Machine) -> None:
         """Acknowledge a batch on a bare majority, damage all its holders, and perhaps undo that."""
@@ -153,13 +157,17 @@ class FaultSchedule:
         kinds = (faults.wipe_disk, faults.roll_back_disk, faults.roll_back_stopped)
         kinds += (faults.remove_segment,)
         self._block_appends(writer, others)
-        self._block_requests(others, "reply Survey", 0.5)
+        self._block_requests(others, "reply FetchBatches", 0.6)
+        for holder in holders:
+            faults.take_snapshot(holder)
 
         def damage_holders(_: object) -> None:
             for holder in holders:
-                faults.inject_later(0.05, self._rng.choice(kinds), holder)
+                faults.inject_later(0.02, self._rng.choice(kinds), holder)
+                self._call_later(0.1, holder.start)
                 if self._rng.random() < 0.5:
                     self._call_later(0.6, faults.inject, faults.revert_damage, holder)
+            self._read_without(client, [], 0.3)
 
         self._workload.submit_records(client, writer).add_done_callback(damage_holders)
 

@@ -17,7 +17,7 @@ MAX_SEEDS_PER_BUG = 2000
 SEARCHED_BUGS = (
     *("acknowledge_before_fsync", "read_without_write_back", "lose_fence_at_restart"),
     *("count_superseded_epoch", "skip_directory_fsync"),
-    *("compact_without_copying", "archive_on_one_replica"),
+    *("compact_without_copying", "archive_on_one_replica", "recover_from_damaged_majority"),
 )
 # Each block of seeds must reach these, or the simulator has stopped testing them.
 EXPECTED_EVENTS = (
