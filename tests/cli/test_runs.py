@@ -54,7 +54,7 @@ def test_list_follows_pages_and_says_when_it_stops(run_on_cluster, client, run_i
     monkeypatch.setattr("forkline.client.async_client.RUNS_PER_PAGE", 2)
     run_ids = [client.create_run(f"{run_id}-{i}", labels={"id": run_id}).run_id for i in range(5)]
     arguments = ["runs", "list", "--label", f"id={run_id}", "--json"]
-    assert [run["run_id"] for run in run_on_cluster(*arguments).parse_json()] == run_ids
+    assert [run["run_id"] for run in run_on_cluster(*arguments).parse_json()] == run_ids[::-1]
     assert "more runs" in run_on_cluster(*arguments, "--limit", 4).stderr
     assert run_on_cluster(*arguments, "--limit", 5).stderr == ""
 

@@ -87,6 +87,7 @@ def test_run_is_followed_from_empty_to_sealed_and_users_text_stays_text(cluster,
     result = call_api(cluster, "POST", f"{run_id}/seal", {"allow_incomplete": True})
     call_api(cluster, "POST", f"{run_id}/records", [make_shared_record(i) for i in range(90, 120)])
     expect(get_card(page, "Late records (30)")).to_contain_text(MARKUP)
+    expect(get_card(page, "Most shared evidence")).to_contain_text("IDs in more than one record: 1")
     expect(page.get_by_text("Sealed with 36 of 40 expected workers")).to_be_visible()
 
     honest_bounds, honest_pixels = read_plotted_interval(page, "honest")
@@ -128,6 +129,86 @@ def test_run_list_is_paged_newest_first_in_the_url(cluster, page, run_id):
     expect(page.get_by_role("link", name="Older")).to_have_count(0)
     page.get_by_role("link", name="Newer").click()
     expect(page.locator("td.name")).to_have_count(25)
+
+
+def create_scored_run(cluster, run_id, labels, failed_tests):
+    """Seal 400 tests in two repositories, of which every fifth and `failed_tests` fail."""
+    names = {index: f"{LONG_PREFIX}{MARKUP}{index}" for index in range(400)}
+    record = {
+        "worker_id": "w",
+        "scores": {
+            name: {"resolved": index % 5 > 0 and index not in failed_tests, "cost": index / 100}
+            for index, name in names.items()
+        },
+        "tags": {name: {"repo": f"{MARKUP}{index % 2}"} for index, name in names.items()},
+    }
+    call_api(cluster, "PUT", run_id, {"labels": labels, "metric": "resolved"})
+    call_api(cluster, "POST", f"{run_id}/records", record)
+    return call_api(cluster, "POST", f"{run_id}/seal")
+
+
+def assert_fits_the_screen(page):
+    overflowing = page.evaluate(
+        """[...document.querySelectorAll("body :not(input)")]
+            .filter((item) => item.getBoundingClientRect().right > innerWidth
+                || item.scrollWidth > item.clientWidth + 1
+                    && getComputedStyle(item).overflowX != "visible")
+            .map((item) => item.outerHTML.slice(0, 80))"""
+    )
+    assert overflowing == []
+
+
+@pytest.mark.parametrize("width", [1280, 360])
+def test_label_leads_to_its_trend_and_to_a_comparison(cluster, page, run_id, width):
+    page.set_viewport_size({"width": width, "height": 800})
+    labels = {"model": f"{run_id} a+b&c={MARKUP}"}
+    baseline = create_scored_run(cluster, f"{run_id}-old", labels, ())
+    candidate = create_scored_run(cluster, f"{run_id}-new", labels, range(1, 40, 2))
+    assert candidate["interval"]["upper"] > baseline["interval"]["lower"]
+    call_api(cluster, "PUT", f"{run_id}-other", {"labels": {"model": "other"}})
+    page.goto(cluster.urls[0])
+    page.get_by_role("link", name=f"model={labels['model']}").first.click()
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-new", f"{run_id}-old"])
+    expect(page.locator("tbody strong")).to_have_text(["0.760", "0.800"])
+    assert_fits_the_screen(page)
+
+    page.get_by_role("link", name="Plot the trend").click()
+    expect(page.locator(".trend circle")).to_have_count(2)
+    new, old = (circle.bounding_box() for circle in page.locator(".trend circle").all())
+    assert (new["x"] > old["x"], new["y"] > old["y"]) == (True, True)
+    assert_fits_the_screen(page)
+
+    page.get_by_role("link", name="Compare with previous").click()
+    expect(page.locator(".statistics")).to_contain_text("-0.040")
+    expect(page.locator(".statistics")).to_contain_text("B is higher")
+    expect(get_card(page, "Metrics")).to_contain_text("cost")
+    regressed = get_card(page, "Regressed: lower in A (16)").locator(".identifier")
+    assert len(set(regressed.all_inner_texts())) == 16
+    assert_fits_the_screen(page)
+    page.get_by_role("link", name=f"repo={MARKUP}1").click()
+    expect(page.locator(".statistics")).to_contain_text("-0.080")
+
+    page.get_by_role("link", name=f"{run_id}-new").click()
+    expect(get_card(page, "Slices")).to_contain_text(f"repo={MARKUP}0")
+    assert_fits_the_screen(page)
+    bounds = re.search(r"\[(.+), (.+)\]", page.locator(".statistics").inner_text()).groups()
+    lower, upper = map(float, bounds)
+    assert 0 <= candidate["interval"]["lower"] - lower < 0.001
+    assert 0 <= upper - candidate["interval"]["upper"] < 0.001
+    expect(page.locator("main img")).to_have_count(0)
+
+
+def test_light_branch_that_disagrees_is_plotted(cluster, page, run_id):
+    records = [
+        make_record(index)
+        | {"estimate": 0.7 if index else 0.2, "precision": 1000 if index else 500}
+        | {"lineage": ["root", f"fork-{index}"]}
+        for index in range(140)
+    ]
+    call_api(cluster, "PUT", run_id)
+    call_api(cluster, "POST", f"{run_id}/records", records)
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    expect(get_card(page, "Branches (140)").locator(".branch").last).to_contain_text("0.20")
 
 
 def test_poll_keeps_focus_and_scroll_position(cluster, page, run_id):

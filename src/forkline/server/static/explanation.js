@@ -105,6 +105,12 @@ function renderIntervals(result) {
     radius: 1,
   });
   const { estimate, interval, naive } = result;
+  const createWiderRow = (name, description, wider) => ({
+    label: createLabel(name, description),
+    estimate,
+    interval: wider,
+    note: "",
+  });
   const rows = [
     {
       className: "honest",
@@ -114,6 +120,14 @@ function renderIntervals(result) {
       note: "",
       radius: 4,
     },
+    result.sequential_interval &&
+      createWiderRow("Repeated looks", "Valid for stopping early", result.sequential_interval),
+    result.sensitivity &&
+      createWiderRow(
+        "Sensitivity",
+        "With undeclared sharing that the data allow",
+        result.sensitivity.interval,
+      ),
     createNormalRow(
       "distinct",
       createLabel("Distinct evidence", "Each ID counted once"),
@@ -130,7 +144,7 @@ function renderIntervals(result) {
   return createCard(
     `${formatConfidence(interval.confidence)} intervals`,
     null,
-    renderIntervalPlot(rows, estimate, ["Estimate", "Too narrow by"]),
+    renderIntervalPlot(rows.filter(Boolean), estimate, ["Estimate", "Too narrow by"]),
   );
 }
 
