@@ -1,4 +1,4 @@
-"""Rejected ways to parse a record, and the parts of the chosen one: journal/record-parsing.md.
+"""Rejected ways to parse a record: journal/record-parsing.md.
 
 Usage: python -m experiments.record_parsing
 """
@@ -11,12 +11,9 @@ import numba
 import numpy as np
 
 from benchmarks.record_codecs import encode_compact_json, generate_fields, measure_cpu_time
-from forkline.records import json_scan
 from forkline.records.encoding import encode_record
-from forkline.records.fast_path import thread_state
 from forkline.records.ingest import encode_records, parse_body
 from forkline.records.intrinsics import decode_hex_key
-from forkline.records.key_sort import sort_keys
 
 NIBBLES = np.full(256, 0xFF, np.uint8)
 NIBBLES[list(b"0123456789abcdefABCDEF")] = [*range(16), *range(10, 16)]
@@ -54,12 +51,7 @@ def main():
     bodies = list(map(encode_compact_json, fields))
     texts = ["".join(item["evidence"]["test_case"]).encode() for item in fields]
     keys = [np.frombuffer(bytes.fromhex(text.decode()), np.uint8) for text in texts]
-    scratch = thread_state.workspace.scratch
-
-    def sort_with_buckets(record_keys):
-        scratch[: len(record_keys)] = record_keys
-        sort_keys(scratch, len(record_keys) // 32)
-
+    scratch = np.empty(len(keys[0]), np.uint8)
     cases = {
         "json + pure Python": (lambda body: encode_record(json.loads(body)), bodies),
         "msgspec + pure Python": (lambda body: encode_record(msgspec.json.decode(body)), bodies),
@@ -69,8 +61,6 @@ def main():
         "part: hex by table": (lambda text: decode_with_table(text, scratch), texts),
         "part: hex by vectors": (lambda text: decode_with_vectors(text, scratch), texts),
         "part: Numba argsort": (sort_prefixes, keys),
-        "part: copy + bucket sort": (sort_with_buckets, keys),
-        "part: scan with sort": (lambda body: json_scan.scan_record(body, 0, scratch), bodies),
         "part: SHA-256": (lambda stored: hashlib.sha256(stored).digest(), encode_records(fields)),
     }
     for name, (function, inputs) in cases.items():

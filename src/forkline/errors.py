@@ -163,7 +163,7 @@ class RequestTimeoutError(ForklineError):
 
 
 class UnsupportedEncodingError(ForklineError):
-    """The request body has a `Content-Encoding`."""
+    """The request body has a `Content-Encoding` that its route does not accept."""
 
     code = "unsupported_encoding"
     status = 415

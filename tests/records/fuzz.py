@@ -25,10 +25,10 @@ from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
 from forkline.records.export import render_ndjson
 from forkline.records.intrinsics import copy_key
-from forkline.records.json_parser import parse_declined_record
+from forkline.records.json_parser import extract_declined_record
 from forkline.records.json_record import encode_json_record
 from forkline.records.layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
-from forkline.records.shortcuts import is_ordinary_record
+from forkline.records.shortcuts import count_ordinary_records
 from forkline.records.verification import verify_record
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
@@ -147,7 +147,7 @@ def check_json(text: bytes, rng: random.Random) -> bool:
         assert json.loads(render_ndjson(records[0])) == canonical.decode_fields(records[0]), text
     elif not records:
         expected = get_outcome(lambda: encode_json_record(text))
-        actual = get_outcome(lambda: parse_declined_record(text, 0)[0])
+        actual = get_outcome(lambda: encode_json_record(extract_declined_record(text, 0)))
         # The scan stops at the first syntax error, so the outcome can then differ.
         is_malformed = isinstance(expected, str) and expected.startswith(("malformed", "text is"))
         assert is_malformed or actual == expected, text
@@ -174,7 +174,7 @@ def check_stored(stored: bytes) -> bool:
             hashlib.sha256(stored[CANONICAL_OFFSET : canonical.get_canonical_end(stored)]).digest()
             + stored[RECORD_ID_SIZE:]
         )
-    is_accepted = is_ordinary_record(stored)
+    is_accepted = count_ordinary_records([stored]) == 1
     assert not is_accepted or is_valid(stored), stored
     try:
         decoded = unpack_batches(pack_coded_batch([stored, stored]))

@@ -4,6 +4,8 @@ import httpx
 import pytest
 
 from forkline.errors import OverloadedError, UnavailableError
+from forkline.records import Record, canonical
+from forkline.records.partial_format import encode_partial
 from tests.server.harness import compute_record_id, make_record
 
 RECORDS = [make_record(index, id_count=200) for index in range(800)]
@@ -44,3 +46,17 @@ def test_late_records_of_all_parts_are_reported_once(cluster, run_id):
     assert problem["late_record_ids"] == [RECORD_IDS[0], RECORD_IDS[-1]]
     late_records = httpx.get(f"{url}/v1/runs/{run_id}/late_records", timeout=120)
     assert len(late_records.text.splitlines()) == 2
+
+
+def test_large_unusual_record_is_not_parsed_by_the_serving_process(server, monkeypatch):
+    record = RECORDS[0] | {"evidence": [f"{index}" + "q\u0301" * 100 for index in range(500)]}
+    stored = Record.from_dict(record).to_stored()
+    monkeypatch.delattr(canonical, "join_sections")
+    assert submit_records(server.url, [RECORDS[1], record]).json() == {
+        "record_ids": [RECORD_IDS[1], stored[:32].hex()]
+    }
+    url = f"{server.url}/v1/runs/r1/records"
+    response = httpx.post(url, content=encode_partial([stored]), timeout=120)
+    assert response.json() == {"record_ids": [stored[:32].hex()]}
+    problem = submit_records(server.url, [RECORDS[1], record | {"lineage": ["x"] * 257}]).json()
+    assert (problem["code"], problem["field"], problem["index"]) == ("limit_exceeded", "lineage", 1)

@@ -147,7 +147,7 @@ def test_run_id_is_percent_decoded(server):
         (encode_get(b"/v1/runs/r1/result?includes=record_ids"), 422, "invalid_request"),
         (encode_submission(RECORD | {"precision": 0}), 422, "invalid_record"),
         (encode_submission(RECORD | {"\ud800": 0}), 422, "invalid_record"),
-        (encode_submission(RECORD, b"Content-Encoding: gzip\r\n"), 415, "unsupported_encoding"),
+        (encode_submission(RECORD, b"Content-Encoding: br\r\n"), 415, "unsupported_encoding"),
         (encode_submission(RECORD, b"Transfer-Encoding: chunked\r\n"), 400, "bad_request"),
         (encode_submission(RECORD, b"Content-Length: 1\r\n"), 400, "bad_request"),
         (encode_head(None, b"Transfer-Encoding: gzip\r\n"), 400, "bad_request"),

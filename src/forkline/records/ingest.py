@@ -6,6 +6,7 @@ The kernels load on first use. Without Numba, everything but JSON bodies works i
 import functools
 import importlib.util
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import islice
 from typing import Any, TypeAlias
 
 from forkline.errors import InvalidRecordError, LimitExceededError
@@ -15,6 +16,7 @@ from forkline.records.encoding import Buffer
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.partial_format import PARTIAL_MAGIC, split_partial
 from forkline.records.record import Record
+from forkline.records.slow_calls import SlowCall, make_call
 from forkline.records.validation import check_limit, prefix_error
 from forkline.records.verification import verify_record
 
@@ -23,6 +25,7 @@ RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes
 # `iterate_body` ends a slice at either limit, which is well under 1 ms for SHA-256 IDs.
 _SLICE_RECORD_COUNT = 32
 _SLICE_SIZE = 128 * 2**10
+_GROUP_LENGTH = 16  # records whose IDs one call hashes in vector lanes
 
 
 _HAS_NUMBA = importlib.util.find_spec("numba") is not None
@@ -51,19 +54,27 @@ def parse_body(body: bytes) -> list[bytes]:
         records, end = parsed
         if records and not body[end:].strip(b" \t\r\n"):
             return records
-    return [stored for records in iterate_body(body) for stored in records]
+    return [stored for step in iterate_body(body) if isinstance(step, list) for stored in step]
 
 
-def iterate_body(body: bytes) -> Iterator[list[bytes]]:
-    """Yield the records of `parse_body` in slices, between which an event loop can run."""
+def iterate_body(body: bytes) -> Iterator[list[bytes] | SlowCall]:
+    """Yield the records of `parse_body` in slices, between which an event loop can run.
+
+    A step that would block the loop for long is yielded first, as a `SlowCall`.
+    """
     check_limit("body", len(body), limits.MAX_BODY_SIZE, "bytes")
     records: list[bytes] = []
-    stored_size = slice_start = 0
+    record_count = stored_size = slice_start = 0
     parser = _load_shortcuts().RecordParser([body])
-    source = iterate_partial(body) if body.startswith(PARTIAL_MAGIC) else parser
-    for index, stored in enumerate(source):
-        if index == limits.MAX_RECORDS_PER_BODY:
-            raise LimitExceededError(f"body has more than {index} records", field="body")
+    for stored in (
+        _verify_partial(body) if body.startswith(PARTIAL_MAGIC) else parser.iterate_steps()
+    ):
+        if isinstance(stored, SlowCall):
+            yield stored
+            continue
+        if record_count == limits.MAX_RECORDS_PER_BODY:
+            raise LimitExceededError(f"body has more than {record_count} records", field="body")
+        record_count += 1
         records.append(stored)
         # A short ID grows when it is stored, because it also gets a 32-byte key.
         stored_size += len(stored)
@@ -78,9 +89,17 @@ def iterate_body(body: bytes) -> Iterator[list[bytes]]:
         raise InvalidRecordError("the body is empty; expected a record, an array or NDJSON")
 
 
-def _verify_stored(stored: bytes) -> None:
-    if not (_HAS_NUMBA and _load_shortcuts().is_ordinary_record(stored)):
-        verify_record(stored)
+def _count_ordinary(records: list[bytes]) -> int:
+    return int(_load_shortcuts().count_ordinary_records(records)) if _HAS_NUMBA else 0
+
+
+def _classify_records(records: Iterable[bytes]) -> Iterator[tuple[bytes, bool]]:
+    """Yield each record, and whether the kernels verified it. They hash several at a time."""
+    iterator = iter(records)
+    while group := list(islice(iterator, _GROUP_LENGTH)):
+        count = _count_ordinary(group) if sum(map(len, group)) <= 2 * _SLICE_SIZE else 0
+        for index, stored in enumerate(group):
+            yield stored, index < count or _count_ordinary([stored]) == 1
 
 
 def iterate_partial(data: Buffer) -> Iterator[bytes]:
@@ -89,10 +108,15 @@ def iterate_partial(data: Buffer) -> Iterator[bytes]:
     Raises:
         InvalidRecordError: `data` is not exactly what `encode_partial` returns for valid records.
     """
+    return (step for step in _verify_partial(data) if isinstance(step, bytes))
+
+
+def _verify_partial(data: Buffer) -> Iterator[bytes | SlowCall]:
     previous_id = b""
-    for index, stored in enumerate(split_partial(data)):
+    for index, (stored, is_verified) in enumerate(_classify_records(split_partial(data))):
         try:
-            _verify_stored(stored)
+            if not is_verified:
+                yield from make_call(verify_record, stored)
             if stored[:RECORD_ID_SIZE] <= previous_id:
                 raise InvalidRecordError("a Partial's records must be in ascending record ID order")
         except InvalidRecordError as error:
@@ -127,7 +151,8 @@ def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
             if isinstance(record, Record):
                 stored = record.to_stored()
             elif isinstance(record, bytes):
-                _verify_stored(record)
+                if not _count_ordinary([record]):
+                    verify_record(record)
                 stored = record
             else:
                 stored = _encode_mapping(record)

@@ -11,6 +11,7 @@ from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import split_records
 from forkline.records.json_record import encode_json_record
 from forkline.records.layout import ENVELOPE
+from forkline.records.slow_calls import SlowCall, make_call
 from forkline.records.validation import check_limit, format_value, prefix_error
 
 # Concatenated files can have a byte-order mark before any record.
@@ -55,19 +56,17 @@ def _build_limit_error(text: bytes, status: int, field_offset: int) -> LimitExce
     return LimitExceededError(f"{field} {message}", field=field)
 
 
-def parse_declined_record(text: bytes, start: int, is_final: bool = True) -> tuple[bytes, int]:
-    """Return the stored record of the JSON object at `text[start]`, and the offset of its end.
+def extract_declined_record(text: bytes, start: int, is_final: bool = True) -> bytes:
+    """Return the text of the JSON object at `text[start]`, for `encode_json_record`.
 
-    If the object is incomplete and `is_final` is false, return no bytes and `start`.
+    If the object is incomplete and `is_final` is false, return no bytes.
     """
     status, end, field_offset = json_scan.find_record_end(text, start)
     if status > json_scan.TRUNCATED or (
         status == json_scan.TRUNCATED and end - start == limits.MAX_RECORD_SIZE
     ):
         raise _build_limit_error(text, status, field_offset)
-    if status == json_scan.TRUNCATED and not is_final:
-        return b"", start
-    return encode_json_record(text[start:end]), end
+    return b"" if status == json_scan.TRUNCATED and not is_final else text[start:end]
 
 
 def parse_ordinary_records(text: bytes, start: int, is_in_array: bool) -> tuple[list[bytes], int]:
@@ -101,6 +100,10 @@ class RecordParser:
         return self._offset
 
     def __iter__(self) -> Iterator[bytes]:
+        return (step for step in self.iterate_steps() if isinstance(step, bytes))
+
+    def iterate_steps(self) -> Iterator[bytes | SlowCall]:
+        """Yield the stored records, and each slow call before it is made."""
         try:
             yield from self._parse()
         except InvalidRecordError as error:
@@ -113,7 +116,7 @@ class RecordParser:
             location = f"line {line} (record index {index})"
             raise prefix_error(error, location, index=index, line=line) from None
 
-    def _parse(self) -> Iterator[bytes]:
+    def _parse(self) -> Iterator[bytes | SlowCall]:
         state = _State.TOP_LEVEL
         empty_count = 0
         while (character := self._peek()) is not None:
@@ -128,24 +131,25 @@ class RecordParser:
                 check_limit("input", empty_count, limits.MAX_EMPTY_ARRAYS, "empty arrays")
             state = next_state
             if character == _OPEN_OBJECT:
-                records = self._parse_records(is_in_array=state is not _State.TOP_LEVEL)
-                yield from records
-                self._record_count += len(records)
+                yield from self._parse_records(is_in_array=state is not _State.TOP_LEVEL)
                 self._whitespace_size = 0
             else:
                 self._offset += 1
         if state is not _State.TOP_LEVEL:
             raise InvalidRecordError(f"malformed JSON: expected {state.value}, got end of input")
 
-    def _parse_records(self, is_in_array: bool) -> list[bytes]:
-        while True:
-            records, self._offset = parse_ordinary_records(self._text, self._offset, is_in_array)
-            if records:
-                return records
-            stored, self._offset = parse_declined_record(self._text, self._offset, self._is_final)
-            if stored:
-                return [stored]
-            self._read_chunk()
+    def _parse_records(self, is_in_array: bool) -> Iterator[bytes | SlowCall]:
+        records, end = parse_ordinary_records(self._text, self._offset, is_in_array)
+        while not records:
+            if text := extract_declined_record(self._text, self._offset, self._is_final):
+                records = [(yield from make_call(encode_json_record, text))]
+                end = self._offset + len(text)
+            else:
+                self._read_chunk()
+                records, end = parse_ordinary_records(self._text, self._offset, is_in_array)
+        self._offset = end
+        yield from records
+        self._record_count += len(records)
 
     def _peek(self) -> int | None:
         """Skip whitespace and return the next byte, or None at the end of the input."""

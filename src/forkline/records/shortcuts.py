@@ -1,12 +1,20 @@
 """What `ingest` asks of the kernels. Each function can decline, but reports no error."""
 
+from itertools import takewhile
+from operator import eq
+
 from forkline.records.export import render_ordinary_records
 from forkline.records.intrinsics import view_bytes
 from forkline.records.json_parser import RecordParser, parse_ordinary_records
 from forkline.records.plain_json import encode_plain_json
 from forkline.records.structure import is_record_buffer
 
-__all__ = ["RecordParser", "encode_ordinary_fields", "is_ordinary_record", "parse_ordinary_records"]
+__all__ = [
+    "RecordParser",
+    "count_ordinary_records",
+    "encode_ordinary_fields",
+    "parse_ordinary_records",
+]
 
 
 def encode_ordinary_fields(fields: object) -> bytes | None:
@@ -15,8 +23,9 @@ def encode_ordinary_fields(fields: object) -> bytes | None:
     return records[0] if records else None
 
 
-def is_ordinary_record(stored: bytes) -> bool:
-    """Return whether `stored` certainly passes `verification.verify_record`."""
-    data = view_bytes(stored)
+def count_ordinary_records(records: list[bytes]) -> int:
+    """Return how many of the first `records` certainly pass `verification.verify_record`."""
+    data = view_bytes(b"".join(records))
     lines = render_ordinary_records(data, 0)[0] if is_record_buffer(data) else b""
-    return parse_ordinary_records(lines, 0, is_in_array=False)[0] == [stored]
+    converted, _ = parse_ordinary_records(lines, 0, is_in_array=False)
+    return len(list(takewhile(bool, map(eq, converted, records))))

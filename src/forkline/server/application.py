@@ -19,6 +19,7 @@ from forkline.errors import (
 )
 from forkline.schema import RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
+from forkline.server.decompression import CONTENT_ENCODINGS
 from forkline.server.handlers import Backend
 from forkline.server.limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
 from forkline.server.metrics import Metrics
@@ -80,7 +81,11 @@ class Application:
         """Call `respond` exactly once, now or later."""
         if request.rejection is not None:
             respond(request.rejection)
-        elif request.route_name == _SUBMIT_ROUTE_NAME and len(body) <= SMALL_BODY_BYTES:
+        elif (
+            request.route_name == _SUBMIT_ROUTE_NAME
+            and len(body) <= SMALL_BODY_BYTES
+            and not request.content_encoding
+        ):
             self._submitter.submit_small_body(request, body, respond)
         else:
             self._tasks.start(self._run_handler(request, body, respond))
@@ -132,14 +137,17 @@ class Application:
             raise LimitExceededError(
                 f"the body exceeds the limit of {route.max_body_size} bytes, got {head.body_size}"
             )
-        if (encoding := head.get_header(b"content-encoding")).lower() not in ("", "identity"):
+        encoding = head.get_header(b"content-encoding").lower()
+        compressions = CONTENT_ENCODINGS if route is SUBMIT_ROUTE else ()
+        if encoding not in ("", "identity", *compressions):
             raise UnsupportedEncodingError(
-                f"the body must not be compressed, got Content-Encoding {encoding!r}"
+                f"only records can be sent as gzip or zstd, got Content-Encoding {encoding!r}"
             )
         return Request(
             head=head,
             route_name=route.name,
             max_body_size=route.max_body_size,
+            content_encoding=encoding if encoding in compressions else "",
             resource_id=next(iter(parameters.values()), ""),
             other_run_id=parameters.get("other_run_id", ""),
             # Probes and links append parameters of their own to public routes.

@@ -141,7 +141,7 @@ async def restore_run(backend: Backend, request: Request, body: bytes) -> Respon
 
 async def submit_records(backend: Backend, request: Request, body: bytes) -> Response:
     """Submit one JSON record, a JSON array, NDJSON or an encoded Partial. A retry is safe."""
-    return await backend.submitter.submit_large_body(request, body)
+    return await backend.submitter.submit_body(request, body)
 
 
 async def get_result(backend: Backend, request: Request, body: bytes) -> Response:

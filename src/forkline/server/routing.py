@@ -57,6 +57,7 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     route_name: str
     rejection: Response | None = None  # if set, the fields below are not
     max_body_size: int = 0
+    content_encoding: str = ""  # of a compressed submission
     resource_id: str = ""  # the decoded path parameter: a run ID, node name or file name
     other_run_id: str = ""  # the second run of a comparison
     query: Any = None

@@ -9,7 +9,11 @@ import msgspec
 from forkline.errors import OverloadedError, RunSealedError, UnavailableError
 from forkline.records.ingest import iterate_body, parse_body
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
+from forkline.server.decompression import iterate_decompressed
+from forkline.server.limits import SMALL_BODY_BYTES
 from forkline.server.metrics import Metrics
 from forkline.server.responses import Response, build_problem_response
 from forkline.server.routing import Request
@@ -18,6 +22,8 @@ from forkline.settings import MIB
 
 # Packing and sending one part delays the other requests of the process by a few milliseconds.
 PART_BYTES = 2 * MIB
+# The buffer budget of the connections counts only compressed bytes.
+MAX_DECOMPRESSED_BYTES = 2 * MAX_BODY_SIZE
 
 
 class Submitter:
@@ -28,6 +34,7 @@ class Submitter:
         self._metrics = metrics
         self._encode_json = msgspec.json.Encoder().encode
         self._parse_lock = asyncio.Lock()
+        self._decompressed_size = 0  # of the requests in progress
 
     def submit_small_body(
         self, request: Request, body: bytes, respond: Callable[[Response], None]
@@ -42,7 +49,32 @@ class Submitter:
         else:
             future.add_done_callback(partial(self._respond, respond, _get_record_ids(records)))
 
-    async def submit_large_body(self, request: Request, body: bytes) -> Response:
+    async def submit_body(self, request: Request, body: bytes) -> Response:
+        """Submit a body that is large or compressed."""
+        if not request.content_encoding:
+            return await self._submit_large_body(request, body)
+        pieces, size = [], 0
+        try:
+            for piece in iterate_decompressed(body, request.content_encoding, MAX_BODY_SIZE):
+                pieces.append(piece)
+                size += len(piece)
+                self._decompressed_size += len(piece)
+                if size > SMALL_BODY_BYTES and self._decompressed_size > MAX_DECOMPRESSED_BYTES:
+                    raise OverloadedError(
+                        f"decompressed bodies exceed the budget of {MAX_DECOMPRESSED_BYTES} bytes"
+                    )
+                await asyncio.sleep(0)
+            body = b"".join(pieces)
+            pieces.clear()
+            if size > SMALL_BODY_BYTES:
+                return await self._submit_large_body(request, body)
+            response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
+            self.submit_small_body(request, body, response.set_result)
+            return await asyncio.shield(response)
+        finally:
+            self._decompressed_size -= size
+
+    async def _submit_large_body(self, request: Request, body: bytes) -> Response:
         """Validate all of `body`, then store it, in steps between which other requests run."""
         self._metrics.count_submission(len(body))
         parts, record_ids = await self._parse_in_slices(body)
@@ -69,6 +101,9 @@ class Submitter:
         # One body at a time bounds both the work per loop iteration and the parsed records held.
         async with self._parse_lock:
             for records in iterate_body(body):
+                if isinstance(records, SlowCall):
+                    await asyncio.to_thread(records.run_in_subprocess)
+                    continue
                 if part_size >= PART_BYTES:
                     parts.append([])
                     part_size = 0

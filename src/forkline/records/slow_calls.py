@@ -1,0 +1,64 @@
+"""Calls of the general parser that are too long for an event loop, and a process that makes one.
+
+Pure Python can take seconds on a large record, and a thread would hold the GIL for as long. The
+process loads no compiled code, and exits after its one call.
+"""
+
+import pickle
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from typing import Any
+
+from forkline.errors import ForklineError, build_error
+
+MAX_INLINE_SIZE = 128 * 2**10
+
+
+@dataclass
+class SlowCall:
+    """A call that a parser yields before it needs the result. Its consumer may ignore it."""
+
+    function: Callable[[bytes], Any]
+    argument: bytes
+    outcome: tuple[Any, Any] | None = None  # the result, or the arguments of `build_error`
+
+    def run_in_subprocess(self) -> None:
+        """Set `outcome`. This blocks, but without the GIL."""
+        with tempfile.TemporaryFile() as request, tempfile.TemporaryFile() as reply:
+            pickle.dump((self.function, self.argument), request)
+            request.seek(0)
+            subprocess.run(
+                [sys.executable, "-P", "-c", _COMMAND], stdin=request, stdout=reply, check=True
+            )
+            reply.seek(0)
+            self.outcome = pickle.load(reply)
+
+
+_COMMAND = f"import {__name__} as module; module.serve_call()"
+
+
+def make_call(function: Callable[[bytes], Any], argument: bytes) -> Generator[SlowCall, None, Any]:
+    """Return `function(argument)`, after offering the call to the consumer if it may be slow."""
+    call = SlowCall(function, argument)
+    if len(argument) > MAX_INLINE_SIZE:
+        yield call
+    if call.outcome is None:
+        return function(argument)
+    result, error = call.outcome
+    if error is not None:
+        raise build_error(*error)
+    return result
+
+
+def serve_call() -> None:
+    """Make the call of `SlowCall.run_in_subprocess`."""
+    function, argument = pickle.load(sys.stdin.buffer)
+    outcome: tuple[Any, Any]
+    try:
+        outcome = function(argument), None
+    except ForklineError as error:
+        outcome = None, (error.code, str(error), error.details)
+    pickle.dump(outcome, sys.stdout.buffer)
