@@ -9,10 +9,13 @@ import pytest
 
 import forkline
 from forkline.node.local_cluster import LocalCluster
+from forkline.records.archive import read_description
+from forkline.records.archive_description import decode_description
 from tests.cluster.helpers import (
     assert_pools,
     generate_records,
     get_statistics,
+    list_archives,
     send_request,
     wait_until,
 )
@@ -87,6 +90,15 @@ def test_an_open_run_continues(client, runs):
     client.submit_many("open", new_records)
     wait_until(lambda: client.get_run("open").state == "sealed")
     assert_pools(client.get_result("open"), [*old_records.values(), *new_records], **OPTIONS)
+
+
+def test_old_archives_gain_their_run_description(cluster, runs):
+    def list_results(node):
+        descriptions = [decode_description(read_description(p)) for p in list_archives(node)]
+        return all(descriptions) and [bytes(item.result).decode() for item in descriptions]
+
+    for node in cluster.nodes:
+        assert runs["archived"]["result"] in wait_until(lambda node=node: list_results(node))
 
 
 def test_a_deleted_run_stays_deleted(client):

@@ -23,6 +23,7 @@ from forkline.records.layout import ARCHIVE_MAGIC
 ARCHIVE_VERSION = 2
 _VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2)}
 HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)
+HEADER_WITHOUT_DESCRIPTION = ARCHIVE_MAGIC + struct.pack("<I", 1)  # of release 0.1.0
 _FRAME_HEADER = struct.Struct("<QQ")  # payload size, XXH3-64 of the payload
 _FOOTER = struct.Struct("<QQQ32s")  # offsets of the last two frames, record count, set digest
 _FOOTER_FRAME_SIZE = _FRAME_HEADER.size + _FOOTER.size

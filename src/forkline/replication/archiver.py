@@ -4,6 +4,8 @@ import asyncio
 import functools
 import logging
 import zlib
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 import msgspec
 from msgspec.structs import replace
@@ -11,6 +13,7 @@ from msgspec.structs import replace
 from forkline.errors import CorruptDataError, ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream
 from forkline.records.archive_description import ArchiveContent, ArchiveDescription
+from forkline.records.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_final
@@ -99,6 +102,20 @@ class Archiver:
                 self.corruption_count += 1
                 self._archives.mark_damaged(stream.stream_id)
 
+    async def add_description(self, run: Run, stream: Stream) -> None:
+        """Rewrite an archive of 0.1.0, so that it too holds its run's configuration and result."""
+        stream_id, header = stream.stream_id, HEADER_WITHOUT_DESCRIPTION
+        try:
+            if not self._archives.has_intact_archive(stream_id) or (
+                await self._archives.read(stream_id, 0, len(header)) != header
+            ):
+                return
+            async with self._replace_archive(stream) as path, self._build_slots:
+                check_archive_digest(stream, await self._write_archive(run, stream, path))
+                self._archives.require_archive(stream_id)  # the run may have been deleted
+        except ForklineError as error:
+            logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
+
     def _holds_tombstone(self, run: Run, stream: Stream) -> bool:
         """A tombstone moves like an archive, so that a recovery of the store still finds it."""
         return run.is_deleted and stream is run.streams[0] and self._replica.name in stream.replicas
@@ -110,13 +127,19 @@ class Archiver:
         self._mismatched_ids.discard(stream.stream_id)
 
     async def _obtain_archive(self, run: Run, stream: Stream) -> None:
+        async with self._replace_archive(stream) as path:
+            if not await self._copy_archive(stream, path):
+                await self._build_archive(run, stream, path)
+
+    @asynccontextmanager
+    async def _replace_archive(self, stream: Stream) -> AsyncIterator[str]:
+        """Yield a temporary path, and then install its file."""
         self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
         # A build that timed out may still be writing, so no temporary path is used twice.
         suffix = self._context.rng.randbytes(4).hex()
         path = f"{self._archives.get_path(stream.stream_id)}.partial-{suffix}"
         try:
-            if not await self._copy_archive(stream, path):
-                await self._build_archive(run, stream, path)
+            yield path
             await self._archives.install(stream.stream_id, path)
         except ForklineError:
             await self._archives.remove_file(path)
@@ -167,13 +190,7 @@ class Archiver:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._build_slots:
             if not await self._copy_archive(stream, path):
-                disk = self._archives.disk
-                await disk.run(functools.partial(disk.write, path, 0, []))
-                digest = await self._reducers.build_archive(
-                    select_final(run, stream),
-                    disk.get_absolute_path(path),
-                    describe_archive(run, stream),
-                )
+                digest = await self._write_archive(run, stream, path)
                 if digest != stream.record_set_digest:
                     self._mismatched_ids.add(stream.stream_id)
                 check_archive_digest(stream, digest)
@@ -187,6 +204,14 @@ class Archiver:
         if not batches or stream.stream_id in self._mismatched_ids:
             raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
         return replace(stream, state="closed", manifest=batches)
+
+    async def _write_archive(self, run: Run, stream: Stream, path: str) -> str:
+        """Write the records that this node has of `stream` to `path`, and return their digest."""
+        disk = self._archives.disk
+        await disk.run(functools.partial(disk.write, path, 0, []))
+        return await self._reducers.build_archive(
+            select_final(run, stream), disk.get_absolute_path(path), describe_archive(run, stream)
+        )
 
     async def _verify_file(self, stream: Stream, path: str) -> None:
         absolute_path = self._archives.disk.get_absolute_path(path)

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import itertools
 import logging
+import math
 from typing import NamedTuple, NoReturn
 
 from msgspec.structs import replace
@@ -66,6 +67,8 @@ class Reconciler:
         # The damage may have interrupted a scrub, and is a reason for one in any case.
         self._requested_sweeps = [_Sweep(is_scrub=replica.store.log.has_stopped_for_damage)]
         self._scrubbed_at = asyncio.get_running_loop().time()
+        if replica.archives.sizes and not witness.copies.header.is_complete:
+            self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
         self._member_names: set[str] | None = None
 
     def get_handlers(self) -> Handlers:
@@ -272,7 +275,7 @@ class Reconciler:
     async def _sweep(self) -> None:
         """Compare every run with the disk, which may be empty, old or damaged."""
         now = asyncio.get_running_loop().time()
-        if now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
+        if self._has_swept and now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
             self._scrubbed_at = now
             self._request_sweep(_Sweep(is_scrub=True))
         if self._requested_sweeps:
@@ -296,6 +299,7 @@ class Reconciler:
             await self._replica.store.verify_stream(stream.stream_id)
             if stream.is_final:
                 await self._archiver.verify_archive(stream)
+                await self._archiver.add_description(run, stream)
         self._mark_if_unsettled(run)
 
     async def _free_space(self) -> None:
