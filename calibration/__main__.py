@@ -6,8 +6,11 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import numpy as np
+
 from calibration.comparisons import PAIRS, measure_pair
 from calibration.plot import plot_measurements
+from calibration.random_designs import draw_design
 from calibration.scenarios import FAMILIES, SCENARIOS
 from calibration.trials import Measurement, find_failure, measure_scenario
 
@@ -23,11 +26,31 @@ def run_scenario(name: str, trial_count: int, seed: int) -> tuple[list[Measureme
         trial_count //= SLOW_TRIAL_DIVISOR
     measurements = measure_scenario(scenario, trial_count, seed, CONFIDENCES)
     failure = "; ".join(filter(None, (find_failure(scenario, item) for item in measurements)))
-    return measurements, f"FAIL: {failure}" if failure else scenario.limit, bool(failure)
+    return measurements, f"FAIL: {failure}" if failure else scenario.unidentifiable, bool(failure)
 
 
 def run_pair(name: str, trial_count: int, seed: int) -> Measurement:
     return measure_pair(PAIRS[name](), trial_count // SLOW_TRIAL_DIVISOR, seed)
+
+
+def run_random_design(seed: int, trial_count: int) -> tuple[Measurement, str]:
+    scenario, description = draw_design(seed)
+    return measure_scenario(scenario, trial_count, seed)[0], f"{seed}: {description}"
+
+
+def report_random_designs(seeds: range, trial_count: int, process_count: int) -> int:
+    """Print the designs that undercover, and quantiles over all designs. Return the exit code."""
+    with ProcessPoolExecutor(process_count) as executor:
+        outcomes = list(executor.map(partial(run_random_design, trial_count=trial_count), seeds))
+    failures = [outcome for outcome in outcomes if outcome[0].coverage < outcome[0].min_coverage]
+    for item, description in failures:
+        print(f"{item.coverage:.1%}, width {item.width_ratio:.2f}, design {description}")
+    print("\n| Quantile | Coverage | Width |\n|---|--:|--:|")
+    for level in (0, 0.01, 0.1, 0.5, 0.9):
+        coverage, width = np.quantile([(m.coverage, m.width_ratio) for m, _ in outcomes], level, 0)
+        print(f"| {level:.0%} | {100 * coverage:.1f} | {width:.2f} |")
+    print(f"\n{len(failures)} of {len(outcomes)} random designs undercover")
+    return int(bool(failures))
 
 
 def main() -> int:
@@ -37,7 +60,11 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=4)
     parser.add_argument("--plot", type=Path, help="write the coverage plot to this PNG file")
+    parser.add_argument("--random", type=int, help="run this many random designs, from --seed on")
     args = parser.parse_args()
+    if args.random:
+        seeds = range(args.seed, args.seed + args.random)
+        return report_random_designs(seeds, args.trials, args.processes)
     if unknown := set(args.names) - SCENARIOS.keys() - PAIRS.keys():
         parser.error(f"unknown names: {', '.join(sorted(unknown))}")
     names = [name for name in SCENARIOS if name in (args.names or SCENARIOS)]

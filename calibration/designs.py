@@ -10,6 +10,7 @@ from calibration.model import Worker, allocate_items
 
 Path = tuple[Hashable, ...]
 ROOT: Path = ("snapshot",)
+REPOSITORY_SIZES = (231, 75, 44, 34, 32, 22, 22, 19, 10, 8, 2, 1)
 UNEVEN_SIZES = (150, 50, 30, 20, 12, 8, 5, 3, 1, 1)
 
 
@@ -110,6 +111,46 @@ def add_reexecutions(workers: list[Worker], counts: Sequence[int], is_copy: bool
         )
         for i, count in enumerate(counts)
         for _ in range(count)
+    ]
+
+
+def build_shards(sizes: Sequence[int], stddev: float, stddev_slope: float = 0.0) -> list[Worker]:
+    """Return disjoint shards whose means differ by `stddev`, the largest shard's being lowest.
+
+    The mean over all items is the true value. `stddev_slope` is the change of the logarithm of an
+    item's standard deviation per unit of its mean.
+    """
+    ranks = np.argsort(np.argsort(-np.array(sizes), kind="stable"))
+    offsets = (ranks - np.average(ranks, weights=sizes)) / ranks.std() * stddev
+    return [
+        Worker(allocate_items(size), offset=offset, item_stddev=0.4 * np.exp(stddev_slope * offset))
+        for size, offset in zip(sizes, offsets, strict=True)
+    ]
+
+
+def split_shards(shards: list[Worker], size: int) -> list[Worker]:
+    """Make each shard a branch of workers with about `size` items each."""
+    return [
+        replace(shard, items=items, path=(*ROOT, index))
+        for index, shard in enumerate(shards)
+        for items in np.array_split(shard.items, max(1, len(shard.items) // size))
+    ]
+
+
+def repeat_workers(workers: list[Worker], count: int) -> list[Worker]:
+    """Let `count` workers in a row hold the items of each worker, as one group."""
+    return [replace(w, group=index) for index, w in enumerate(workers) for _ in range(count)]
+
+
+def assign_prompts(workers: list[Worker], count: int) -> list[Worker]:
+    """Give all workers a system prompt, and each of `count` groups one more prompt."""
+    system_prompt, *prompts = allocate_items(count + 1)
+    groups = np.random.default_rng(0).permutation(len(workers)) % count
+    return [
+        replace(
+            w, evidence=w.get_evidence() | {"prompt": np.r_[system_prompt, prompts[g]]}, group=g
+        )
+        for w, g in zip(workers, groups.tolist(), strict=True)
     ]
 
 

@@ -12,7 +12,7 @@ from scipy import optimize, sparse
 from forkline.pooling.queries import Floats, Integers
 from forkline.records.scores import summarize_scores
 
-Scores = Literal["known_variance", "gaussian", "exponential", "pass_fail", "graded"]
+Scores = Literal["known_variance", "gaussian", "exponential", "lognormal", "pass_fail", "graded"]
 _item_counter = itertools.count()
 
 
@@ -32,6 +32,8 @@ class Worker:
     name: str | None = None  # equal for the records of a re-executed worker
     clone_of: int | None = None  # the index of the worker whose outcome this one repeats
     forged_offset: float | None = None  # reported with precision 1e12
+    offset: float = 0.0  # fixed difference of the items' mean from the true value
+    group: Hashable = None  # the workers of a group share an effect, whatever their lineage
 
     def get_evidence(self) -> dict[str, Integers]:
         return self.evidence or {"test_case": self.items}
@@ -53,12 +55,14 @@ class Scenario:
     true_value: float = 0.8
     fork_stddevs: tuple[float, ...] = ()  # unreported effect at each depth below the root
     worker_stddev: float = 0.0  # unreported effect of each worker
+    group_stddev: float = 0.0  # unreported effect of each group
     shared_fraction: float = 1.0  # of an item's variance; the rest is drawn for each holder
     # Bound on the median 95% width over the oracle's. The target for six or more branches is 1.3.
     max_width_ratio: float = 1.3
     clone_jitter: float = 0.0  # standard deviation of a clone around its original
     score_range: tuple[float, float] | None = None  # as declared to the method
-    limit: str = ""  # why the scenario is known to fall short of nominal coverage
+    max_bias: float = np.inf  # of the estimate, in its standard errors
+    unidentifiable: str = ""  # why no method can have nominal coverage and a useful width
 
     @cached_property
     def incidence(self) -> sparse.csr_array:
@@ -88,10 +92,16 @@ class Scenario:
         """Loadings on fork effects and on each worker's own noise."""
         own_variances = (1 - self.shared_fraction) * self.item_stddevs**2 / self.counts
         blocks = [sparse.diags_array(np.sqrt(own_variances + self.worker_stddev**2)).tocsr()]
-        for depth, stddev in enumerate(self.fork_stddevs, start=2):
-            indexes: dict[tuple[Hashable, ...], int] = {}
-            forks = [indexes.setdefault(w.path[:depth], len(indexes)) for w in self.workers]
-            blocks.append(stddev * build_incidence(list(np.array(forks)[:, None])))
+        effects: list[tuple[float, list[Hashable]]] = [
+            (stddev, [worker.path[:depth] for worker in self.workers])
+            for depth, stddev in enumerate(self.fork_stddevs, start=2)
+        ]
+        if self.group_stddev:
+            effects.append((self.group_stddev, [worker.group for worker in self.workers]))
+        for stddev, keys in effects:
+            indexes: dict[Hashable, int] = {}
+            groups = [indexes.setdefault(key, len(indexes)) for key in keys]
+            blocks.append(stddev * build_incidence(list(np.array(groups)[:, None])))
         return sparse.csr_array(sparse.hstack(blocks))
 
     @cached_property
@@ -105,7 +115,7 @@ class Scenario:
 
     def draw_records(self, rng: np.random.Generator) -> tuple[Floats, Floats]:
         """Return the estimate and precision of each worker."""
-        effects = self.draw_effects(rng)
+        effects = self.draw_effects(rng) + self.offsets
         if self.scores == "pass_fail":
             estimates = self._draw_pass_rates(rng, effects)
             precisions = self.report_precisions(estimates)
@@ -114,12 +124,19 @@ class Scenario:
         else:
             means, precisions = self._draw_means(rng)
             estimates = means + effects
+            # A single score has no sample variance, so it gets the placeholder of `from_scores`.
+            for index in np.flatnonzero((self.counts == 1) & (self.scores != "known_variance")):
+                precisions[index] = summarize_scores([estimates[index]])[1]
         estimates, precisions = estimates[self.sources], precisions[self.sources]
         if self.clone_jitter:
             estimates += rng.normal(0, self.clone_jitter, len(estimates))
         for index, offset in self.forged_offsets.items():
             estimates[index], precisions[index] = self.true_value + offset, 1e12
         return estimates, precisions
+
+    @cached_property
+    def offsets(self) -> Floats:
+        return np.array([worker.offset for worker in self.workers])
 
     @cached_property
     def forged_offsets(self) -> dict[int, float]:
@@ -139,13 +156,17 @@ class Scenario:
 
     def _draw_means(self, rng: np.random.Generator) -> tuple[Floats, Floats]:
         item_count = self.incidence.shape[1]
-        is_skewed = self.scores == "exponential"
-        noise = rng.exponential(size=item_count) - 1 if is_skewed else rng.normal(size=item_count)
+        if self.scores == "exponential":
+            noise = rng.exponential(size=item_count) - 1
+        elif self.scores == "lognormal":
+            noise = (rng.lognormal(size=item_count) - np.sqrt(np.e)) / np.sqrt(np.e * (np.e - 1))
+        else:
+            noise = rng.normal(size=item_count)
         means = self.incidence @ noise / self.counts
         precisions = self.report_precisions(means)
         if self.scores != "known_variance":
             squares = self.incidence @ noise**2 - self.counts * means**2
-            precisions *= (self.counts - 1) / squares
+            precisions *= (self.counts - 1) / np.where(self.counts > 1, squares, 1.0)
         shared_stddevs = np.sqrt(self.shared_fraction) * self.item_stddevs
         return self.true_value + shared_stddevs * means, precisions
 

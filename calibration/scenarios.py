@@ -3,24 +3,29 @@
 from collections.abc import Callable
 
 from calibration.designs import (
+    REPOSITORY_SIZES,
     UNEVEN_SIZES,
     add_clones,
     add_forgery,
     add_near_clones,
     add_reexecutions,
     add_shared_ids,
+    assign_prompts,
     assign_tree,
     build_branches,
     build_full_size,
     build_group,
     build_independent,
+    build_shards,
     build_trunk,
     build_windows,
     flatten_lineage,
     hide_sharing,
     inherit_items,
+    repeat_workers,
     report_as,
     sample_pool,
+    split_shards,
     vary_stddev,
 )
 from calibration.model import Scenario
@@ -76,6 +81,15 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "one_system_prompt": lambda: Scenario(
             add_shared_ids(build_independent(60, 200), "prompt", 1)
         ),
+        "one_base_model": lambda: Scenario(
+            add_shared_ids(build_independent(500, 1), "base_model", 1), "pass_fail", 0.7
+        ),
+        "prompt_effects": lambda: Scenario(
+            assign_prompts(assign_tree(build_independent(240), 12), 8),
+            fork_stddevs=(0.02,),
+            group_stddev=0.02,
+        ),
+        "prompts_without_effect": lambda: Scenario(assign_prompts(build_independent(240), 8)),
         "inert_shared_prompts": lambda: Scenario(
             add_shared_ids(build_independent(12, 200), "prompt", 5)
         ),
@@ -159,6 +173,51 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             vary_stddev(build_independent(30), 10), max_width_ratio=1.5
         ),
     },
+    "shards": {
+        "shards_by_repository": lambda: Scenario(
+            build_shards(REPOSITORY_SIZES, 0.1),
+            "pass_fail",
+            0.5,
+            max_bias=0.25,
+            max_width_ratio=4.5,
+        ),
+        "branches_by_repository": lambda: Scenario(
+            split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=4.5
+        ),
+        "shards_by_length": lambda: Scenario(
+            build_shards(range(5, 205, 5), 0.1), "gaussian", max_bias=0.25, max_width_ratio=3
+        ),
+        "costs_by_length": lambda: Scenario(
+            build_shards([20] * 50, 0.1, 5), "gaussian", max_bias=0.25, max_width_ratio=2.5
+        ),
+        "weak_costs_by_length": lambda: Scenario(
+            build_shards([20] * 50, 0.03, 20),
+            "gaussian",
+            max_width_ratio=2.5,
+            unidentifiable="workers with one mean and unequal variances give nearly the same records",
+        ),
+        "weak_costs_in_range": lambda: Scenario(
+            build_shards([20] * 50, 0.03, 20),
+            "gaussian",
+            score_range=(-10, 10),
+            max_bias=0.25,
+            max_width_ratio=4,
+        ),
+        "size_and_effects": lambda: Scenario(
+            split_shards(build_shards([10 * size for size in UNEVEN_SIZES], 0.02), 30),
+            fork_stddevs=(0.05,),
+            max_bias=0.25,
+            max_width_ratio=2,
+        ),
+        "repeated_shards": lambda: Scenario(
+            repeat_workers(build_independent(8), 30), worker_stddev=0.02, group_stddev=0.1
+        ),
+        "repeated_shards_and_forks": lambda: Scenario(
+            assign_tree(repeat_workers(build_independent(12), 10), 10),
+            fork_stddevs=(0.1,),
+            group_stddev=0.1,
+        ),
+    },
     "adversarial": {
         "clones": lambda: Scenario(add_clones(build_group(100, 45, 5), 500), worker_stddev=0.06),
         "clones_among_few": lambda: Scenario(
@@ -211,7 +270,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "undeclared_10_percent": lambda: Scenario(
             hide_sharing(build_group(200, 5, 45)),
-            limit="the workers agree no better than independent ones often do",
+            unidentifiable="independent workers with smaller precisions give the same records",
         ),
     },
     "estimated_precision": {
@@ -238,7 +297,18 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_independent(1, 100),
             "graded",
             0.97,
-            limit="one record does not show that its scores are skewed",
+            unidentifiable="symmetric scores give the same mean and precision",
+        ),
+        "graded_one_log_in_range": lambda: Scenario(
+            build_independent(1, 100), "graded", 0.97, score_range=(0, 1), max_width_ratio=1.6
+        ),
+        "graded_shared_in_range": lambda: Scenario(
+            build_group(50, 180, 20), "graded", 0.95, score_range=(0, 1)
+        ),
+        "lognormal_50_workers": lambda: Scenario(build_independent(50, 20), "lognormal"),
+        "lognormal_one_test_each": lambda: Scenario(build_independent(300, 1), "lognormal"),
+        "one_single_score": lambda: Scenario(
+            build_independent(50, 20) + build_independent(1, 1), "gaussian", 100
         ),
         "skewed_shared": lambda: Scenario(build_group(100, 90, 10), "exponential"),
         "skewed_half_shared": lambda: Scenario(build_group(100, 10, 10), "exponential"),

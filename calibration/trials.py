@@ -24,6 +24,7 @@ class Measurement:
     trial_count: int
     coverage: float
     width_ratio: float  # median width over the oracle's
+    bias: float = 0.0  # of the estimate, in its standard errors
 
     @property
     def min_coverage(self) -> float:
@@ -76,24 +77,30 @@ def measure_scenario(
     indexed, rng = IndexedScenario(scenario), np.random.default_rng(seed)
     options = PoolingOptions(score_range=scenario.score_range)
     bounds = np.empty((len(confidences), trial_count, 2))
+    estimates = np.empty(trial_count)
     for trial in range(trial_count):
         columns = indexed.build_columns(*scenario.draw_records(rng))
         fit = indexed.reduction.run_rounds(fit_records(columns, options))
+        estimates[trial] = fit.moments.mean
         for level, confidence in enumerate(confidences):
             margins = compute_margins(fit, confidence)
             bounds[level, trial] = fit.moments.mean + np.array([-margins.below, margins.above])
+    bias = float((estimates.mean() - scenario.true_value) / estimates.std())
+    oracle = scenario.true_value, scenario.oracle_standard_error
     return [
-        summarize_bounds(level_bounds, scenario.true_value, scenario.oracle_standard_error, level)
+        dataclasses.replace(summarize_bounds(level_bounds, *oracle, level), bias=bias)
         for level_bounds, level in zip(bounds, confidences, strict=True)
     ]
 
 
 def find_failure(scenario: Scenario, measurement: Measurement) -> str:
     """Return which bound of `scenario` the `measurement` misses, or an empty string."""
-    if measurement.coverage < measurement.min_coverage and not scenario.limit:
+    if measurement.coverage < measurement.min_coverage and not scenario.unidentifiable:
         return f"coverage {measurement.coverage:.1%} is below {measurement.min_coverage:.1%}"
     if measurement.confidence == 0.95 and measurement.width_ratio > scenario.max_width_ratio:
         return f"width ratio {measurement.width_ratio:.2f} is above {scenario.max_width_ratio}"
+    if abs(measurement.bias) > scenario.max_bias:
+        return f"bias of {measurement.bias:.2f} standard errors is beyond {scenario.max_bias}"
     return ""
 
 

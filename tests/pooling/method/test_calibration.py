@@ -1,10 +1,15 @@
 """The quick part of the calibration: the scenarios on which some step of the method matters."""
 
+import numpy as np
 import pytest
+from scipy import stats
 
 from calibration.comparisons import PAIRS, measure_pair
+from calibration.random_designs import draw_design
 from calibration.scenarios import SCENARIOS
-from calibration.trials import find_failure, measure_scenario
+from calibration.trials import IndexedScenario, find_failure, measure_scenario
+from forkline.pooling.method import compute_statistics
+from forkline.schema import PoolingOptions
 
 TRIAL_COUNT = 300
 
@@ -23,14 +28,21 @@ TRIAL_COUNT = 300
         "dominant_no_effect",
         "two_uneven_branches",
         "reporting_ancestor",
-        "one_large_worker",
-        "one_large_worker_noisy",
+        "one_large_worker_weak_noise",
+        "one_base_model",
+        "prompt_effects",
+        "shards_by_repository",
+        "branches_by_repository",
+        "costs_by_length",
+        "size_and_effects",
+        "repeated_shards_and_forks",
+        "noisy_clones_among_few",
+        "precision_ratio_100",
+        "graded_one_log_in_range",
         "clones",
         "near_clones_among_few",
-        "jittered_clones",
         "jittered_near_clones_among_few",
         "noisy_flat_groups",
-        "all_reexecuted",
         "all_reexecuted_afresh",
         "forged_near",
         "forged_outlier",
@@ -61,6 +73,26 @@ def test_calibration_detects_an_interval_that_is_too_narrow() -> None:
     [measurement] = measure_scenario(scenario, TRIAL_COUNT, seed=0)
 
     assert measurement.coverage < measurement.min_coverage
+
+
+def test_sensitivity_interval_covers_sharing_that_the_data_cannot_reveal() -> None:
+    scenario, rng = SCENARIOS["undeclared_10_percent"](), np.random.default_rng(0)
+    indexed, covered_count = IndexedScenario(scenario), 0
+
+    for _ in range(TRIAL_COUNT):
+        columns = indexed.build_columns(*scenario.draw_records(rng))
+        result = indexed.reduction.run_rounds(compute_statistics(columns, PoolingOptions()))
+        interval = result.sensitivity.interval
+        covered_count += interval.lower <= scenario.true_value <= interval.upper
+
+    assert covered_count >= stats.binom.ppf(1e-4, TRIAL_COUNT, 0.95)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_random_design_has_nominal_coverage(seed: int) -> None:
+    [measurement] = measure_scenario(draw_design(seed)[0], 150, seed)
+
+    assert measurement.coverage >= measurement.min_coverage
 
 
 @pytest.mark.parametrize("name", ["pair_one_log_uncorrelated", "pair_shards_95_percent"])

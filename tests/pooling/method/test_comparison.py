@@ -38,6 +38,19 @@ def test_shared_ids_alone_cancel_nothing() -> None:
     assert comparison.verdict == "inconclusive"
 
 
+def test_test_counts_leave_out_other_kinds() -> None:
+    a, b = (
+        [build_record("w", 0.7, evidence={"test_case": list_ids("case", count), "prompt": ["p"]})]
+        for count in (50, 30)
+    )
+
+    comparison = forkline.compare(a, b)
+
+    counts = comparison.test_counts
+    assert (counts.common, counts.only_a, counts.only_b) == (30, 20, 0)
+    assert comparison.shared_evidence_count == 31
+
+
 def test_measured_correlation_narrows_the_interval() -> None:
     independent = forkline.compare(*build_paired_runs(0), fixed_kinds=["base_model"])
     paired = forkline.compare(*build_paired_runs(0.9), fixed_kinds=["base_model"])

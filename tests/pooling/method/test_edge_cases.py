@@ -113,6 +113,26 @@ def test_branches_start_below_a_common_trunk() -> None:
     assert list_branch_paths(records) == [["root", "only", f"b{index}"] for index in range(3)]
 
 
+@pytest.mark.parametrize(("branch_depth", "expected"), [(0, 1), (1, 1), (2, 3), (3, 12), (9, 12)])
+def test_branch_depth_selects_the_replicates(branch_depth: int, expected: int) -> None:
+    records = build_tree(3, 4, root=["root", "only"])
+
+    assert forkline.explain(records, branch_depth=branch_depth).branch_count == expected
+
+
+def test_shards_that_recur_exactly_in_every_branch_are_independent() -> None:
+    shards = build_tree(1, 20)
+    copies = [
+        shard | {"worker_id": f"{shard['worker_id']}-{branch}", "lineage": ["root", f"b{branch}"]}
+        for shard in shards
+        for branch in range(10)
+    ]
+
+    assert get_half_width(forkline.pool(copies)) == pytest.approx(
+        get_half_width(forkline.pool(shards))
+    )
+
+
 def test_several_roots_are_the_branches() -> None:
     assert list_branch_paths(build_tree(3, 4, root=[])) == [["b0"], ["b1"], ["b2"]]
 
@@ -133,10 +153,12 @@ def test_two_branches_have_one_degree_of_freedom() -> None:
 
 
 @pytest.mark.parametrize("lineage", [[], ["other"], ["other", "deep", "er"]])
-def test_stray_record_does_not_hide_the_branches(lineage: list[str]) -> None:
-    records = build_tree(10, 100, fork_stddev=0.02)
+@pytest.mark.parametrize("stray_count", [1, 2, 5])
+def test_strays_do_not_hide_the_branches(lineage: list[str], stray_count: int) -> None:
+    records = build_tree(10, 20, fork_stddev=0.05)
+    strays = [build_record(f"stray{i}", 0.5 + i / 99, lineage=lineage) for i in range(stray_count)]
 
-    result = forkline.pool([*records, build_record("stray", 0.5, lineage=lineage)])
+    result = forkline.pool(records + strays)
 
     assert get_half_width(result) == pytest.approx(get_half_width(forkline.pool(records)), rel=0.1)
 

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 import numpy as np
 import pytest
-from hypothesis import given, settings
+from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from scipy import stats
 
@@ -94,9 +94,27 @@ def test_every_record_set_has_a_finite_explanation(
     result = explanation.result
     assert result.interval.lower <= result.evidence_interval.lower <= result.estimate
     assert result.estimate <= result.evidence_interval.upper <= result.interval.upper
+    assert result.sensitivity.interval.lower <= result.interval.lower
+    assert result.interval.upper <= result.sensitivity.interval.upper
     shares = msgspec.structs.astuple(explanation.variance_shares)
     assert min(shares) >= 0
     assert sum(shares) == pytest.approx(1)
+
+
+@property_settings
+@given(record_sets, st.sampled_from([0.0, 1e-300, 1.0, 1e29]))
+def test_every_declared_range_gives_a_finite_explanation(
+    records: list[RecordDict], padding: float
+) -> None:
+    estimates = [record["estimate"] for record in records]
+    lowest, highest = max(-1e30, min(estimates) - padding), min(1e30, max(estimates) + padding)
+    assume(lowest < highest)
+
+    explanation = forkline.explain(records, score_range=(lowest, highest))
+
+    assert all(map(math.isfinite, list_numbers(msgspec.to_builtins(explanation))))
+    interval = explanation.result.interval
+    assert interval.lower <= explanation.result.estimate <= interval.upper
 
 
 @property_settings

@@ -12,6 +12,7 @@ from forkline.pooling.method.arithmetic import (
     compute_critical_value,
     compute_mean,
     normalize_weights,
+    sum_by_group,
     sum_ordered,
 )
 from forkline.pooling.method.branches import is_stray_count
@@ -61,79 +62,95 @@ def measure_branch_effect(moments: Moments) -> Effect | None:
 
 def measure_sample_effect(design: Design, moments: Moments) -> Rounds[Effect | None]:
     """Return how far units of different branches deviate together where they share samples."""
+    weights = moments.weights
     own_variance = sum_ordered(np.square(moments.branch_weights) * moments.branch_variances)
-    expected = moments.variance - own_variance
-    if expected <= _MIN_CORRELATION * moments.variance:
+    shared_variance = moments.variance - own_variance
+    if shared_variance <= _MIN_CORRELATION * moments.variance:
         return None
-    view, weights = moments.view, moments.weights
-    [cluster_weights] = yield from _correlate(view, weights)
-    branches = None if design.is_flat else design.branches
-    return (
-        yield from _measure_crossed_effect(
-            view, weights, cluster_weights, design.estimates - moments.mean, branches, expected
-        )
-    )
+    clusters = yield from _find_clusters(moments.view, weights)
+    if clusters is None:
+        return None
+    loadings = sum_by_group(design.branches, weights * np.sqrt(design.variances))
+    common_variance = clusters.common * sum_ordered(loadings * (sum_ordered(loadings) - loadings))
+    expected = max(0.0, shared_variance - common_variance)
+    residuals = design.estimates - moments.mean
+    return (yield from _measure_crossed_effect(clusters, residuals, design.branches, expected))
 
 
 def measure_kind_effect(
     columns: RecordColumns, kind: str, design: Design, moments: Moments
 ) -> Rounds[Effect | None]:
-    """Return how far units of different branches deviate together where they share IDs of `kind`.
-
-    An ID that all units hold shifts them alike, and is part of the estimand.
-    """
+    """Return how far units of different branches deviate together where they share a `kind` ID."""
     mask = KIND_MASKS[kind]
     holders = np.flatnonzero(columns.view_sizes[mask][moments.view.rows])
     if len(holders) < 3 or len(moments.branch_weights) == 1:
         return None
     view = build_view(columns, mask, moments.view.rows[holders])
     weights = normalize_weights(moments.weights[holders])
-    [cluster_weights] = yield from _correlate(view, weights)
-    largest_count = len(holders) * float(cluster_weights.max())
-    is_private = (cluster_weights <= weights + _MIN_CORRELATION).all()
-    if is_private or is_stray_count(len(holders) - largest_count, largest_count):
+    clusters = yield from _find_clusters(view, weights)
+    if clusters is None:
+        return None
+    largest_count = round(len(holders) * float(clusters.cluster_weights.max()))
+    if is_stray_count(len(holders) - largest_count, largest_count):
         return None
     estimates = design.estimates[holders]
     residuals = estimates - compute_mean(weights, estimates)
     residuals *= sum_ordered(moments.weights[holders])
-    branches = None if design.is_flat else design.branches[holders]
-    return (
-        yield from _measure_crossed_effect(view, weights, cluster_weights, residuals, branches, 0.0)
-    )
+    return (yield from _measure_crossed_effect(clusters, residuals, design.branches[holders], 0.0))
+
+
+@dataclass(frozen=True)
+class _Clusters:
+    """Overlapping clusters, in which two units are together as far as their IDs in `view` overlap.
+
+    IDs that all units hold shift them alike, and so are left out. For groups with identical IDs
+    that share no others, these are ordinary clusters.
+    """
+
+    view: View
+    weights: Floats
+    cluster_weights: Floats  # of each unit's cluster
+    common: float  # the fraction of IDs that all units hold
+
+
+def _find_clusters(view: View, weights: Floats) -> Rounds[_Clusters | None]:
+    """Return None if the units share only IDs that all of them hold."""
+    [totals] = yield from _correlate(view, weights)
+    if totals.min() >= 1 - _MIN_CORRELATION or (totals <= weights + _MIN_CORRELATION).all():
+        return None
+    # No more IDs are common than the most central unit shares with any other.
+    central = np.zeros(len(weights))
+    central[np.argmax(totals)] = 1.0
+    [id_counts] = yield from evaluate_products([Product(view, central, np.ones(len(weights)))])
+    factor = sum_ordered(weights / np.sqrt(view.sizes))
+    common = min(round(id_counts.min()) * factor * factor, float(totals.min()))
+    cluster_weights = np.clip((totals - common) / (1 - common), weights, 1.0)
+    if (cluster_weights <= weights + _MIN_CORRELATION / (1 - common)).all():
+        return None
+    return _Clusters(view, weights, cluster_weights, common)
 
 
 def _measure_crossed_effect(
-    view: View,
-    weights: Floats,
-    cluster_weights: Floats,
-    residuals: Floats,
-    branches: Integers | None,
-    expected: float,
+    clusters: _Clusters, residuals: Floats, branches: Integers, expected: float
 ) -> Rounds[Effect | None]:
-    """Return the CR2 variance in which two units are one cluster as far as their IDs overlap.
-
-    For groups with identical IDs that share none with each other, it is the usual CR2 variance,
-    and `cluster_weights` is the weight of each unit's group.
-    """
+    """Return the part of the clusters' CR2 variance that lies between `branches`."""
+    weights, cluster_weights, common = clusters.weights, clusters.cluster_weights, clusters.common
     divisors = 1 - 2 * cluster_weights + sum_ordered(weights * cluster_weights)
-    if divisors.max() <= _MIN_CORRELATION:
-        return None
     terms = weights * residuals / np.sqrt(np.maximum(divisors, _MIN_CORRELATION))
-    [image] = yield from _correlate(view, terms)
-    total = sum_ordered(terms * image)
+
+    def sum_pairs(image: Floats, group_sums: Floats) -> float:
+        common_part = common * sum_ordered(np.square(group_sums))
+        return (sum_ordered(terms * image) - common_part) / (1 - common)
+
+    [image] = yield from _correlate(clusters.view, terms)
+    total = sum_pairs(image, np.array([sum_ordered(terms)]))
     within = sum_ordered(np.square(terms))
-    if branches is not None:
-        [image] = yield from _correlate(view, terms, branches)
-        within = sum_ordered(terms * image)
+    if np.bincount(branches).max() > 1:
+        [image] = yield from _correlate(clusters.view, terms, branches)
+        within = sum_pairs(image, sum_by_group(branches, terms))
     between = total - within
-    if between <= _MIN_CORRELATION * total:
+    if between <= _MIN_CORRELATION * abs(total):
         return None
-    # IDs that all units hold cancel in the residuals, so they do not join the units' clusters.
-    heaviest = np.zeros(len(weights))
-    heaviest[np.argmax(cluster_weights)] = 1.0
-    [correlations] = yield from _correlate(view, heaviest)
-    common = min(float(correlations.min()), float(cluster_weights.min()), 1 - _MIN_CORRELATION)
-    cluster_weights = np.maximum(weights, (cluster_weights - common) / (1 - common))
     _, degrees_of_freedom = compute_cluster_design(cluster_weights, weights / cluster_weights)
     repeated = max(0.0, min(between, within))
     return Effect(between + repeated, expected, max(1.0, degrees_of_freedom), repeated)
