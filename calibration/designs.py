@@ -76,6 +76,12 @@ def build_windows(count: int) -> list[Worker]:
     return [Worker(items[5 * index : 5 * index + 50]) for index in range(count)]
 
 
+def build_prefixes(count: int) -> list[Worker]:
+    """Return workers on the first 10, 11, 12, ... items of one list."""
+    items = allocate_items(10 + count)
+    return [Worker(items[: 10 + index]) for index in range(count)]
+
+
 def inherit_items(workers: list[Worker], count: int) -> list[Worker]:
     """Give every worker `count` more items from each of its ancestors."""
     prefixes = {w.path[:depth] for w in workers for depth in range(1, len(w.path) + 1)}

@@ -1,6 +1,7 @@
 """Scenario families. Each entry builds its design on demand."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 from calibration.designs import (
     REPOSITORY_SIZES,
@@ -16,6 +17,7 @@ from calibration.designs import (
     build_full_size,
     build_group,
     build_independent,
+    build_prefixes,
     build_shards,
     build_trunk,
     build_windows,
@@ -51,6 +53,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "sliding_window_of_eight": lambda: Scenario(
             assign_tree(build_windows(8), 4), max_width_ratio=1.6
         ),
+        "nested_prefixes": lambda: Scenario(build_prefixes(150)),
         "noisy_flat_groups": lambda: Scenario(
             flatten_lineage(build_branches(UNEVEN_SIZES, 45, 5)), worker_stddev=0.03
         ),
@@ -167,6 +170,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "precision_ratio_1e18": lambda: Scenario(
             vary_stddev(build_independent(100), 1e9), max_width_ratio=1000000.0
+        ),
+        "one_imprecise_worker": lambda: Scenario(
+            [*build_independent(30), replace(build_independent(1)[0], item_stddev=400)],
+            worker_stddev=0.1,
         ),
         "precision_ratio_4": lambda: Scenario(vary_stddev(build_independent(100), 2)),
         "precision_ratio_100": lambda: Scenario(
@@ -287,6 +294,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "skewed_20_workers": lambda: Scenario(build_independent(20, 20), "exponential"),
         "skewed_400_workers": lambda: Scenario(build_independent(400, 20), "exponential"),
+        "lognormal_10_workers": lambda: Scenario(build_independent(10, 50), "lognormal"),
         "skewed_unequal": lambda: Scenario(
             vary_stddev(build_independent(100, 30), 3), "exponential", max_width_ratio=1.4
         ),
@@ -327,6 +335,9 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "shared_at_98": lambda: Scenario(build_group(100, 180, 20), "pass_fail", 0.98),
         "groups_at_95": lambda: Scenario(build_branches(UNEVEN_SIZES, 45, 5), "pass_fail", 0.95),
         "one_test_each": lambda: Scenario(build_independent(300, 1), "pass_fail", 0.9),
+        "three_workers_at_90": lambda: Scenario(
+            build_independent(3, 10), "pass_fail", 0.9, max_width_ratio=1.6
+        ),
         "rates_with_forks": lambda: Scenario(
             assign_tree(build_independent(200), 8), "pass_fail", 0.85, fork_stddevs=(0.04,)
         ),

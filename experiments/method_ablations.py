@@ -1,165 +1,221 @@
-"""Replaces one part of the method at a time. See journal/method-weak-spots.md.
+"""Removes one part of the method for means at a time. See journal/smaller-method.md.
 
-Run from the repository root: python -m experiments.method_ablations
+Run from the repository root: python -m experiments.method_ablations [TITLE...]
 """
 
-import dataclasses
-import math
-from concurrent.futures import ProcessPoolExecutor
-from typing import Any
-from unittest import mock
-
-import numpy as np
+import importlib
+import inspect
+import multiprocessing
+import sys
 
 from calibration.scenarios import SCENARIOS
 from calibration.trials import measure_scenario
-from forkline.pooling.method import discount, units
-from forkline.pooling.method.arithmetic import normalize_weights
-from forkline.pooling.method.covariance import Product, View, evaluate_products
-from forkline.pooling.queries import Floats, RecordColumns, Rounds
 
-TRIAL_COUNT = 2000
-MERGE_REEXECUTIONS = units._merge_reexecutions
+TRIAL_COUNT = 1500
+PROCESS_COUNT = 8
 
-
-def discount_multiplicatively(view: View, holder_counts: Floats) -> Rounds[Floats]:
-    """The rejected discount: four updates x /= load, in as many rounds as the line search."""
-    discounts = 1 / holder_counts
-    for _ in range(3):
-        [overlaps] = yield from evaluate_products(
-            [Product(view, discounts, np.ones(len(discounts)))]
-        )
-        discounts = discounts * view.sizes / overlaps
-    return discounts
-
-
-def skip_discount(view: View, holder_counts: Floats) -> Rounds[Floats]:
-    return (yield from discount.compute_discounts(view, np.ones(len(holder_counts))))
-
-
-def keep_reexecutions(columns: RecordColumns) -> Rounds[units.Units]:
-    workers = np.arange(len(columns.estimates))
-    return MERGE_REEXECUTIONS(dataclasses.replace(columns, worker_indexes=workers))
-
-
-def keep_clones(columns: RecordColumns, rows: Any, *_: Any, **__: Any) -> Rounds[Any]:
-    yield from ()
-    return np.arange(len(rows))
-
-
-def refute_nothing(*_: Any) -> Rounds[set[int]]:
-    yield from ()
-    return set()
-
-
-def weight_by_precision(
-    _: Any, variances: Floats, discounts: Floats, __: float
-) -> tuple[Floats, float]:
-    return normalize_weights(discounts / variances), 0.0
-
-
-# Title, the attribute of forkline.pooling.method to replace, its replacement, and the scenarios.
-ABLATIONS: list[tuple[str, str, Any, list[str]]] = [
-    (
-        "Merging re-executions",
-        "units._merge_reexecutions",
-        keep_reexecutions,
-        ["all_reexecuted", "all_reexecuted_afresh"],
+# By title: the module of forkline.pooling.method, a piece of its source, the text that replaces
+# it, and the scenarios to measure.
+ABLATIONS: dict[str, tuple[str, str, str, str]] = {
+    "Merging re-executions": (
+        "units",
+        "workers = columns.worker_indexes\n",
+        "workers = columns.worker_indexes[:] = np.arange(len(columns.estimates))\n",
+        "reexecution_storm all_reexecuted_afresh",
     ),
-    ("Merging clones", "units.find_originals", keep_clones, ["clones", "clones_among_few"]),
-    ("Merging near-clones", "clones._MIN_EXCLUSIVE_OVERLAP", 1e9, ["near_clones_among_few"]),
-    (
-        "Bounded scores",
-        "fit.detect_bounded_scores",
-        lambda _: None,
-        ["400_workers_at_98", "shared_at_98", "graded_30_workers", "graded_400_workers"],
+    "Merging clones": (
+        "units",
+        "is_varied[evidence_sets], indexes",
+        "True, indexes",
+        "clones_among_few rates_with_clones",
     ),
-    (
-        "Implausible precision",
-        "precision.replace_implausible_variances",
-        lambda reported: reported.variances,
-        ["forged_near"],
+    "Pass/fail model": (
+        "score_model",
+        "if _are_pass_rates(columns)",
+        "if False",
+        "one_log_at_98 shared_at_98 400_workers_at_98",
     ),
-    (
-        "Discounting implausible units",
-        "fit.discount_implausible_units",
-        lambda _, __, discounts: discounts,
-        ["forged_outlier", "forged_beside_shared"],
+    "Placeholders": (
+        "score_model",
+        "_find_placeholders(columns, scale)\n",
+        "columns.estimates != columns.estimates\n",
+        "one_single_score lognormal_one_test_each 400_workers_near_0",
     ),
-    (
-        "Jittered majority",
-        "clones._MIN_MAJORITY_SIZE",
-        math.inf,
-        ["jittered_near_clones_among_few"],
+    "Pooling beside equal scores": (
+        "score_model",
+        "(lacks_spread & (counts > 1)).any()",
+        "False",
+        "graded_400_workers",
     ),
-    (
-        "Skewness",
-        "fit.estimate_skewness",
-        lambda *_: 0.0,
-        ["skewed_half_shared", "skewed_5_samples", "graded_shared", "5_samples_shared"],
+    "Variance slope": (
+        "score_model",
+        "if degrees_of_freedom < 1 or",
+        "if True or",
+        "skewed_5_samples graded_shared lognormal_10_workers",
     ),
-    (
-        "Variance slope",
-        "fit.compute_variance_slope",
-        lambda *_: 0.0,
-        ["skewed_half_shared", "skewed_5_samples", "graded_shared", "5_samples_shared"],
+    "Shrinking the slope": (
+        "score_model",
+        "unexplained / degrees_of_freedom",
+        "0.0",
+        "5_samples_shared noisy_unequal_workers precision_ratio_100 lognormal_10_workers",
     ),
-    ("One ID for each sample", "views._MAX_SAMPLE_RATIO", 0.0, ["diluted_prompts_noisy"]),
-    (
-        "Sample-count weights",
-        "fit.choose_weights",
-        weight_by_precision,
-        ["skewed_20_workers", "3_samples"],
+    "Views by kind": (
+        "views",
+        ", *single_kinds]",
+        "]",
+        "diluted_test_cases diluted_prompts_noisy",
     ),
-    ("Suspected bias", "precision.MAX_SKEWNESS", 0.0, ["skewed_unequal", "precision_ratio_100"]),
-    (
-        "Student's t for evidence",
-        "fit.compute_degrees_of_freedom",
-        lambda *_: math.inf,
-        ["5_samples_shared"],
+    "Settings are not samples": (
+        "views",
+        'mask != KIND_MASKS["base_model"] and median >= _MIN_SAMPLE_ID_COUNT',
+        "True",
+        "one_base_model prompts_without_effect",
     ),
-    (
-        "Views by kind",
-        "views._list_masks",
-        lambda *_: [31],
-        ["diluted_test_cases", "diluted_prompts"],
+    "Discount": (
+        "discount",
+        "discounts = 1 / holder_counts",
+        "return np.ones(len(holder_counts))",
+        "uneven_flat_groups skewed_pool",
     ),
-    ("Refuting views", "views._find_refuted_masks", refute_nothing, ["inert_shared_prompts"]),
-    ("Discount", "fit.compute_discounts", skip_discount, ["uneven_flat_groups", "skewed_pool"]),
-    ("Line search", "fit.compute_discounts", discount_multiplicatively, ["skewed_pool"]),
-    ("Ridge", "discount._RIDGE", 1e-9, ["skewed_pool", "sliding_window_of_eight"]),
-    ("Stray rule", "branches._MIN_TRUNK_SIZE", math.inf, ["stray_lineage"]),
-    (
-        "Leveling",
-        "leveling._MIN_LEVELED_BRANCH_COUNT",
-        math.inf,
-        ["uneven_no_effect", "dominant_no_effect", "one_medium_worker"],
+    "Line searches": (
+        "discount",
+        "range(_LINE_SEARCH_COUNT)",
+        "range(0)",
+        "skewed_pool nested_prefixes",
     ),
-    (
-        "Trusting a dominant worker",
-        "fork_effects._is_worker_dominant",
-        lambda *_: False,
-        ["one_large_worker", "precision_ratio_1e6", "one_large_worker_weak_noise"],
+    "Second line search": (
+        "discount",
+        "range(_LINE_SEARCH_COUNT)",
+        "range(1)",
+        "skewed_pool nested_prefixes",
     ),
-    ("Fork term", "interval._compute_fork_term", lambda *_: 0.0, ["strong_effect", "no_effect"]),
-    ("Undeclared sharing", "undeclared._TEST_LEVEL", 1e-300, ["undeclared_90_percent"]),
-]
+    "Ridge": ("discount", "_RIDGE *", "1e-9 *", "sliding_window_of_eight"),
+    "Precision weights": (
+        "weighting",
+        "if gain <=",
+        "if True or gain <=",
+        "precision_ratio_100 one_imprecise_worker weak_costs_by_length",
+    ),
+    "Noise allowance": (
+        "weighting",
+        "_NOISE_ALLOWANCE * noise",
+        "0",
+        "3_samples skewed_20_workers lognormal_10_workers",
+    ),
+    "Second smallest variance": ("weighting", "len(counts) > 2", "False", "forged_near forged_far"),
+    "Effect variance in weights": (
+        "weighting",
+        "+ effect_variance *",
+        "+ 0 *",
+        "noisy_unequal_workers one_imprecise_worker",
+    ),
+    "Hausman's test": (
+        "weighting",
+        "abs(bias) / math.sqrt(bias_variance)",
+        "0.0",
+        "skewed_unequal weak_costs_by_length",
+    ),
+    "Rank test": (
+        "weighting",
+        "if not squares",
+        "if True",
+        "lognormal_50_workers skewed_5_samples",
+    ),
+    "Suspected bias": (
+        "weighting",
+        "if z_score > 1 ",
+        "if False ",
+        "skewed_unequal lognormal_10_workers weak_costs_by_length",
+    ),
+    "Stray rule": ("branches", "<= other_count", "< 0", "stray_lineage"),
+    "Leveling": (
+        "leveling",
+        "inflation <= _MIN_GAIN",
+        "True",
+        "uneven_strong_effect one_large_worker",
+    ),
+    "Leveling's exact check": (
+        "leveling",
+        "leveled.variance <= max_variance",
+        "True",
+        "uneven_flat_groups",
+    ),
+    "Far side of the shift": ("interval", "_SHIFT_FACTOR * shift", "0.0", "size_and_effects"),
+    "Branch effect": (
+        "interval",
+        "fit.branch_effect.compute_term(*values)",
+        "0.0",
+        "strong_effect no_effect",
+    ),
+    "Sample effect": (
+        "interval",
+        "if fit.sample_effect else",
+        "if False else",
+        "repeated_shards repeated_shards_and_forks noisy_clones_among_few",
+    ),
+    "Copies as one more replicate": (
+        "fit",
+        "and design.is_flat",
+        "and False",
+        "near_clones_among_few noisy_clones_among_few",
+    ),
+    "Kind effects": ("effects", "len(holders) < 3", "True", "prompt_effects"),
+    "Leaving out common IDs": (
+        "effects",
+        "round(id_counts.min())",
+        "0",
+        "prompt_effects prompts_without_effect",
+    ),
+    "Undeclared sharing": ("undeclared", "len(weights) == 1", "True", "undeclared_90_percent"),
+    "Probes": (
+        "undeclared",
+        "max(trace, 1 / (len(weights) - 1))",
+        "(1 / (len(weights) - 1))",
+        "uneven_flat_groups sliding_window_of_eight nested_prefixes",
+    ),
+    "Continuity correction": (
+        "undeclared",
+        "min(rounding_variance, expected_spread / 4)",
+        "0.0",
+        "three_workers_at_90",
+    ),
+    "Student's t for evidence": (
+        "interval",
+        "max(1.0, degrees_of_freedom)",
+        "math.inf",
+        "5_samples_one_worker",
+    ),
+}
 
 
-def measure_ablation(index: int) -> str:
-    title, attribute, replacement, names = ABLATIONS[index]
-    lines = []
-    for name in names:
-        scenario = SCENARIOS[name]()
-        [present] = measure_scenario(scenario, TRIAL_COUNT, seed=0)
-        with mock.patch(f"forkline.pooling.method.{attribute}", replacement):
-            [absent] = measure_scenario(scenario, TRIAL_COUNT, seed=0)
-        cells = (f"{item.coverage:.1%}, {item.width_ratio:.2f}" for item in (absent, present))
-        lines.append(f"| {title} | `{name}` | {' | '.join(cells)} |")
-    return "\n".join(lines)
+def edit_module(module_name: str, old_text: str, new_text: str) -> None:
+    """Give the functions of a loaded module the code of its edited source."""
+    module = importlib.import_module(f"forkline.pooling.method.{module_name}")
+    source = inspect.getsource(module)
+    if old_text not in source:
+        raise ValueError(f"the source of {module_name} does not contain {old_text!r}")
+    namespace = dict(vars(module))
+    exec(source.replace(old_text, new_text), namespace)
+    for name, function in inspect.getmembers(module, inspect.isfunction):
+        function.__code__ = namespace[name].__code__
+
+
+def measure_ablation(title: str) -> str:
+    """Return the table rows of one ablation. The process keeps the edited code."""
+    module_name, old_text, new_text, names = ABLATIONS[title]
+    scenarios = {name: SCENARIOS[name]() for name in names.split()}
+
+    def measure_cells() -> list[str]:
+        items = (measure_scenario(each, TRIAL_COUNT, seed=0)[0] for each in scenarios.values())
+        return [f"{item.coverage:.1%}, {item.width_ratio:.2f}" for item in items]
+
+    present = measure_cells()
+    edit_module(module_name, old_text, new_text)
+    rows = zip(scenarios, measure_cells(), present, strict=True)
+    return "\n".join(f"| {title} | `{name}` | {absent} | {kept} |" for name, absent, kept in rows)
 
 
 if __name__ == "__main__":
     print("| Part | Scenario | Without | With |\n|---|---|--:|--:|")
-    with ProcessPoolExecutor(4) as executor:
-        print("\n".join(executor.map(measure_ablation, range(len(ABLATIONS)))))
+    with multiprocessing.Pool(PROCESS_COUNT, maxtasksperchild=1) as pool:
+        print("\n".join(pool.map(measure_ablation, sys.argv[1:] or ABLATIONS, chunksize=1)))

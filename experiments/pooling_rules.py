@@ -7,7 +7,6 @@ import time
 from collections.abc import Callable
 
 import numpy as np
-from forkline.pooling.method.branch_spread import measure_spread
 from scipy import linalg, sparse, stats
 
 from calibration.designs import assign_tree, build_group
@@ -15,7 +14,9 @@ from calibration.model import Scenario, build_incidence
 from calibration.scenarios import SCENARIOS
 from calibration.trials import IndexedScenario, summarize_bounds
 from forkline.pooling.method import compute_statistics
+from forkline.pooling.method.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats
+from forkline.schema import PoolingOptions
 
 Z = float(stats.norm.ppf(0.975))
 TRIAL_COUNT = 1000
@@ -78,13 +79,14 @@ class Rules:
         totals = np.bincount(self.branches, precisions)
         squares = (np.bincount(self.branches, precisions * estimates) / totals - mean) ** 2
         weights = totals / totals.sum()
-        spread = measure_spread(weights, 1 - weights, squares, squares)
-        margin = stats.t.ppf(0.975, spread.degrees_of_freedom) * np.sqrt(spread.observed)
+        divisors, degrees_of_freedom = compute_cluster_design(weights)
+        margin = stats.t.ppf(0.975, degrees_of_freedom) * np.sqrt(weights**2 @ (squares / divisors))
         return mean - margin, mean + margin
 
     def pool_forkline(self, estimates: Floats, precisions: Floats) -> Bounds:
         columns = self.indexed.build_columns(estimates, precisions)
-        interval = self.indexed.reduction.run_rounds(compute_statistics(columns, 0.95)).interval
+        rounds = compute_statistics(columns, PoolingOptions())
+        interval = self.indexed.reduction.run_rounds(rounds).interval
         assert interval is not None
         return interval.lower, interval.upper
 

@@ -62,8 +62,9 @@ def _are_pass_rates(columns: RecordColumns) -> bool:
     pass_counts = np.rint(rates * counts)
     errors = np.abs(rates - pass_counts / counts)
     is_rounded = np.abs(rates * 1e4 - np.rint(rates * 1e4)) <= 1e-6
-    is_count = errors <= np.where(is_rounded, 0.00501, 1e-6)
     is_inside = (rates > 0) & (rates < 1)
+    is_count = errors <= np.where(is_rounded, 0.00501, 1e-6)
+    is_count &= is_inside == ((pass_counts > 0) & (pass_counts < counts))
     min_count = _MIN_MATCHING_FRACTION * np.count_nonzero(is_inside)
     if np.count_nonzero(is_count & is_inside) < min_count:
         return False
