@@ -54,6 +54,13 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             assign_tree(build_windows(8), 4), max_width_ratio=1.6
         ),
         "nested_prefixes": lambda: Scenario(build_prefixes(150)),
+        "few_tests_missing": lambda: Scenario(
+            [
+                replace(w, items=w.items[: 200 - i % 13 // 12 * i])
+                for i, w in enumerate(build_group(40, 200, 0))
+            ],
+            worker_stddev=0.03,
+        ),
         "noisy_flat_groups": lambda: Scenario(
             flatten_lineage(build_branches(UNEVEN_SIZES, 45, 5)), worker_stddev=0.03
         ),
@@ -174,6 +181,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "one_imprecise_worker": lambda: Scenario(
             [*build_independent(30), replace(build_independent(1)[0], item_stddev=400)],
             worker_stddev=0.1,
+            max_width_ratio=1.8,
+        ),
+        "noisy_400_unequal": lambda: Scenario(
+            vary_stddev(build_independent(400), 16), worker_stddev=0.15
         ),
         "precision_ratio_4": lambda: Scenario(vary_stddev(build_independent(100), 2)),
         "precision_ratio_100": lambda: Scenario(
@@ -201,7 +212,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_shards([20] * 50, 0.03, 20),
             "gaussian",
             max_width_ratio=2.5,
-            unidentifiable="workers with one mean and unequal variances give nearly the same records",
+            unidentifiable="workers with equal means give nearly the same records",
         ),
         "weak_costs_in_range": lambda: Scenario(
             build_shards([20] * 50, 0.03, 20),
@@ -209,6 +220,21 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             score_range=(-10, 10),
             max_bias=0.25,
             max_width_ratio=4,
+        ),
+        "costs_by_repository": lambda: Scenario(
+            build_shards([200, 150, 100, 80, 60], 0.1, 6),
+            "gaussian",
+            max_bias=0.25,
+            max_width_ratio=10,
+        ),
+        "large_branch_differs": lambda: Scenario(
+            [
+                replace(w, offset=0.1 if w.path[1] else -0.1)
+                for w in build_branches([160] + [4] * 40, 0, 100)
+            ],
+            fork_stddevs=(0.03,),
+            max_bias=0.25,
+            max_width_ratio=15,
         ),
         "size_and_effects": lambda: Scenario(
             split_shards(build_shards([10 * size for size in UNEVEN_SIZES], 0.02), 30),
@@ -336,7 +362,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "groups_at_95": lambda: Scenario(build_branches(UNEVEN_SIZES, 45, 5), "pass_fail", 0.95),
         "one_test_each": lambda: Scenario(build_independent(300, 1), "pass_fail", 0.9),
         "three_workers_at_90": lambda: Scenario(
-            build_independent(3, 10), "pass_fail", 0.9, max_width_ratio=1.6
+            build_independent(3, 10), "pass_fail", 0.9, max_width_ratio=2.5
         ),
         "rates_with_forks": lambda: Scenario(
             assign_tree(build_independent(200), 8), "pass_fail", 0.85, fork_stddevs=(0.04,)

@@ -49,15 +49,9 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     ),
     "Variance slope": (
         "score_model",
-        "if degrees_of_freedom < 1 or",
+        "if len(weights) < 3 or",
         "if True or",
         "skewed_5_samples graded_shared lognormal_10_workers",
-    ),
-    "Shrinking the slope": (
-        "score_model",
-        "unexplained / degrees_of_freedom",
-        "0.0",
-        "5_samples_shared noisy_unequal_workers precision_ratio_100 lognormal_10_workers",
     ),
     "Views by kind": (
         "views",
@@ -89,7 +83,6 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "range(1)",
         "skewed_pool nested_prefixes",
     ),
-    "Ridge": ("discount", "_RIDGE *", "1e-9 *", "sliding_window_of_eight"),
     "Precision weights": (
         "weighting",
         "if gain <=",
@@ -107,13 +100,13 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "weighting",
         "+ effect_variance *",
         "+ 0 *",
-        "noisy_unequal_workers one_imprecise_worker",
+        "noisy_400_unequal one_imprecise_worker costs_by_repository",
     ),
     "Hausman's test": (
         "weighting",
         "abs(bias) / math.sqrt(bias_variance)",
         "0.0",
-        "skewed_unequal weak_costs_by_length",
+        "costs_by_repository skewed_unequal weak_costs_by_length",
     ),
     "Rank test": (
         "weighting",
@@ -140,7 +133,7 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "True",
         "uneven_flat_groups",
     ),
-    "Far side of the shift": ("interval", "_SHIFT_FACTOR * shift", "0.0", "size_and_effects"),
+    "Far side of the shift": ("interval", "_SHIFT_FACTOR * shift", "0.0", "large_branch_differs"),
     "Branch effect": (
         "interval",
         "fit.branch_effect.compute_term(*values)",

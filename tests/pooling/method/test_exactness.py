@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/2": "ec550ac691f5fa3584c6bbaab266b6a78ff5e4daaa5994da2903d9645c137ebc"
+    "forkline/2": "9684a5c8a89e5484a780f2d6773fcbe45287d8153192371ca9f5e450abae96f9"
 }
 
 

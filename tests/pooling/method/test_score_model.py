@@ -153,6 +153,16 @@ def test_shards_by_outcome_give_the_mean_of_the_tests() -> None:
     assert (one_branch.interval.lower, one_branch.interval.upper) == pytest.approx(tuple(expected))
 
 
+def test_sorted_shards_of_one_branch_keep_the_variance_of_all_tests() -> None:
+    scores = np.sort(np.random.default_rng(0).normal(100, 1, 500))
+    records = summarize_shards(scores, np.split(np.arange(500), 10))
+
+    result = forkline.pool(records, branch_depth=0)
+
+    assert result.estimate == pytest.approx(scores.mean())
+    assert get_half_width(result) == pytest.approx(Z_95 * stats.sem(scores), rel=0.05)
+
+
 def test_only_a_declared_range_bounds_graded_scores() -> None:
     records = summarize_shards([5, 5, 5, 5, 5, 5, 5, 4.9, 5, 3, 5, 4], np.split(np.arange(12), 3))
 

@@ -11,9 +11,6 @@ from forkline.pooling.method.covariance import Product, View, evaluate_products
 from forkline.pooling.queries import Floats, Rounds
 
 _LINE_SEARCH_COUNT = 2
-# The line search treats this fraction of each unit's variance as its own. That keeps the weight
-# spread over workers and branches, at little cost in variance.
-_RIDGE = 0.2
 # The largest fraction of a discount that one line search may remove.
 _MAX_STEP = 0.99
 # Loads within this ratio of each other leave no width to gain.
@@ -30,8 +27,7 @@ def compute_discounts(view: View, holder_counts: Floats) -> Rounds[Floats]:
         return discounts
     loads = yield from _compute_loads(view, discounts)
     for _ in range(_LINE_SEARCH_COUNT):
-        # The first test saves a round where disjoint groups are already counted once.
-        if _has_converged(loads) or _has_converged(_add_ridge(discounts, loads)):
+        if _has_converged(loads):
             break
         discounts, loads = yield from _search_line(view, discounts, loads)
     return discounts / loads
@@ -47,19 +43,14 @@ def _compute_loads(view: View, discounts: Floats) -> Rounds[Floats]:
     return overlaps / view.sizes
 
 
-def _add_ridge(discounts: Floats, loads: Floats) -> Floats:
-    return loads + _RIDGE * (discounts - loads)
-
-
 def _search_line(view: View, discounts: Floats, loads: Floats) -> Rounds[tuple[Floats, Floats]]:
     """Move along the update x / load, at constant k'x, to the minimum. Loads are linear in x."""
-    gradient = _add_ridge(discounts, loads)
-    target = discounts / gradient
+    target = discounts / loads
     target *= sum_ordered(view.sizes * discounts) / sum_ordered(view.sizes * target)
     direction = target - discounts
     direction_loads = yield from _compute_loads(view, direction)
-    slope = -sum_ordered(view.sizes * direction * gradient)
-    curvature = sum_ordered(view.sizes * direction * _add_ridge(direction, direction_loads))
+    slope = -sum_ordered(view.sizes * direction * loads)
+    curvature = sum_ordered(view.sizes * direction * direction_loads)
     fastest_decrease = float((-direction / discounts).max())
     step = slope / max(curvature, slope * fastest_decrease / _MAX_STEP)
     return discounts + step * direction, loads + step * direction_loads

@@ -12,6 +12,7 @@ from forkline.results import Interval
 
 # Covers the rounding of the floating-point operations behind the floor.
 _FLOOR_MARGIN = 1 + 1e-12
+# The far bound is at least this many times as distant as the leveled mean.
 _SHIFT_FACTOR = 1.5
 
 
@@ -70,9 +71,16 @@ def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
     """Return what the effects add to the squared margin."""
     value = _compute_evidence_value(fit, confidence, fit.agreement.total_variance)
     if fit.branch_effect is None:
-        # The only replicates left are the records of a re-executed worker.
-        excess = np.square(fit.moments.weights) * (fit.units.spreads - fit.design.variances)
-        return EffectTerms(value * value * max(0.0, sum_ordered(excess)), {})
+        # Differences between the units of one branch are differences between their samples, which
+        # no precision includes. The only replicates left are the records of a re-executed worker.
+        agreement, weights = fit.agreement, fit.moments.weights
+        between = agreement.spread - sum_ordered(weights * fit.units.spreads)
+        between -= agreement.mean_variance - agreement.total_variance
+        excess = sum_ordered(np.square(weights) * (fit.units.spreads - fit.design.variances))
+        excess = max(0.0, excess)
+        if fit.scale.model != "pass_fail" and fit.score_variances.has_spread:
+            excess += max(0.0, between) / max(1.0, _count_samples(fit, agreement.total_variance))
+        return EffectTerms(value * value * excess, {})
     branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
     values = confidence, value, branch_value
     sample_term = fit.sample_effect.compute_term(*values) if fit.sample_effect else 0.0
@@ -125,9 +133,11 @@ def _compute_margins(
     # distance^2 = margin^2 * (1 + slope * distance). No sample has a skewness above sqrt(count).
     offset = min(margin * abs(fit.variance_slope), value) / 2
     extension = margin * (offset + math.sqrt(1 + offset * offset) - 1)
-    shifts = (math.copysign(extension, fit.variance_slope), fit.suspected_bias, 0.0)
     if effect_term:
         margin = math.sqrt(margin * margin + effect_term)
+    # One very imprecise worker can suggest any bias, so it adds at most one margin.
+    bias = min(margin, max(-margin, fit.suspected_bias))
+    shifts = (math.copysign(extension, fit.variance_slope), bias, 0.0)
     return Margins(margin - min(shifts), margin + max(shifts))
 
 

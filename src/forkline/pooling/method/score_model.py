@@ -134,18 +134,11 @@ def _find_placeholders(columns: RecordColumns, scale: NamedModel) -> NDArray[np.
 def estimate_variance_slope(units: Units, variances: ScoreVariances, weights: Floats) -> float:
     """Return the relative change of a score's variance per unit of its mean: skewness / stddev.
 
-    It is the regression of the units' variances on their estimates, shrunk by its own noise.
+    It is the regression of the units' variances on their estimates.
     """
-    degrees_of_freedom = len(units.rows) - 2
     ratios = variances.observed / (compute_mean(weights, variances.observed) or 1.0) - 1
-    if degrees_of_freedom < 1 or np.ptp(ratios) <= 1e-9:
+    if len(weights) < 3 or np.ptp(ratios) <= 1e-9:
         return 0.0
     residuals = units.estimates - compute_mean(weights, units.estimates)
-    covariance = sum_ordered(weights * residuals * ratios)
     spread = sum_ordered(weights * np.square(residuals))
-    if not covariance or not spread:
-        return 0.0
-    slope = covariance / spread
-    unexplained = max(0.0, sum_ordered(weights * np.square(ratios)) - slope * covariance)
-    noise = unexplained / degrees_of_freedom
-    return slope * (1 - noise / (slope * covariance)) if slope * covariance > noise else 0.0
+    return sum_ordered(weights * residuals * ratios) / spread if spread else 0.0

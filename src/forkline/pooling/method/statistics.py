@@ -67,6 +67,9 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
     margins = compute_margins(fit, confidence)
     shares, _ = compute_variance_shares(fit, confidence)
     precision_sum = sum_ordered(columns.precisions)
+    mean_precision = precision_sum / len(columns.precisions)
+    if fit.score_variances.is_placeholder.any():
+        mean_precision = compute_mean(fit.units.worker_counts, 1 / fit.design.variances)
     # At a confidence that rounds z to 0, every interval has zero width.
     ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
     return msgspec.structs.replace(
@@ -80,7 +83,7 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
             standard_error=float(1 / np.sqrt(precision_sum)),
         ),
         distinct_evidence=fit.distinct_evidence,
-        effective_workers=ratio * ratio * len(columns.precisions) / precision_sum,
+        effective_workers=ratio * ratio / mean_precision,
         limiting_factor=find_limiting_factor(fit, shares),
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
