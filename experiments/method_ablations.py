@@ -173,9 +173,9 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "three_workers_at_90",
     ),
     "Student's t for evidence": (
-        "interval",
-        "max(1.0, degrees_of_freedom)",
-        "math.inf",
+        "fit",
+        "if not scale.bounds:",
+        "if False:",
         "5_samples_one_worker",
     ),
 }

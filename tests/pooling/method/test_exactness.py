@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/2": "9684a5c8a89e5484a780f2d6773fcbe45287d8153192371ca9f5e450abae96f9"
+    "forkline/2": "9fda6eb1e7ab106a72c9538a85fa6726755e745c181b8c61a2cce852fa4366e0"
 }
 
 

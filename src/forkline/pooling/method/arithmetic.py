@@ -72,6 +72,12 @@ def compute_critical_value(confidence: float, degrees_of_freedom: float = math.i
     return round_quantile(abs(float(special.stdtrit(degrees_of_freedom, tail))))
 
 
+def compute_inflation(degrees_of_freedom: float) -> float:
+    """Return (t / z)^2 at one fixed level, for choices that must not depend on the confidence."""
+    ratio = compute_critical_value(0.95, degrees_of_freedom) / compute_critical_value(0.95)
+    return ratio * ratio
+
+
 def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> float:
     """Return the `probability` quantile of a chi-squared variable divided by its mean."""
     shape = degrees_of_freedom / 2

@@ -10,6 +10,7 @@ import numpy as np
 
 from forkline.pooling.method.arithmetic import (
     compute_critical_value,
+    compute_inflation,
     compute_mean,
     normalize_weights,
     sum_by_group,
@@ -24,6 +25,7 @@ from forkline.records.layout import KIND_MASKS
 
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
+_NEGLIGIBLE_FRACTION = 0.02  # of the variance, and so 1% of the width
 
 
 @dataclass(frozen=True)
@@ -67,14 +69,30 @@ def measure_sample_effect(design: Design, moments: Moments) -> Rounds[Effect | N
     shared_variance = moments.variance - own_variance
     if shared_variance <= _MIN_CORRELATION * moments.variance:
         return None
+    residuals = design.estimates - moments.mean
+    if (yield from _is_negligible(design, moments, residuals)):
+        return None
     clusters = yield from _find_clusters(moments.view, weights)
     if clusters is None:
         return None
     loadings = sum_by_group(design.branches, weights * np.sqrt(design.variances))
     common_variance = clusters.common * sum_ordered(loadings * (sum_ordered(loadings) - loadings))
     expected = max(0.0, shared_variance - common_variance)
-    residuals = design.estimates - moments.mean
     return (yield from _measure_crossed_effect(clusters, residuals, design.branches, expected))
+
+
+def _is_negligible(design: Design, moments: Moments, residuals: Floats) -> Rounds[bool]:
+    """Bound the sample effect in one query, where measuring it takes four."""
+    errors = np.sqrt(design.variances)
+    largest_weight = float((moments.covariances / errors).max()) / sum_ordered(
+        moments.weights * errors
+    )
+    if largest_weight >= 1:
+        return False
+    terms = moments.weights * residuals / (1 - largest_weight)
+    [image] = yield from _correlate(moments.view, terms)
+    inflation = compute_inflation(max(1.0, 1 / largest_weight - 1))
+    return inflation * sum_ordered(terms * image) <= _NEGLIGIBLE_FRACTION * moments.variance
 
 
 def measure_kind_effect(

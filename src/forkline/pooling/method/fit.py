@@ -2,10 +2,11 @@
 
 import math
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_fixed_point_scale, sum_ordered
+from forkline.pooling.method.arithmetic import compute_fixed_point_scale, compute_mean, sum_ordered
 from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.discount import compute_discounts
 from forkline.pooling.method.effects import (
@@ -19,6 +20,7 @@ from forkline.pooling.method.moments import Design, Moments, compute_moments
 from forkline.pooling.method.score_model import (
     NamedModel,
     ScoreVariances,
+    count_degrees_of_freedom,
     estimate_score_variances,
     estimate_variance_slope,
     select_score_model,
@@ -27,7 +29,7 @@ from forkline.pooling.method.undeclared import Agreement, measure_agreement
 from forkline.pooling.method.units import Units, assign_branch_nodes, build_units
 from forkline.pooling.method.views import GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.method.weighting import choose_weights
-from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds
+from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence
@@ -46,6 +48,8 @@ class Fit:
     moments: Moments
     leveled: Moments  # the weights of the three kinds of effects; usually `moments`
     agreement: Agreement
+    score_variance: float  # of one score, averaged with the weights
+    degrees_of_freedom: float  # of `agreement.total_variance`
     branch_effect: Effect | None
     sample_effect: Effect | None
     kind_effects: dict[str, Effect]
@@ -73,24 +77,29 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     design = Design(units.estimates, variances, discounts, branches, views)
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
-    sample_effect = yield from measure_sample_effect(design, leveled)
+    kinds = [kind for kind in GROUPING_KINDS if KIND_MASKS[kind] != moments.view.mask]
+    tasks: list[Rounds[Any]] = [
+        _count_distinct_evidence(columns, score_variances, masks[0]),
+        measure_sample_effect(design, leveled),
+        *(measure_kind_effect(columns, kind, design, leveled) for kind in kinds),
+    ]
+    distinct_evidence, sample_effect, *kind_effects = yield from gather_rounds(tasks)
     branch_effect = measure_branch_effect(leveled)
     if branch_effect and sample_effect and design.is_flat:
         # A group of copies is one more replicate, which the many light branches do not show.
         degrees_of_freedom = max(branch_effect.degrees_of_freedom, sample_effect.degrees_of_freedom)
         branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
-    kind_effects = {}
-    for kind in GROUPING_KINDS:
-        if KIND_MASKS[kind] != moments.view.mask and (
-            effect := (yield from measure_kind_effect(columns, kind, design, leveled))
-        ):
-            kind_effects[kind] = effect
 
     agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
     # Bounded scores that are all equal have no variance for their spread to fall short of.
     if score_variances.has_spread or not scale.bounds:
         score_step = 1.0 if scale.model == "pass_fail" else 0.0
         agreement = yield from measure_agreement(columns, units, design, moments, score_step)
+    score_variance = compute_mean(weights, score_variances.used)
+    degrees_of_freedom = math.inf
+    if not scale.bounds:
+        sample_count = score_variance / agreement.total_variance
+        degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
     return Fit(
         units=units,
         scale=scale,
@@ -100,12 +109,14 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         moments=moments,
         leveled=leveled,
         agreement=agreement,
+        score_variance=score_variance,
+        degrees_of_freedom=degrees_of_freedom,
         branch_effect=branch_effect,
         sample_effect=sample_effect,
-        kind_effects=kind_effects,
+        kind_effects={kind: item for kind, item in zip(kinds, kind_effects, strict=True) if item},
         suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
-        distinct_evidence=(yield from _count_distinct_evidence(columns, score_variances, masks[0])),
+        distinct_evidence=distinct_evidence,
     )
 
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_critical_value, compute_mean, sum_ordered
+from forkline.pooling.method.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.method.bounded_interval import compute_bounded_interval
 from forkline.pooling.method.fit import Fit
 from forkline.results import Interval
@@ -69,7 +69,7 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
 
 def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
     """Return what the effects add to the squared margin."""
-    value = _compute_evidence_value(fit, confidence, fit.agreement.total_variance)
+    value = compute_critical_value(confidence, fit.degrees_of_freedom)
     if fit.branch_effect is None:
         # Differences between the units of one branch are differences between their samples, which
         # no precision includes. The only replicates left are the records of a re-executed worker.
@@ -79,7 +79,7 @@ def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
         excess = sum_ordered(np.square(weights) * (fit.units.spreads - fit.design.variances))
         excess = max(0.0, excess)
         if fit.scale.model != "pass_fail" and fit.score_variances.has_spread:
-            excess += max(0.0, between) / max(1.0, _count_samples(fit, agreement.total_variance))
+            excess += max(0.0, between) / max(1.0, fit.score_variance / agreement.total_variance)
         return EffectTerms(value * value * excess, {})
     branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
     values = confidence, value, branch_value
@@ -90,35 +90,14 @@ def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
     )
 
 
-def _count_samples(fit: Fit, variance: float) -> float:
-    """Return the number of independent scores whose mean would have `variance`."""
-    return compute_mean(fit.moments.weights, fit.score_variances.used) / variance
-
-
-def _compute_evidence_value(fit: Fit, confidence: float, variance: float) -> float:
-    """Return Student's t if the precisions are estimates, in which shared samples count once."""
-    variances, units = fit.score_variances, fit.units
-    is_constant = np.ptp(variances.observed) <= 1e-9 * variances.observed.max()
-    is_known = is_constant and np.ptp(units.estimates) > 0
-    if variances.is_placeholder.any() and not fit.scale.bounds:
-        degrees_of_freedom = _count_samples(fit, variance) - 1
-    elif fit.scale.bounds or is_known or units.sample_counts.max() < 2:
-        degrees_of_freedom = math.inf
-    else:
-        terms = fit.moments.weights * fit.design.variances
-        inverses = (units.sample_counts >= 2) / np.maximum(units.sample_counts - 1, 1)
-        degrees_of_freedom = sum_ordered(terms) / variance / (compute_mean(terms, inverses) or 1e-9)
-    return compute_critical_value(confidence, max(1.0, degrees_of_freedom))
-
-
 def _compute_margins(
     fit: Fit, confidence: float, mean: float, variance: float, effect_term: float
 ) -> Margins:
-    value = _compute_evidence_value(fit, confidence, variance)
+    value = compute_critical_value(confidence, fit.degrees_of_freedom)
     floor = compute_critical_value(confidence) * fit.distinct_evidence.standard_error
     floor *= _FLOOR_MARGIN
-    count = _count_samples(fit, variance)
     if fit.scale.bounds:
+        count = fit.score_variance / variance
         width = fit.scale.width
         rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
         variance += effect_term / (value * value) if value else 0.0
@@ -130,7 +109,7 @@ def _compute_margins(
         return Margins(below + shortfall * share, above + shortfall * (1 - share))
     margin = max(floor, value * math.sqrt(variance))
     # As in Wilson's interval, a bound uses the variance that scores would have there:
-    # distance^2 = margin^2 * (1 + slope * distance). No sample has a skewness above sqrt(count).
+    # distance^2 = margin^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
     offset = min(margin * abs(fit.variance_slope), value) / 2
     extension = margin * (offset + math.sqrt(1 + offset * offset) - 1)
     if effect_term:

@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from forkline.pooling.method.arithmetic import (
-    compute_critical_value,
+    compute_inflation,
     normalize_weights,
     sum_ordered,
 )
@@ -20,14 +20,12 @@ from forkline.pooling.queries import Floats, Rounds
 # The weight of the branch at each of these ranks is tried as a cap.
 _CAP_RANKS = (1, 2, 4, 8, 16, 32)
 _MIN_GAIN = 1.5  # in squared width; pays for the distance between the two means
-# Weights are chosen for one confidence level, so that a fit does not depend on the level.
-_DESIGN_CONFIDENCE = 0.95
 
 
 def level_branches(design: Design, moments: Moments) -> Rounds[Moments]:
     """Return the moments with capped branch weights, or `moments`. Estimates play no part."""
     weights, variances = moments.branch_weights, moments.branch_variances
-    inflation = _compute_inflation(weights)
+    inflation = _compute_branch_inflation(weights)
     if inflation <= _MIN_GAIN:
         return moments
 
@@ -36,7 +34,7 @@ def level_branches(design: Design, moments: Moments) -> Rounds[Moments]:
         levels = normalize_weights(np.minimum(weights, cap))
         squares = np.square(levels)
         product = sum_ordered(squares * variances) * sum_ordered(squares)
-        return _compute_inflation(levels) * math.sqrt(product)
+        return _compute_branch_inflation(levels) * math.sqrt(product)
 
     ordered = np.sort(weights)[::-1]
     cap = min((ordered[min(rank, len(weights) - 1)] for rank in _CAP_RANKS), key=compute_cost)
@@ -52,9 +50,6 @@ def level_branches(design: Design, moments: Moments) -> Rounds[Moments]:
     return leveled if leveled.variance <= max_variance else moments
 
 
-def _compute_inflation(weights: Floats) -> float:
+def _compute_branch_inflation(weights: Floats) -> float:
     """Return (t / z)^2 at the degrees of freedom of branches with `weights`."""
-    _, degrees_of_freedom = compute_cluster_design(weights)
-    ratio = compute_critical_value(_DESIGN_CONFIDENCE, degrees_of_freedom or math.inf)
-    ratio /= compute_critical_value(_DESIGN_CONFIDENCE)
-    return ratio * ratio
+    return compute_inflation(compute_cluster_design(weights)[1] or math.inf)

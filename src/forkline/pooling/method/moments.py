@@ -33,6 +33,7 @@ class Moments:
     view: View
     mean: float
     variance: float
+    covariances: Floats  # of each unit's estimate with `mean`
     branch_weights: Floats
     branch_variances: Floats  # of each branch's mean
     branch_residuals: Floats  # branch mean minus `mean`
@@ -66,6 +67,7 @@ def compute_moments(design: Design, weights: Floats) -> Rounds[Moments]:
         view=view,
         mean=mean,
         variance=variance,
+        covariances=view_covariances[worst],
         branch_weights=branch_weights,
         branch_variances=branch_variances,
         branch_residuals=offsets - sum_ordered(branch_weights * offsets),

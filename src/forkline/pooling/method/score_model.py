@@ -1,5 +1,6 @@
 """Steps 2 and 5: name the score model, and derive each unit's variance under it."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -129,6 +130,24 @@ def _find_placeholders(columns: RecordColumns, scale: NamedModel) -> NDArray[np.
     if scale.bounds:
         is_placeholder |= np.isin(columns.estimates, scale.bounds)
     return is_placeholder
+
+
+def count_degrees_of_freedom(
+    units: Units, variances: ScoreVariances, weights: Floats, sample_count: float
+) -> float:
+    """Return the degrees of freedom of the variance of a mean of `sample_count` independent scores.
+
+    They are infinite if the precisions cannot be estimates.
+    """
+    if variances.is_placeholder.any():
+        return max(1.0, sample_count - 1)
+    counts = units.sample_counts
+    is_constant = np.ptp(variances.used) <= 1e-9 * variances.used.max()
+    if counts.max() < 2 or (is_constant and np.ptp(units.estimates) > 0):
+        return math.inf
+    # Each score of a record of n gives (n - 1) / n degrees of freedom.
+    fractions = np.where(counts >= 2, (counts - 1) / counts, 1.0)
+    return max(1.0, sample_count * compute_mean(weights, fractions))
 
 
 def estimate_variance_slope(units: Units, variances: ScoreVariances, weights: Floats) -> float:
