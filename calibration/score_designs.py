@@ -177,12 +177,13 @@ class ScoreDesign:
             tests, branch = self.shards[worker] + self.offset * is_other, self.branches[worker]
             latent = test_effects[tests] + interactions[branch, tests] + np.asarray(shifts)[worker]
             latent = latent[:, None] + rng.normal(0, effects.noise, (len(tests), self.repeat_count))
-            scores = self._convert_latent(latent, self.other_rate if is_other else self.rate)
+            scores = self.convert_latent(latent, self.other_rate if is_other else self.rate)
             evidence = {"prompt": [f"p{prompts[worker]}"], "base_model": [f"m{models[worker]}"]}
             records.append(self._build_record(worker, tests, scores) | {"evidence": evidence})
         return records + [records[0] | {"worker_id": f"clone{n}"} for n in range(self.clone_count)]
 
-    def _convert_latent(self, latent: Floats, rate: float) -> Floats:
+    def convert_latent(self, latent: Floats, rate: float) -> Floats:
+        """Return the scores of `latent` values, with the mean `rate` if they are bounded."""
         if self.score == "pass_fail":
             return (latent < special.ndtri(rate) * self.effects.total).astype(np.float64)
         if self.score == "graded":

@@ -35,6 +35,9 @@ SCORE_SCENARIOS = {
     "uneven_branches": replace(_CORE, branch_sizes=(20, 8, 4, 3, 2, 1, 1), max_width_ratio=2),
     "dominant_branch": replace(_CORE, branch_sizes=(34,) + (1,) * 6, max_width_ratio=2.5),
     "two_branches": replace(_CORE, branch_sizes=(8, 8), max_width_ratio=5),
+    "rare_failing_branch": ScoreDesign(
+        Effects(test=0.3, branch=0.6), (2,) * 5, score="pass_fail", rate=0.92, max_width_ratio=2.5
+    ),
     "one_stray": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=1),
     "two_strays": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=2),
     "three_strays": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=3, max_width_ratio=2.5),

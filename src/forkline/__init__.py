@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from forkline.client import AsyncClient, Client
     from forkline.pooling.comparison import compare
     from forkline.pooling.partial import Partial
+    from forkline.pooling.planning import plan
     from forkline.pooling.pool import explain, pool
     from forkline.records import Record
     from forkline.results import Comparison, Explanation, Interval, Result
@@ -66,6 +67,7 @@ __all__ = [
     "UnreachableError",
     "compare",
     "explain",
+    "plan",
     "pool",
 ]
 
@@ -81,6 +83,7 @@ _MODULES_BY_NAME = {
     "RunInfo": "schema",
     "compare": "pooling.comparison",
     "explain": "pooling.pool",
+    "plan": "pooling.planning",
     "pool": "pooling.pool",
 }
 

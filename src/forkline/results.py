@@ -194,7 +194,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     # Only SCORE_METHOD_VERSION sets the rest.
     shared_tests: ScoreSummary | None = None  # the tests that several workers hold
     private_tests: ScoreSummary | None = None  # the tests that one worker holds
-    branch_stddev: float | None = None  # of the branches' effects; None without replicates
+    # An 80% upper bound on the standard deviation of the branches' effects, given replicates.
+    max_branch_stddev: float | None = None
     slice_count: int = 0
     slices: list[Slice] = []  # the 32 with the most tests, by tag and value
 

@@ -13,6 +13,7 @@ from forkline.cli import (
     cluster_up,
     decisions,
     node,
+    plan,
     pool,
     runs,
     simulate,
@@ -43,6 +44,7 @@ app = _build_group(
     pool=pool.pool_files,
     check=decisions.check_run,
     compare=decisions.compare_runs,
+    plan=plan.plan_runs,
     simulate=simulate.simulate_run,
     node=node.run_node_command,
 )

@@ -145,14 +145,13 @@ class SelectedScores:
         order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         # Only the pages that the kernel writes become resident.
-        capacity = int(key_counts.sum())
+        capacity = int(key_counts.sum()) + 1
         keys, values = np.empty(capacity, np.uint32), np.empty(capacity)
         group_ends = np.empty(grouping.group_count, np.int64)
         means, holders = np.zeros(self.key_count), np.zeros((self.key_count, 2), np.int32)
         scratch = (
-            np.empty(self.key_count),
+            np.zeros((self.key_count, 2)),
             np.empty(key_counts.max(initial=0)),
-            np.zeros(self.key_count, np.uint32),
             np.zeros(self.key_count, np.uint32),
         )
         cells = keys, values, group_ends

@@ -6,7 +6,7 @@ a fork beside which the trunk continued, and the prompts and other IDs that some
 
 import hashlib
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Literal
 
 import numpy as np
@@ -40,6 +40,7 @@ class Factor:
     labels: Integers  # of each group: a node of the fork tree, or 0 for the records without an ID
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
+    is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
 
 
 def build_factor(
@@ -78,7 +79,8 @@ def _compute_relevance(labels: Integers) -> float:
     sizes = np.bincount(labels)
     minority_share = 1 - int(sizes.max()) / len(labels)
     share = minority_share * min(_MIN_REPLICATE_COUNT, math.sqrt(np.count_nonzero(sizes) - 1))
-    return min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
+    position = min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
+    return position * position * (3 - 2 * position)  # smoothstep
 
 
 def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list[Factor]:
@@ -88,20 +90,24 @@ def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list
     nodes = columns.node_indexes[is_first]
     has_lineage = parents[nodes] > 0
     if not has_lineage.any() and branch_depth != 0:
-        return [build_factor("shards", nodes[workers], workers)]
+        return [replace(build_factor("shards", nodes[workers], workers), is_flat=True)]
     roots = _find_roots(nodes, parents, branch_depth)
     is_parent = np.bincount(parents[1:], minlength=len(parents)) > 0
     roots[~has_lineage & ~is_parent[nodes]] = 0
     forks = []
     while branch_depth is None and (relevance := _compute_relevance(roots)) < 1:
-        is_trunk = roots == np.argmax(np.bincount(roots))
+        trunk_end = np.argmax(np.bincount(roots))
+        if trunk_end in nodes and len(np.unique(roots)) > _MIN_REPLICATE_COUNT:
+            break  # see _find_roots
+        is_trunk = roots == trunk_end
         inner_roots = _find_roots(nodes[is_trunk], parents, None)
         if inner_roots.min() == inner_roots.max():
             break
         if relevance:
             forks.append(build_factor("fork", roots[workers], workers, relevance))
         roots[is_trunk] = inner_roots
-    return [build_factor("branches", roots[workers], workers), *forks]
+    is_flat = not is_parent[roots[roots > 0]].any()
+    return [replace(build_factor("branches", roots[workers], workers), is_flat=is_flat), *forks]
 
 
 def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) -> Integers:

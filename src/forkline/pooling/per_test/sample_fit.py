@@ -61,6 +61,8 @@ class FactorTerm:
 
     factor: Factor
     square: float
+    group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
+    cell_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -171,21 +173,19 @@ def _fit_sums(
     if sums[0].query.sample.attempt_count:
         return fit
     branches = estimate_effects(sums[0], factors[0])
+    terms = [_build_term(fit, factors[0], branches, branches.exposures)]
     if len(factors) == 1:
-        square = _compute_excess(fit, branches, branches.exposures)
-        return replace(fit, branches=branches, terms=(FactorTerm(factors[0], square),))
+        return replace(fit, branches=branches, terms=tuple(terms))
     record_groups = factors[0].record_groups
     record_weights = branches.weights[record_groups] * test_counts
     record_weights /= np.bincount(record_groups, test_counts)[record_groups]
-    squares = [_compute_excess(fit, branches, branches.exposures)]
     for factor, factor_sums in zip(factors[1:], sums[1:], strict=True):
         exposures = sum_by_group(factor.record_groups, record_weights)
         if factor.kind == "context":
             exposures[factor.labels == 0] = 0
-        ratio = factor_sums.query.unit / fit.unit
-        excess = _compute_excess(fit, estimate_effects(factor_sums, factor), exposures * ratio)
-        squares.append(factor.relevance * factor.relevance * excess)
-    return replace(fit, branches=branches, terms=_remove_overlaps(factors, squares, record_weights))
+        effects, ratio = estimate_effects(factor_sums, factor), factor_sums.query.unit / fit.unit
+        terms.append(_build_term(fit, factor, effects, exposures, ratio))
+    return replace(fit, branches=branches, terms=_remove_overlaps(terms, record_weights))
 
 
 def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
@@ -228,9 +228,8 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     )
     if factor.kind == "shards":
         # Shards are replicates as far as they repeat each other's tests: fully from a half on.
-        exposures = weights * np.minimum(
-            1, 2 - 2 * private_counts / np.maximum(1, query.cell_counts)
-        )
+        repeated = np.minimum(1, 2 - 2 * private_counts / np.maximum(1, query.cell_counts))
+        exposures = np.maximum(shared_weights / test_count, weights * np.square(repeated))
         test_count -= int(private_counts.sum())
         private_counts, block_private_counts = 0 * private_counts, 0 * block_private_counts
     deviations, noise_variances = np.zeros((2, len(weights)))
@@ -265,32 +264,37 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     )
 
 
-def _compute_excess(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> float:
+def _build_term(
+    fit: SampleFit, factor: Factor, effects: GroupEffects, exposures: Floats, unit_ratio: float = 1
+) -> FactorTerm:
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
+    relevance, group_size = factor.relevance * factor.relevance, 1.0
+    if not factor.is_flat and np.count_nonzero(effects.weights) > 1:
+        weights = effects.weights if factor.kind == "branches" else exposures
+        group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
+    term = FactorTerm(factor, 0.0, group_size, int(fit.sums.totals.cell_counts.sum()))
     if not effects.degrees_of_freedom:
-        return 0.0
-    exposure = sum_ordered(np.square(exposures))
+        return term
+    exposure = sum_ordered(np.square(exposures)) * unit_ratio * unit_ratio
     total = compute_square(fit.confidence, exposure * effects.variance, effects.degrees_of_freedom)
     degrees_of_freedom = max(effects.degrees_of_freedom, fit.cluster_degrees_of_freedom)
     noise = compute_square(fit.confidence, exposure * effects.noise_variance, degrees_of_freedom)
-    return max(0.0, total - min(noise, fit.cluster_square))
+    excess = max(0.0, total - min(noise, fit.cluster_square))
+    return replace(term, square=relevance * excess)
 
 
-def _remove_overlaps(
-    factors: Sequence[Factor], squares: Sequence[float], record_weights: Floats
-) -> tuple[FactorTerm, ...]:
+def _remove_overlaps(terms: Sequence[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
     """Reduce each square by the part that the effects of finer factors cause."""
-    ranked = sorted(zip(factors, squares, strict=True), key=lambda pair: -len(pair[0].labels))
-    terms: list[FactorTerm] = []
-    for factor, square in ranked:
+    reduced: list[FactorTerm] = []
+    for term in sorted(terms, key=lambda item: -len(item.factor.labels)):
+        groups = term.factor.record_groups
         caused = math.fsum(
-            term.square
-            * compute_overlap(term.factor.record_groups, factor.record_groups, record_weights)
-            for term in terms
-            if term.square and square
+            finer.square * compute_overlap(finer.factor.record_groups, groups, record_weights)
+            for finer in reduced
+            if finer.square and term.square
         )
-        terms.append(FactorTerm(factor, max(0.0, square - caused)))
-    return tuple(terms)
+        reduced.append(replace(term, square=max(0.0, term.square - caused)))
+    return tuple(reduced)
 
 
 def compute_overlap(groups: Integers, other_groups: Integers, weights: Floats) -> float:

@@ -112,7 +112,7 @@ def _fit_differences(
 def _add_terms(fit_a: SampleFit, fit_b: SampleFit, pairs: KeyedSums | None) -> SampleFit:
     """Where two branches hold the same tests, the effect of each shows in the terms of both."""
     ratio = fit_b.unit / fit_a.unit
-    terms_b = [FactorTerm(term.factor, term.square * ratio * ratio) for term in fit_b.terms]
+    terms_b = [replace(term, square=term.square * ratio * ratio) for term in fit_b.terms]
     terms = [*fit_a.terms, *terms_b]
     if pairs and len(pairs.keys):
         first, second = (term for term in terms if term.factor.kind == "branches")

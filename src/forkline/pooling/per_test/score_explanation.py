@@ -6,13 +6,17 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.method.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_critical_value,
+    sum_ordered,
+)
 from forkline.pooling.method.explanation import get_path
 from forkline.pooling.per_test.factors import build_factor
-from forkline.pooling.per_test.sample_fit import estimate_effects, sum_sample
+from forkline.pooling.per_test.sample_fit import SampleFit, estimate_effects, sum_sample
 from forkline.pooling.per_test.score_queries import Sample, SliceSizesQuery
 from forkline.pooling.per_test.scored_run import PooledRun, name_fork_cause
-from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.queries import DistinctQuery, Floats, Integers, Rounds
 from forkline.results import (
     Action,
     Branch,
@@ -27,6 +31,7 @@ _MAX_BRANCH_COUNT = 100
 _MAX_OUTLIER_COUNT = 10
 _MAX_SLICE_COUNT = 32
 _MIN_VARIANCE_SHARE = 0.05
+_BRANCH_BOUND_CONFIDENCE = 0.8
 
 
 def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
@@ -38,6 +43,8 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
     fits = yield from run.fit_samples(parts + slice_samples)
     shared, private, *summaries = (scale.summarize_fit(fit) if fit else None for fit in fits)
+    zeros = np.zeros(len(run.columns.estimates), np.int64)
+    [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
     influential_records = yield from _list_influential_records(pooled)
     branch_count, heaviest, deviating = _list_branches(pooled)
     return Explanation(
@@ -48,7 +55,9 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         branches=heaviest,
         influential_records=influential_records,
         recommendations=_list_recommendations(pooled, branch_count),
+        shared_evidence_count=int(shared_evidence_count),
         deviating_branches=deviating,
+        max_branch_stddev=_bound_branch_stddev(pooled.fit),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -66,6 +75,15 @@ def select_slices(sample: Sample, sizes: dict[str, dict[str, int]]) -> tuple[int
     rows = [(-size, tag, value) for tag, row in sizes.items() for value, size in row.items()]
     names = sorted((tag, value) for _, tag, value in sorted(rows)[:_MAX_SLICE_COUNT])
     return len(rows), [replace(sample, slice_tags={tag: value}) for tag, value in names]
+
+
+def _bound_branch_stddev(fit: SampleFit) -> float | None:
+    if not fit.branches or not fit.branches.degrees_of_freedom:
+        return None
+    ratio = compute_chi_squared_ratio(1 - _BRANCH_BOUND_CONFIDENCE, fit.branches.degrees_of_freedom)
+    return (
+        math.sqrt(max(0.0, fit.branches.variance / ratio - fit.branches.noise_variance)) * fit.unit
+    )
 
 
 def _find_largest(values: Floats, count: int) -> Integers:
@@ -147,7 +165,7 @@ def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommen
     floor_share = shares.sampling * fit.sums.totals.worker_test_count / fit.sums.test_count
     other_share = max(0.0, 1 - floor_share - shares.fork_effects)
     context_square = fit.evidence_square - fit.cluster_square
-    context_share = 0.0
+    context_share = 0.0 if pooled.result.cluster_count else other_share
     if context_square > 0:
         context_share = other_share * context_square / (fit.evidence_square - fit.floor_square)
     is_flat = name_fork_cause(pooled.run, fit) == "worker_disagreement"

@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.intrinsics import compile_inline, compile_kernel, multiply_fold
+from forkline.pooling.intrinsics import compile_kernel, multiply_fold
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.score_index import (
@@ -23,6 +23,7 @@ from forkline.pooling.per_test.score_index import (
     TOTAL_COUNT,
 )
 from forkline.records import intrinsics
+from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import KIND_MASKS
 
 # Columns of `holders`: the groups and the workers that hold a test.
@@ -30,6 +31,9 @@ GROUP_COUNT, WORKER_COUNT = range(2)
 # Cells that differ only in this many last bits differ by rounding, and hash alike.
 _ROUNDED_BITS = 16
 _LABEL_HASH_BITS = 36
+_PREFETCH_DISTANCE = 2  # in segments
+_MAX_PREFETCHED_COUNT = 256
+_CELL_PREFETCH_DISTANCE = np.uint64(128)
 _SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 # A record with this many IDs of a kind, and one for every other test, lists them by test.
 _MIN_PER_TEST_ID_COUNT = 4
@@ -51,12 +55,33 @@ def _load_means(log: Any, segment: Any, scratch: Any) -> Any:
     if start >= 0:
         return means[start : start + count]
     bits = passes[segments[segment, PASSES_START] :]
-    for i in range(count):
+    for i in range(np.uint64(count)):
         scratch[i] = bits[i]
     return scratch[:count]
 
 
-@compile_inline
+@compile_inline_helper
+def _prefetch_segments(log: Any, order: Any, index: Any) -> None:
+    """The segments of a group are scattered over the log, so the hardware cannot predict them."""
+    segments, keys, passes, means, _ = log
+    if index + 2 * _PREFETCH_DISTANCE < len(order):
+        intrinsics.prefetch(segments, order[index + 2 * _PREFETCH_DISTANCE] * segments.shape[1])
+        segment = segments[order[index + _PREFETCH_DISTANCE]]
+        for i in range(0, min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT), 16):
+            intrinsics.prefetch(keys, segment[KEYS_START] + i)
+            if segment[MEANS_START] < 0:
+                intrinsics.prefetch(passes, segment[PASSES_START] + i)
+            else:
+                intrinsics.prefetch(means, segment[MEANS_START] + i)
+                intrinsics.prefetch(means, segment[MEANS_START] + i + 8)
+
+
+@compile_inline_helper
+def _get_later_key(keys: Any, cell: Any) -> Any:
+    return np.int64(keys[min(cell + _CELL_PREFETCH_DISTANCE, np.uint64(len(keys) - 1))])
+
+
+@compile_inline_helper
 def _find_run_end(values: Any, start: Any, limit: Any) -> Any:
     end = start + 1
     while end < limit and values[end] == values[start]:
@@ -73,68 +98,68 @@ def build_cells(log: Any, order: Any, cells: Any, sums: Any, holders: Any, scrat
     """
     segments, groups, _ = order
     cell_keys, cell_values, group_ends = cells
-    cell_weights = scratch[0]
+    totals = scratch[0]  # the weighted sum and the weight of each test in the current group
     cell_count = start = 0
     for group in range(len(group_ends)):
         end = start
         while end < len(groups) and groups[end] == group:
             end += 1
         if end == start + 1:
+            _prefetch_segments(log, segments, start)
             keys = _get_keys(log, segments[start])
             means = _load_means(log, segments[start], scratch[1])
             group_keys, group_values = cell_keys[cell_count:], cell_values[cell_count:]
-            for i in range(len(keys)):
-                group_keys[i], group_values[i] = keys[i], means[i]
-                sums[keys[i]] += means[i]
-                holders[keys[i], GROUP_COUNT] += 1
-                holders[keys[i], WORKER_COUNT] += 1
+            for i in range(np.uint64(len(keys))):
+                key, mean = keys[i], means[i]
+                group_keys[i], group_values[i] = key, mean
+                sums[key] += mean
+                holders[key, GROUP_COUNT] += 1
+                holders[key, WORKER_COUNT] += 1
             cell_count += len(keys)
         elif end > start:
             group_keys, group_values = cell_keys[cell_count:], cell_values[cell_count:]
-            count = _add_workers(log, order, start, end, group_keys, group_values, scratch)
+            count = _add_workers(log, order, start, end, group_keys, scratch)
             for i in range(count):
                 key = group_keys[i]
-                group_values[i] /= cell_weights[i]
+                group_values[i] = totals[key, 0] / totals[key, 1]
                 sums[key] += group_values[i]
                 holders[key, GROUP_COUNT] += 1
-                holders[key, WORKER_COUNT] += int(cell_weights[i] + 0.5)
-                scratch[2][key] = 0
+                holders[key, WORKER_COUNT] += int(totals[key, 1] + 0.5)
+                totals[key, 0] = totals[key, 1] = 0.0
             cell_count += count
         group_ends[group], start = cell_count, end
     return cell_count
 
 
-@compile_inline
-def _add_workers(
-    log: Any, order: Any, start: Any, end: Any, cell_keys: Any, cell_sums: Any, scratch: Any
-) -> Any:
+@compile_inline_helper
+def _add_workers(log: Any, order: Any, start: Any, end: Any, cell_keys: Any, scratch: Any) -> Any:
     """Sum one group's scores by test, with the weight 1 for each worker. Return the cell count."""
     segments, _, workers = order
-    cell_weights, buffer, cell_numbers, copy_counts = scratch
-    cell_count = 0
+    totals, buffer, copy_counts = scratch
+    cell_count = np.uint64(0)
     while start < end:
+        _prefetch_segments(log, segments, start)
         worker_segments = segments[start : _find_run_end(workers, start, end)]
         start += len(worker_segments)
         is_reexecuted = len(worker_segments) > 1
+        for key in _get_keys(log, segments[min(start, end - 1)]):
+            intrinsics.prefetch(totals, 2 * np.int64(key))
         for segment in worker_segments[: len(worker_segments) * is_reexecuted]:
             for key in _get_keys(log, segment):
                 copy_counts[key] += 1
         for segment in worker_segments:
             keys, means = _get_keys(log, segment), _load_means(log, segment, buffer)
-            for i in range(len(keys)):
-                if cell_numbers[keys[i]] == 0:
-                    cell_keys[cell_count] = keys[i]
-                    cell_sums[cell_count] = cell_weights[cell_count] = 0.0
-                    cell_count += 1
-                    cell_numbers[keys[i]] = cell_count
-                cell = np.uint64(cell_numbers[keys[i]] - 1)
-                weight = 1.0 / copy_counts[keys[i]] if is_reexecuted else 1.0
-                cell_sums[cell] += weight * means[i]
-                cell_weights[cell] += weight
+            for i in range(np.uint64(len(keys))):
+                key = keys[i]
+                weight = 1.0 / copy_counts[key] if is_reexecuted else 1.0
+                cell_keys[cell_count] = key  # branch-free: a new test is unpredictable
+                cell_count += np.uint64(totals[key, 1] == 0)
+                totals[key, 0] += weight * means[i]
+                totals[key, 1] += weight
         for segment in worker_segments[: len(worker_segments) * is_reexecuted]:
             for key in _get_keys(log, segment):
                 copy_counts[key] = 0
-    return cell_count
+    return np.int64(cell_count)
 
 
 @compile_kernel
@@ -181,6 +206,7 @@ def hash_cells(cells: Any, value_bits: Any, key_facts: Any, hashes: Any) -> None
     for group in range(len(group_ends)):
         total, end = np.uint64(0), np.uint64(group_ends[group])
         for cell in range(start, end):
+            intrinsics.prefetch(key_facts, _get_later_key(keys, cell) * key_facts.shape[1])
             bits = np.uint64((value_bits[cell] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
             total += multiply_fold(
                 np.uint64(key_facts[keys[cell], KEY_HASH]), bits ^ SHARED_SEED[0]
@@ -216,7 +242,6 @@ def sum_residuals(tests: Any, columns: Any, scales: Any, sums: Any, cluster_sums
         fixed_residual, fixed_square = int(residual * scale), int(square * scale)
         sums[queries.SQUARES] += fixed_square
         sums[queries.CUBES] += int(square * residual * scale)
-        sums[queries.FOURTH_POWERS] += int(square * square * scale)
         sums[queries.WORKER_WEIGHTED_SUM] += int(residual * worker_scale) * worker_count
         sums[queries.SHARED_SUM] += fixed_residual * (worker_count > 1)
         sums[queries.SHARED_SQUARES] += fixed_square * (worker_count > 1)
@@ -246,6 +271,8 @@ def sum_shifts(
         shift_sum = square_sum = weight_sum = private_count = 0
         end = np.uint64(group_ends[group])
         for cell in range(start, end if multiplicity else start):
+            intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
+            intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
             holder_count = holders[key, GROUP_COUNT]
             is_private = holder_count <= multiplicity

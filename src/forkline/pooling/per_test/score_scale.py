@@ -1,6 +1,7 @@
 """The score model of a metric, and the interval that it gives to a squared margin."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from forkline.errors import InvalidRequestError
@@ -8,10 +9,14 @@ from forkline.pooling.method.arithmetic import compute_critical_value, round_qua
 from forkline.pooling.method.bounded_interval import compute_bounded_interval
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.metric_columns import MetricColumn
-from forkline.pooling.per_test.sample_fit import SampleFit
+from forkline.pooling.per_test.sample_fit import FactorTerm, SampleFit
 from forkline.pooling.per_test.score_snapshot import EQUALITY_TOLERANCE
 from forkline.results import Interval, ScoreModel, ScoreSummary
 from forkline.schema import PoolingOptions
+
+# The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
+# has the coverage at other values.
+_SKEWNESS_FACTOR = 1.75
 
 
 @dataclass(frozen=True)
@@ -35,21 +40,27 @@ class ScoreScale:
 
     def summarize_fit(self, fit: SampleFit) -> ScoreSummary:
         """Return the mean of `fit` and its interval."""
-        interval = self.build_intervals(fit, fit.total_square)[-1]
+        interval = self.build_intervals(fit)[-1]
         return ScoreSummary(
             estimate=self.clip(fit.mean), interval=interval, test_count=fit.sums.test_count
         )
 
-    def build_intervals(self, fit: SampleFit, *squares: float) -> list[Interval]:
-        """Return the floor interval and then one for each of `squares`. Each holds the previous."""
+    def build_intervals(self, fit: SampleFit) -> list[Interval]:
+        """Return the floor, the evidence interval and the whole interval. Each holds the last."""
         mean = self.clip(fit.mean)
         # A width below the spacing of floating-point numbers is rounded outward.
         lower, upper = (self.clip(math.nextafter(mean, end)) for end in (-math.inf, math.inf))
+        context_terms = [term for term in fit.terms if term.factor.kind == "context"]
         intervals = []
-        for index, square in enumerate((fit.floor_square, *squares)):
+        for square, cluster_size, terms in (
+            (fit.floor_square, 1.0, ()),
+            (fit.evidence_square, fit.mean_cluster_size, context_terms),
+            (fit.total_square, fit.mean_cluster_size, fit.terms),
+        ):
             if self.bounds:
-                cluster_size = fit.mean_cluster_size if index else 1.0
-                below, above = _compute_bounded_margins(fit, square, cluster_size, *self.bounds)
+                below, above = _compute_bounded_margins(
+                    fit, square, cluster_size, terms, self.bounds
+                )
             else:
                 below, above = _compute_unbounded_margins(fit, square)
             lower, upper = min(lower, self.clip(mean - below)), max(upper, self.clip(mean + above))
@@ -83,22 +94,39 @@ def has_equal_values(fit: SampleFit) -> bool:
 
 
 def _compute_bounded_margins(
-    fit: SampleFit, square: float, cluster_size: float, lowest: float, highest: float
+    fit: SampleFit,
+    square: float,
+    cluster_size: float,
+    terms: Sequence[FactorTerm],
+    bounds: tuple[float, float],
 ) -> tuple[float, float]:
-    test_count, width = fit.sums.test_count, highest - lowest
+    test_count, lowest, width = fit.sums.test_count, bounds[0], bounds[1] - bounds[0]
     mean = min(1.0, max(0.0, (fit.mean - lowest) / width))
     degrees_of_freedom = max(1, test_count - 1)
     critical_value = compute_critical_value(fit.confidence, degrees_of_freedom)
     error = math.sqrt(square) * (fit.unit / width) / critical_value if square else 0.0
     variance = error * error * degrees_of_freedom / max(2, test_count)
-    # A cluster unlike any that was drawn may exist. The fewer failures (or passes) there are, the
-    # less they show about the correlation within clusters; with none, it is taken to be 1.
-    correlation = 1 / (1 + test_count * mean * (1 - mean))
-    pseudo_weight = 1 + correlation * (cluster_size - 1)
+    pseudo_weight = _compute_pseudo_weight(test_count, mean * (1 - mean), cluster_size, terms)
     lower, upper = compute_bounded_interval(
         mean, variance, test_count, fit.confidence, pseudo_weight
     )
     return (mean - lower) * width, (upper - mean) * width
+
+
+def _compute_pseudo_weight(
+    test_count: int, variance: float, cluster_size: float, terms: Sequence[FactorTerm]
+) -> float:
+    """Return the design effect of a cluster or group that is unlike any that was drawn.
+
+    The fewer failures (or passes) there are, the less they show about the correlation within one.
+    With none, a declared cluster may fail whole. A fork is less likely to, and counts as the
+    geometric mean of one test and all of its tests.
+    """
+    weight = 1 + (cluster_size - 1) / (1 + test_count * variance)
+    for term in terms:
+        design_effect = 1 + (term.group_size - 1) / (1 + term.cell_count * variance)
+        weight = max(weight, min(design_effect, math.sqrt(term.group_size)))
+    return weight
 
 
 def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, float]:
@@ -115,5 +143,5 @@ def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, fl
     # Johnson's correction for skewness, only on the side of the long tail.
     z = compute_critical_value(fit.confidence)
     cubes = fit.sums.get_test_sum(queries.CUBES) / test_count**3
-    shift = (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
+    shift = _SKEWNESS_FACTOR * (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
     return margin + max(0.0, -shift), margin + max(0.0, shift)

@@ -13,7 +13,6 @@ from forkline.pooling.method.statistics import build_empty_result
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.factors import Factor, find_factors
 from forkline.pooling.per_test.sample_fit import (
-    FactorTerm,
     SampleFit,
     count_unclustered_tests,
     fit_samples,
@@ -105,8 +104,8 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         )
     [conflict_count] = yield [queries.TagConflictsQuery()]
     pass_rates = yield from _list_repeated_pass_rates(run, fit)
-    floor, evidence, interval = scale.build_intervals(fit, fit.evidence_square, fit.total_square)
-    totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, interval)
+    floor, evidence, interval = scale.build_intervals(fit)
+    totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)
     standard_error = _compute_floor_error(fit, floor)
     reuse = totals.worker_test_count / totals.test_count
     weighted_residual = (
@@ -152,20 +151,16 @@ def _compute_floor_error(fit: SampleFit, floor: Interval) -> float:
     return implied_error if has_equal_values(fit) else min(error, implied_error)
 
 
-def _compute_variance_shares(fit: SampleFit, floor: Interval, interval: Interval) -> VarianceShares:
-    ratio = (floor.upper - floor.lower) / (interval.upper - interval.lower)
-    floor_share = ratio * ratio
-    sampling = floor_share * fit.sums.test_count / fit.sums.totals.worker_test_count
-    fork_square, excess = (
-        fit.total_square - fit.evidence_square,
-        fit.total_square - fit.floor_square,
-    )
-    fork_share = (1 - floor_share) * min(1.0, fork_square / excess) if fork_square > 0 else 0.0
+def _compute_variance_shares(fit: SampleFit, *intervals: Interval) -> VarianceShares:
+    """Split the squared width by the floor, the evidence interval and the whole interval."""
+    widths = np.array([interval.upper - interval.lower for interval in intervals])
+    floor_share, evidence_share, _ = np.square(widths / widths[-1]).tolist()
+    sampling = floor_share * (fit.sums.test_count / fit.sums.totals.worker_test_count)
     return VarianceShares(
         sampling=sampling,
-        shared_evidence=max(0.0, 1 - sampling - fork_share),
+        shared_evidence=evidence_share - sampling,
         undeclared_sharing=0.0,
-        fork_effects=fork_share,
+        fork_effects=1 - evidence_share,
     )
 
 
@@ -173,10 +168,9 @@ def name_fork_cause(run: ScoredRun, fit: SampleFit) -> LimitingFactor:
     """Name the reason for the share of fork effects."""
     assert fit.branches
     has_top_fork = any(term.square and term.factor.kind == "fork" for term in fit.terms)
-    if has_top_fork or fit.branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
+    if has_top_fork or 0 < fit.branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
         return "few_branches"
-    is_flat = run.factors[0].grouping.group_count > run.columns.worker_indexes.max()
-    return "worker_disagreement" if is_flat else "fork_effects"
+    return "worker_disagreement" if run.factors[0].is_flat else "fork_effects"
 
 
 def _find_limiting_factor(run: ScoredRun, fit: SampleFit, shares: VarianceShares) -> LimitingFactor:
@@ -261,5 +255,5 @@ def _list_repeated_pass_rates(
 def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
     """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
     ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
-    terms = tuple(FactorTerm(term.factor, term.square * ratio) for term in source.terms)
+    terms = tuple(replace(term, square=term.square * ratio) for term in source.terms)
     return replace(target, terms=terms)

@@ -1,0 +1,83 @@
+"""No bit of a document depends on arrival order, copies, partitions or other indexed records."""
+
+import hashlib
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+import forkline
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.kinds import build_fixed_mask
+from forkline.pooling.methods import compute_explanation
+from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
+from forkline.pooling.run_index import RunIndex
+from forkline.results import SCORE_METHOD_VERSION, Comparison, Explanation
+from forkline.schema import PoolingOptions
+from tests.pooling.per_test.score_builders import draw_run
+
+# A change of any bit needs a new method version.
+EXPECTED_DIGESTS = {
+    "forkline-scores/1": "9181cd3b2a33dc9455ad8425f97e5abfcc36fe036273cee527372b85694ed900"
+}
+OPTIONS = [
+    PoolingOptions(),
+    PoolingOptions(cluster_by="repo", confidence=0.9),
+    PoolingOptions(where={"half": "2"}, branch_depth=2, fixed_kinds=("test_case", "prompt")),
+]
+
+
+def explain_subset(stored, others, options, partition_count, rng) -> Explanation:
+    """Index `stored` among `others`, and add more of them after taking the snapshots."""
+    arrivals = stored + rng.choices(stored, k=3) + others[1:]
+    rng.shuffle(arrivals)
+    snapshots, columns = [], []
+    for partition in range(partition_count):
+        index = RunIndex(build_fixed_mask(options.fixed_kinds), partition, partition_count)
+        rows = np.concatenate([index.add_records(b"".join(arrivals[i::3])) for i in range(3)])
+        is_selected = [item in stored for i in range(3) for item in arrivals[i::3]]
+        order = index.sort_records(rows[is_selected])
+        snapshots.append(index.take_snapshot(order))
+        columns += [] if partition else [index.build_columns(order)]
+        index.add_records(others[0])
+    return run_rounds(compute_explanation(columns[0], options), snapshots)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_explanation_is_a_function_of_the_record_set(seed):
+    rng, options = random.Random(seed), OPTIONS[seed % len(OPTIONS)]
+    stored, others = (list(encode_records(draw_run(rng))) for _ in range(2))
+    reduction = LocalReduction(stored, options)
+    expected = reduction.run_rounds(compute_explanation(reduction.columns, options))
+
+    for partition_count in (1, 2, 7):
+        actual = explain_subset(stored, others, options, partition_count, rng)
+        assert msgspec.json.encode(actual) == msgspec.json.encode(expected)
+    # JSON has no NaN and no infinity, so only a finite document survives.
+    assert msgspec.json.decode(msgspec.json.encode(expected), type=Explanation) == expected
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_comparison_is_a_function_of_the_record_sets_and_antisymmetric(seed):
+    rng, options = random.Random(seed), OPTIONS[seed % len(OPTIONS)]
+    a, b = (list(encode_records(draw_run(rng))) for _ in range(2))
+    expected = compare_stored(a, b, options)
+
+    for partition_count in (2, 5):
+        actual = compare_stored(a[::-1] + a[:2], b[::-1], options, partition_count)
+        assert msgspec.json.encode(actual) == msgspec.json.encode(expected)
+    assert msgspec.json.decode(msgspec.json.encode(expected), type=Comparison) == expected
+    reverse = compare_stored(b, a, options)
+    assert reverse.difference == -expected.difference
+    assert reverse.interval.lower == pytest.approx(-expected.interval.upper, abs=1e-8)
+
+
+def test_results_equal_those_of_the_method_version():
+    rng, digest = random.Random(0), hashlib.sha256()
+    for index in range(30):
+        records = draw_run(rng)
+        digest.update(
+            msgspec.json.encode(forkline.pool(records, cluster_by=[None, "repo"][index % 2]))
+        )
+    assert digest.hexdigest() == EXPECTED_DIGESTS[SCORE_METHOD_VERSION]
