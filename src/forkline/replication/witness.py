@@ -59,7 +59,6 @@ class Witness:
         self._context = context
         self._registry = context.registry
         self._name = context.settings.name
-        self._active_runs: dict[str, Run] = {}  # the stored values, which spares reads of the disk
         self._pending_runs: list[Run] = []
         self._pending_revisions: dict[str, int] = {}
         self._is_check_pending = False
@@ -76,7 +75,8 @@ class Witness:
         Raises:
             StaleMetadataError: the store is behind this node's disk.
         """
-        new_runs = [run for run in runs if self._active_runs.get(run.run_id) != run]
+        get_copy = self.copies.get_cached_copy
+        new_runs = [run for run in runs if not (copy := get_copy(run.run_id)) or copy.run != run]
         if not (new_runs or self.refusal):
             return []
         self._pending_runs += new_runs
@@ -133,8 +133,9 @@ class Witness:
                 await record(page)
                 page = []
         await record(page)
+        await self.check_store()  # a stale store's list would be incomplete
         self.has_all_runs = True
-        await self.check_store()
+        await self.check_store()  # stores that
 
     async def record_active_runs(self, runs: list[Run], revision: int, table: StreamTable) -> None:
         """Record this node's part of the list of active runs at `revision`, before `table` does.
@@ -210,19 +211,17 @@ class Witness:
                 latest[run.run_id] = run
             else:
                 await self._require_outdated(run, latest[run.run_id], stored.get(run.run_id))
+        copies = {key: self.build_copy(run, stored.get(key)) for key, run in latest.items()}
         changes = [
-            (previous, copy)
-            for run_id, run in latest.items()
-            if (copy := self.build_copy(run, previous := stored.get(run_id))) != previous
+            (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
         ]
         if changes or is_check:
-            nodes = await self._compare_store(compare_nodes=is_check)
+            nodes = await self._compare_store() if is_check else None
+            if not is_check:
+                await self._require_anchor()
             await self._write(changes, latest.values(), nodes, key_revisions)
-        for run_id, run in latest.items():
-            if run.is_active and run.has_replica(self._name):
-                self._active_runs[run_id] = run
-            else:
-                self._active_runs.pop(run_id, None)
+        for run_id, copy in copies.items():
+            self.copies.cache_copy(run_id, copy)
         return latest
 
     async def _write(
@@ -254,22 +253,27 @@ class Witness:
         if not (includes_run(current, latest) and includes_run(latest, run)):
             raise UnavailableError(f"two values of run {run.run_id!r} contradict each other")
 
-    async def _compare_store(self, *, compare_nodes: bool) -> dict[str, Node] | None:
-        """Raise unless the store includes the disk. With `compare_nodes`, return its nodes."""
-        anchor = self.copies.header.anchor
-        current = await self._registry.find_run(anchor.run_id) if anchor else None
-        # The anchor suffices: a store of another cluster or history does not have it.
-        has_anchor = anchor is not None and _includes_anchor(current, anchor)
-        if compare_nodes or not has_anchor:
+    async def _require_anchor(self) -> None:
+        """One read suffices: a store of another cluster or history does not have the anchor."""
+        if (anchor := self.copies.header.anchor) is None:
             await self._require_generation()
-        if anchor and not has_anchor:
+        elif not _includes_anchor(current := await self._registry.find_run(anchor.run_id), anchor):
             await self._refuse_run(current, anchor)
-        if not compare_nodes:
-            return None
+
+    async def _require_revisions(self) -> None:
         for key, revision in self.copies.header.key_revisions.items():
             if (found := get_revision(await self._registry.store.get(key))) < revision:
                 await self._refuse(f"{key} has revision {found}, expected {revision}", {key: found})
-        entries = (await self._registry.store.list_prefix(NODES_PREFIX)).entries
+
+    async def _compare_store(self) -> dict[str, Node]:
+        """Raise unless the store includes everything on the disk. Returns its nodes."""
+        listing = asyncio.ensure_future(self._registry.store.list_prefix(NODES_PREFIX))
+        # Concurrently, because confirmations wait for this.
+        checks = (self._require_generation(), self._require_anchor(), self._require_revisions())
+        for outcome in await asyncio.gather(*checks, listing, return_exceptions=True):
+            if isinstance(outcome, BaseException):
+                raise outcome
+        entries = listing.result().entries
         nodes = {node.name: node for node in (decode_value(e.value, Node) for e in entries)}
         for name, witnessed in self.copies.nodes.items():
             if not includes_node(nodes.get(name), witnessed):

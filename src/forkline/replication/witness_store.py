@@ -10,7 +10,7 @@ Keys of the table:
 
 import functools
 import logging
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Literal, TypeVar
 
 import msgspec
@@ -27,6 +27,7 @@ Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
 FORMAT_VERSION = 1
+MAX_RECENT_COPIES = 1024
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
@@ -79,6 +80,9 @@ class WitnessStore:
         self.nodes: dict[str, Node] = {}
         self._disk = disk
         self._table = table
+        # Durable copies by run ID: those of active runs, and those of the last others in use.
+        self._active_copies: dict[str, RunCopy] = {}
+        self._recent_copies: dict[str, RunCopy] = {}
 
     async def load(self) -> bool:
         """Replace `header` and `nodes` by the stored ones. Returns whether there are any."""
@@ -96,9 +100,23 @@ class WitnessStore:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
         return True
 
-    async def read_copies(self, run_ids: Iterable[str]) -> dict[str, RunCopy]:
-        keys = [COPIES_PREFIX + run_id for run_id in run_ids]
-        return _decode_copies(await self._run(self._read_values, keys)) if keys else {}
+    def get_cached_copy(self, run_id: str) -> RunCopy | None:
+        return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
+
+    def cache_copy(self, run_id: str, copy: RunCopy | None) -> None:
+        """Remember the durable copy of a run. Only the task that may call `write` calls this."""
+        self._active_copies.pop(run_id, None)
+        self._recent_copies.pop(run_id, None)
+        if copy is not None:
+            (self._active_copies if copy.run.is_active else self._recent_copies)[run_id] = copy
+        if len(self._recent_copies) > MAX_RECENT_COPIES:
+            del self._recent_copies[next(iter(self._recent_copies))]
+
+    async def read_copies(self, run_ids: Collection[str]) -> dict[str, RunCopy]:
+        copies = {run_id: copy for run_id in run_ids if (copy := self.get_cached_copy(run_id))}
+        if keys := [COPIES_PREFIX + run_id for run_id in run_ids if run_id not in copies]:
+            copies |= _decode_copies(await self._run(self._read_values, keys))
+        return copies
 
     async def list_runs(self, after: str, limit: int) -> list[Run]:
         """Return the first `limit` runs whose IDs sort after `after`."""
