@@ -13,7 +13,7 @@ from typing import get_args
 import msgspec
 
 import forkline
-from forkline.pooling.method import compute_statistics
+from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, explain_stored, pool_stored
 from forkline.records.archive import write_archive
 from forkline.records.ingest import parse_body
@@ -21,7 +21,7 @@ from forkline.reduce.archiver import iterate_pages
 from forkline.reduce.local_storage import StreamFiles
 from forkline.schema import PoolingOptions
 from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import EvidencePattern, Workload
+from forkline.simulation.workload import EvidencePattern, ScoreType, Workload
 
 MAX_DICT_COUNT = 50_000  # a record as Python objects takes 25 KB
 START_SCRIPT = """
@@ -53,7 +53,7 @@ def measure_workload(workload: Workload, repeat_count: int) -> dict[str, float]:
     def reduce_index() -> forkline.Result:
         order = index.sort_records()
         indexed.snapshots = [index.take_snapshot(order)]
-        return indexed.run_rounds(compute_statistics(index.build_columns(order), PoolingOptions()))
+        return indexed.run_rounds(compute_result(index.build_columns(order), PoolingOptions()))
 
     assert reduce_index() == pool_stored(stored[::-1]) == explain_stored(stored).result
     figures = {
@@ -93,12 +93,19 @@ def main() -> None:
     parser.add_argument(
         "--patterns", nargs="+", choices=get_args(EvidencePattern), default=["shared"]
     )
+    parser.add_argument("--scores", choices=get_args(ScoreType), default="none")
+    parser.add_argument("--depth", type=int, default=Workload().depth, help="1: a flat lineage")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
     print("start", measure_start(options.repeats), flush=True)
     for pattern in options.patterns:
         for worker_count in options.workers:
-            workload = Workload(worker_count=worker_count, pattern=pattern)
+            workload = Workload(
+                worker_count=worker_count,
+                pattern=pattern,
+                score_type=options.scores,
+                depth=options.depth,
+            )
             print(pattern, worker_count, measure_workload(workload, options.repeats), flush=True)
 
 

@@ -14,6 +14,7 @@ from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
 from forkline.pooling.per_test.scored_run import pool_scores
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
+from forkline.records.limits import MAX_METRICS_PER_RECORD
 from forkline.records.scores import select_default_metric
 from forkline.results import Comparison, Explanation, Result, ResultWarning
 from forkline.schema import PoolingOptions
@@ -126,7 +127,7 @@ def _lacks_metric(columns: RecordColumns, options: PoolingOptions) -> bool:
 def _build_metric_error(
     options: PoolingOptions, metrics: list[str], unscored_record_count: int
 ) -> InvalidRequestError:
-    requirement = f"one of {metrics}"
+    requirement = f"one of {metrics[:MAX_METRICS_PER_RECORD]}"
     if unscored_record_count:
         requirement = "in every record that has scores, because some records have only a mean"
     message = f"metric must be {requirement}, got {options.metric!r}"

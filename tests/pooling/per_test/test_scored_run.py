@@ -232,6 +232,27 @@ def test_conflicting_tags_take_the_smallest_value_and_are_counted():
     assert pool(records, cluster_by="os").warnings == ("missing_cluster_tag",)
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_tag_conflict_count_is_the_number_of_tags_with_several_values(seed):
+    records, values = draw_run(random.Random(seed)), defaultdict(set)
+    for item in records:
+        for test, tags in item["tags"].items():
+            tags |= {"seed": item["worker_id"]} if len(test) == 3 else {}
+            for name, value in tags.items():
+                values[test, name].add(value)
+    assert pool(records).tag_conflict_count == sum(len(found) > 1 for found in values.values())
+
+
+def test_documents_stay_bounded_with_many_metrics_and_tags():
+    records = [
+        build_record(n, {f"t{n}": {f"m{n}": 1, "score": n % 2}}, tags={f"t{n}": {f"tag{n}": "x"}})
+        for n in range(200)
+    ]
+    explanation = explain(records)
+    assert (len(explanation.result.metrics), explanation.result.estimate) == (64, 0.5)
+    assert (explanation.slice_count, len(explanation.slices)) == (64, 32)
+
+
 def test_explanation_shows_shared_and_private_tests_and_the_deviating_branch():
     rng = np.random.default_rng(0)
     core = name_scores((rng.random(100) < 0.3).tolist())

@@ -89,6 +89,10 @@ class SelectedScores:
         return positions
 
     @cached_property
+    def _metric_subjects(self) -> dict[str, int]:
+        return self.log.find_metrics(self._positions >= 0)
+
+    @cached_property
     def tags(self) -> TagTable:
         """The tags that the records give."""
         has_first_tags = np.zeros(self.key_count, np.bool_)
@@ -141,7 +145,7 @@ class SelectedScores:
         return segments, grouping.groups[ranks], grouping.workers[ranks]
 
     def _build_table(self, metric: str, grouping: Grouping) -> CellTable:
-        subject = self.log.find_metrics(self._positions >= 0)[metric]
+        subject = self._metric_subjects[metric]
         order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         # Only the pages that the kernel writes become resident.

@@ -66,13 +66,15 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     """Return the metrics of the rows whose position is not negative."""
     subjects, total_counts = log.segments[:, SUBJECT], log.segments[:, TOTAL_COUNT]
     positions = row_positions[log.segments[:, ROW]]
-    columns, test_counts = {}, np.zeros(record_count, np.int64)
-    for name, subject in log.find_metrics(positions >= 0).items():
-        segments = np.flatnonzero((subjects == subject) & (positions >= 0))
-        column = MetricColumn(positions[segments], total_counts[segments], log.summaries[segments])
-        test_counts[column.positions] = np.maximum(
-            test_counts[column.positions], column.test_counts
-        )
-        columns[name] = column
+    segments = np.flatnonzero((subjects >= 0) & (positions >= 0))
+    segments = segments[np.argsort(subjects[segments], kind="stable")]
+    starts = np.searchsorted(subjects[segments], np.arange(len(log.text_spans) + 1))
+    arrays = positions[segments], total_counts[segments], np.take(log.summaries, segments, axis=0)
+    columns = {
+        name: MetricColumn(*(array[starts[subject] : starts[subject + 1]] for array in arrays))
+        for name, subject in log.find_metrics(positions >= 0).items()
+    }
+    test_counts = np.zeros(record_count, np.int64)
+    np.maximum.at(test_counts, arrays[0], arrays[1])
     context_sizes = total_counts[(subjects < CONTEXT) & (positions >= 0)]
     return MetricColumns(columns, test_counts, int(context_sizes.max(initial=0)))

@@ -16,6 +16,7 @@ from forkline.pooling.arrays import Array
 from forkline.pooling.queries import Integers, MergedQuery, register_query_type
 
 MAX_CHANGED_TEST_COUNT = 20
+MAX_SLICED_TAG_COUNT = 64  # the first by name
 MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
 CONTEXT_GROUPS_PER_RECORD = 4
 FULL_CONTEXT_SHARE = 2**20
@@ -213,7 +214,7 @@ class TagConflictsQuery(MergedQuery):
 @register_query_type
 @dataclass(frozen=True)
 class SliceSizesQuery(MergedQuery):
-    """The test count of each value of each tag. A partition stops after too many values."""
+    """The test count of each value of each tag. A partition lists a bounded number."""
 
     sample: Sample
 
@@ -222,7 +223,8 @@ class SliceSizesQuery(MergedQuery):
         for answer in answers:
             for tag, counts in answer.items():
                 sizes.setdefault(tag, Counter()).update(counts)
-        return {tag: dict(row) for tag, row in sizes.items() if len(row) <= MAX_SLICES_PER_TAG}
+        rows = sorted(sizes.items())[:MAX_SLICED_TAG_COUNT]
+        return {tag: dict(row) for tag, row in rows if len(row) <= MAX_SLICES_PER_TAG}
 
 
 @register_query_type

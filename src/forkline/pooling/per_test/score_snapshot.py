@@ -230,7 +230,7 @@ class ScoreSnapshot:
         if sample.other_grouping and self._other:
             names |= self._other.tags.list_names()
         sizes = {}
-        for name in names:
+        for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
             column = self._get_tag(sample, name)
             counts = np.bincount(column.codes[is_selected])[: len(column.values)]
             codes = np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()

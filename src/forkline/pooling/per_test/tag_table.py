@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 
 import msgspec
 import numpy as np
@@ -66,7 +67,11 @@ class TagTable:
     def get_column(self, name: str) -> TagColumn:
         """Return the value of the tag `name` for each key."""
         if name not in self._columns:
-            values, map_codes = self._encode_maps(name)
+            values = sorted({tags[name] for tags in self._maps if name in tags})
+            numbers: dict[str | None, int] = {value: code for code, value in enumerate(values)}
+            map_codes = np.array(
+                [numbers.get(tags.get(name), len(values)) for tags in self._maps], np.int32
+            )
             codes = map_codes[self._first_maps]
             np.minimum.at(codes, self._other_keys, map_codes[self._other_maps])
             self._columns[name] = TagColumn(values, codes)
@@ -76,16 +81,18 @@ class TagTable:
         """Return the number of (test, tag name) pairs that have several values."""
         keys = np.tile(self._other_keys, 2)
         maps = np.concatenate([self._other_maps, self._first_maps[self._other_keys]])
-        conflict_count = 0
-        for name in self.list_names():
-            values, map_codes = self._encode_maps(name)
-            codes = map_codes[maps]
-            is_overruled = (codes < len(values)) & (codes != self.get_column(name).codes[keys])
-            conflict_count += len(np.unique(keys[is_overruled]))
-        return conflict_count
-
-    def _encode_maps(self, name: str) -> tuple[list[str], Array]:
-        values = sorted({tags[name] for tags in self._maps if name in tags})
-        codes: dict[str | None, int] = {value: code for code, value in enumerate(values)}
-        map_codes = (codes.get(tags.get(name), len(values)) for tags in self._maps)
-        return values, np.fromiter(map_codes, np.int32, len(self._maps))
+        keys, maps = np.divmod(np.unique(keys * len(self._maps) + maps), len(self._maps))
+        # Number the tags in sorted order, so that those of one name are consecutive.
+        items = sorted({item for tags in self._maps for item in tags.items()})
+        if not items:
+            return 0
+        codes = {item: code for code, item in enumerate(items)}
+        item_codes = np.array([codes[item] for tags in self._maps for item in tags.items()])
+        name_codes = np.cumsum([False, *(a[0] != b[0] for a, b in pairwise(items))])
+        all_sizes = np.array([len(tags) for tags in self._maps])
+        sizes = all_sizes[maps]
+        offsets = np.repeat(np.cumsum(all_sizes)[maps] - np.cumsum(sizes), sizes)
+        pairs = np.repeat(keys, sizes) * len(items) + item_codes[offsets + np.arange(len(offsets))]
+        keys, pair_items = np.divmod(np.unique(pairs), len(items))
+        _, value_counts = np.unique(keys * len(items) + name_codes[pair_items], return_counts=True)
+        return int(np.count_nonzero(value_counts > 1))
