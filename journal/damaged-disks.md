@@ -50,7 +50,8 @@ with one read, and a restart during a long reduce does not void the seal. It als
 survey's reply redundant, so that was removed.
 
 Exiting and staying down are for liveness only. The marker file and the probe of the running process
-prevent two processes from taking the name in turn; the simulator's checks hold without them.
+prevent two processes from taking the name in turn. With both disabled (`take_the_name_back`),
+200 seeds still pass.
 
 ## Options that were rejected, on paper
 
@@ -65,6 +66,31 @@ prevent two processes from taking the name in turn; the simulator's checks hold 
 
 One cost is new. After a reboot a node cannot know that it is not a cloned machine, so it confirms nothing
 until it has recovered. In 0.1.0 it acknowledged at once, and a clone could then make a read go backward.
+
+## Measurements
+
+On a 32-core VM under other load, with real nodes and etcd:
+
+| Quantity | Result |
+|---|---|
+| Writes to etcd under a stream of submissions, 3 and 5 nodes | 10.0 and 9.9 a second in the whole cluster; none when idle |
+| A checkpoint of one segment | 334 bytes |
+| Two of three nodes killed right after an acknowledgement that followed a pause, and rolled back (one trial) | Refused; the first write after a pause is checkpointed at once |
+| Time to ready with 1,000 open runs: after a clean stop, a crash, on an empty disk | 2.9, 2.8 and 5.7 s |
+| `accept-loss --all` for 1,000 runs | 21 s |
+
+Each mechanism has a planted bug, and a script in `tests/simulator/test_damage.py` or `test_races.py` that
+fails with it. Random seeds find fewer of them, since repair closes most windows within milliseconds:
+
+| Planted bug | Failing seeds of 200 |
+|---|---|
+| `count_refusal_as_confirmation` | 18 |
+| `forget_absent_disks` | 10 |
+| `recover_from_damaged_majority` | 1; 5 after the composite fault kept the third replica from fetching |
+| `confirm_beside_old_process` | 4 |
+| `hide_accepted_loss` | 2 |
+| `ignore_checkpoint_positions`, `recover_without_loss_notice` | 1 each |
+| The other twelve | 0 |
 
 ## Wrong guesses
 
