@@ -47,6 +47,12 @@ def test_of_two_seals_only_one_that_a_majority_may_have_counts():
     assert choose_run(None, {"a": FIRST, "b": SECOND}, "c") is None
 
 
+def test_creation_that_the_stale_store_has_repeated_on_other_nodes_is_dropped():
+    again = OPEN.replace_stream("r#0", opened_at=5, replicas=("c", "d", "e"))
+    assert choose_run(again, {"a": OPEN, "b": OPEN, "d": again, "e": again}, ()) == OPEN
+    assert choose_run(again, {"a": OPEN, "d": again, "e": again}, ()) == again
+
+
 def test_node_gets_the_newest_epoch_and_the_newest_membership():
     restarted = Node(name="a", url="new", epoch=3)
     drained = Node(name="a", url="old", epoch=2, membership="draining", membership_version=1)

@@ -66,6 +66,24 @@ def test_snapshot_from_before_a_creation_is_refused_at_once(node_count):
     check_race(steps, "ignore_anchor", node_count)
 
 
+def test_creation_that_is_in_flight_across_a_restore_is_refused():
+    async def steps(script):
+        first, second, *_ = script.cluster.machines
+        client = RunClient(script.cluster, "new", RunConfig())
+        image = script.cluster.metadata.take_image()
+        held = script.block("commit", sources=[second], is_holding=True)
+        delayed_creation = client.create_run(second)
+        await asyncio.sleep(0.05)
+        assert await client.create_run(first) == "ok"
+        restore_and_catch_up(script, image)
+        script.unblock(held)
+        assert await delayed_creation == "unavailable"
+        await recover_store(script.cluster)
+        await progress.finish_run(script.cluster, client)
+
+    run_script(steps, node_count=6)
+
+
 def test_idle_nodes_refuse_a_snapshot_until_the_store_is_put_back():
     async def steps(script):
         machines = script.cluster.machines

@@ -82,6 +82,7 @@ def choose_run(
         copies: The value on each node that has one.
         missing_names: Nodes whose disks are unreachable or incomplete, so could hold anything.
     """
+    copies = _exclude_second_creation(stored, copies)
     candidates = sorted(
         copies.values(),
         key=lambda run: (run.pin_version, run.is_deleted, len(list_facts(run)), run.version),
@@ -102,6 +103,23 @@ def choose_run(
         pin_version=candidates[0].pin_version,
     )
     return stored if includes_run(stored, chosen) else chosen
+
+
+def _exclude_second_creation(stored: Run | None, copies: Mapping[str, Run]) -> Mapping[str, Run]:
+    """Drop a run that a delayed request created again in the stale store, on other replicas.
+
+    Those replicas store it as they poll, although its creator gets an error.
+    """
+    if stored is None:
+        return copies
+    stream = stored.streams[0]
+    others = {
+        name: run
+        for name, run in copies.items()
+        if (run.streams[0].opened_at, run.streams[0].epochs) != (stream.opened_at, stream.epochs)
+    }
+    has_majority = any(len(others) >= run.streams[0].majority for run in others.values())
+    return others if has_majority and stored.state == "open" else copies
 
 
 def _includes_all(run: Run, others: list[Run]) -> bool:

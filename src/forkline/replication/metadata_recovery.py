@@ -254,9 +254,8 @@ class _Recovery:
                 size += run_size
         await self._restore_runs(changes)
         for node in await self._registry.list_nodes():
-            # A new epoch voids whatever the store still says about the node's earlier ones.
-            epoch = max(node.epoch, epochs[node.name]) + 1
-            await self._registry.merge_node(replace(node, epoch=epoch))
+            if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
+                await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
         generation = replace(self._registry.generation, state="current")
         await self._registry.commit({}, {GENERATION_KEY: encode_value(generation)})
         logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))

@@ -69,6 +69,8 @@ class Lifecycle:
         run = await self._registry.find_run(run_id)
         if run is None:
             run = await self._place_run(run_id, config, created_at)
+        if len(self.context.directory.nodes) > len(run.streams[0].replicas) and run.state == "open":
+            await self.runs.require_absence_known()  # the commit may have outlasted a restore
         run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
             stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
