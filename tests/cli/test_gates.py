@@ -233,7 +233,10 @@ def test_gate_refuses_an_empty_file_among_others(run_command, write_records):
     run_command(*gate, "--allow-incomplete")
 
 
-def test_partial_log_stays_partial_in_a_run(run_on_cluster, run_id):
+@pytest.mark.parametrize("exists", [False, True])
+def test_partial_log_stays_partial_in_a_run(run_on_cluster, run_id, exists):
+    if exists:
+        run_on_cluster("runs", "create", run_id)
     submit = ["runs", "submit", run_id, write_table("a.csv", {"a": 1, "b": None}), "--create"]
     run_on_cluster(*submit, exit_code=4)
     run_on_cluster(*submit, "--seal", "--allow-incomplete")

@@ -75,7 +75,8 @@ def submit_files(
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
         if run is None and create:
-            _create_run(client, run_id, source, arguments)
+            _create_run(client, run_id, arguments)
+        _label_run(client, run_id, source, run)
         with show_progress("Submitting", record_count) as set_progress:
             record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
         record_ids = sorted(set(record_ids))
@@ -95,18 +96,31 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
     return None
 
 
-def _create_run(
-    client: "Client", run_id: str, source: "FileSource", arguments: dict[str, Any]
-) -> None:
-    """Create a run that pools the files as `forkline pool` does."""
-    from forkline.cli.sources import GAP_LABEL, MODEL_LABEL, get_run_arguments
+def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
+    """Record the files' model and gaps in the run's labels, for later submissions and gates."""
+    from forkline.cli.sources import GAP_LABEL, MODEL_LABEL
 
     logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
     labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
     labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
+    labels = {name: value for name, value in labels.items() if not (run and name in run.labels)}
     try:
-        client.create_run(run_id, **arguments, labels=labels)
+        if labels and (run is None or run.state == "open"):
+            client.edit_labels(run_id, labels)
+    except ForbiddenError:
+        if gaps:
+            raise ForbiddenError(
+                "a partial log must mark its run as incomplete, which needs the role operate"
+            ) from None
+
+
+def _create_run(client: "Client", run_id: str, arguments: dict[str, Any]) -> None:
+    """Create a run that pools the files as `forkline pool` does."""
+    from forkline.cli.sources import get_run_arguments
+
+    try:
+        client.create_run(run_id, **arguments)
     except RunExistsError:
         # Another process created it after `_find_target_run`.
         if not arguments.items() <= get_run_arguments(client.get_run(run_id)).items():
