@@ -113,7 +113,11 @@ class _Recovery:
                 await self._take_part()
                 raise NodeRestartError("the recovery of the metadata store has ended")
             if registry.generation.state == "current":
-                await self._adopt_generation()
+                try:
+                    await self._adopt_generation()
+                except StorageFullError as error:
+                    logger.warning("the start waits for disk space: %s", error)
+                    raise UnavailableError(str(error)) from None
                 raise NodeRestartError("the metadata store has been recovered")
         await self._detect_old_disk()
         try:
