@@ -176,7 +176,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             vary_stddev(build_independent(2), 1e3), max_width_ratio=4000
         ),
         "precision_ratio_1e18": lambda: Scenario(
-            vary_stddev(build_independent(100), 1e9), max_width_ratio=1000000.0
+            vary_stddev(build_independent(100), 1e9), max_width_ratio=4
         ),
         "one_imprecise_worker": lambda: Scenario(
             [*build_independent(30), replace(build_independent(1)[0], item_stddev=400)],

@@ -95,6 +95,7 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "0",
         "3_samples skewed_20_workers lognormal_10_workers",
     ),
+    "Heterogeneity allowance": ("weighting", " + heterogeneity:", ":", "costs_by_repository"),
     "Second smallest variance": ("weighting", "len(counts) > 2", "False", "forged_near forged_far"),
     "Effect variance in weights": (
         "weighting",
@@ -200,7 +201,7 @@ def measure_ablation(title: str) -> str:
 
     def measure_cells() -> list[str]:
         items = (measure_scenario(each, TRIAL_COUNT, seed=0)[0] for each in scenarios.values())
-        return [f"{item.coverage:.1%}, {item.width_ratio:.2f}" for item in items]
+        return [f"{item.coverage:.1%}, {item.width_ratio:.2f}, {item.bias:+.1f}" for item in items]
 
     present = measure_cells()
     edit_module(module_name, old_text, new_text)

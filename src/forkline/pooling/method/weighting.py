@@ -39,7 +39,9 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
 
     gain = compute_mean(by_count, totals) / compute_mean(by_precision, totals)
     noise = sum_ordered(by_count * (counts > 1) / np.maximum(counts - 1, 1))
-    if gain <= 1 + _NOISE_ALLOWANCE * noise:
+    # The more that shards of several samples differ in mean, the more bias a small gain can bring.
+    heterogeneity = compute_mean(by_precision, (counts > 1) * (1 - score_variances / totals))
+    if gain <= 1 + _NOISE_ALLOWANCE * noise + heterogeneity:
         return by_count, 0.0
     # Hausman's test, with each unit as an independent `discounts` fraction of a worker.
     contrast = by_count - by_precision
