@@ -251,6 +251,13 @@ def decode_path(sections: Sections) -> list[str]:
     return _STRINGS_DECODER.decode(sections.path)
 
 
+def read_path(stored: bytes | memoryview) -> list[str]:
+    """Return `decode_path` of a stored record, without copying its other sections."""
+    evidence_count, path_size = CANONICAL_HEADER.unpack_from(stored, CANONICAL_OFFSET)[3:5]
+    path_offset = KEYS_OFFSET + evidence_count * (KEY_SIZE + 1)
+    return _STRINGS_DECODER.decode(stored[path_offset : path_offset + path_size])
+
+
 def decode_ids(sections: Sections) -> list[str]:
     """Return the normalized evidence IDs in key order."""
     ids = sections.keys.hex(" ", KEY_SIZE).split(" ")

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.records import canonical
-from forkline.records.encoding import Buffer, split_records
+from forkline.records.encoding import Buffer, iterate_record_views
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.validation import validate_names
 
@@ -64,8 +64,8 @@ def decode_roster(buffers: Iterable[Buffer]) -> list[str]:
 def iterate_paths(buffers: Iterable[Buffer]) -> Iterator[tuple[bytes, list[str]]]:
     """Yield the ID of each stored record, and its lineage followed by its worker ID."""
     for buffer in buffers:
-        for stored in split_records(buffer):
-            yield stored[:RECORD_ID_SIZE], canonical.decode_path(canonical.split_sections(stored))
+        for stored in iterate_record_views(buffer):
+            yield bytes(stored[:RECORD_ID_SIZE]), canonical.read_path(stored)
 
 
 def _split_list(names: list[str], length: int) -> Iterator[list[str]]:
