@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 
 import forkline
-from calibration.score_designs import ScoreDesign
+from calibration.score_designs import Effects, ScoreDesign
 from calibration.score_scenarios import SCORE_SCENARIOS
 from calibration.trials import Measurement
 from forkline.pooling.repeated_looks import add_sequential_interval
@@ -21,6 +21,7 @@ LOOK_DESIGNS = {
     for name in ("shared_core", "forks", "forks_at_97", "pass_rate_of_99", "shared_prompts")
 } | {
     "gaussian_shards": ScoreDesign(branch_sizes=(200,), lineage="flat", own_count=5),
+    "strong_forks": ScoreDesign(Effects(branch=0.4), (8,) * 4, own_count=60),
     "one_test_each": replace(
         SCORE_SCENARIOS["pass_rate_of_99"], branch_sizes=(400,), own_count=1, rate=0.95
     ),
@@ -44,17 +45,20 @@ def measure_looks(
                 forkline.Record.from_dict(record.to_dict() | {"scores": None}) for record in records
             ]
         is_covered = np.ones(2, np.bool_)
-        for count in np.unique(np.geomspace(1, len(records), MAX_LOOK_COUNT).round().astype(int)):
+        for count in np.unique(np.geomspace(2, len(records), MAX_LOOK_COUNT).round().astype(int)):
             result = forkline.pool(records[:count])
             result = msgspec.structs.replace(
                 result, expected_workers=len(records), is_incomplete=True
             )
             sequential, plain = add_sequential_interval(result).sequential_interval, result.interval
-            assert sequential
             assert plain
+            if sequential is None:
+                continue
             is_covered &= [
                 item.lower <= design.true_value <= item.upper for item in (sequential, plain)
             ]
+        assert sequential
+        assert plain
         rows.append(
             [*is_covered, (sequential.upper - sequential.lower) / (plain.upper - plain.lower)]
         )

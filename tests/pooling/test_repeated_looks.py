@@ -6,24 +6,29 @@ from msgspec.structs import replace
 import forkline
 from forkline.pooling.repeated_looks import add_sequential_interval, compute_sequential_difference
 
-RECORDS = [{"worker_id": "w", "scores": {f"t{n}": n > 1 for n in range(50)}}]
+RECORDS = [{"worker_id": f"w{n}", "scores": {f"t{n}": n > 1}} for n in range(50)]
 
 
 def test_interval_is_wider_within_the_score_range_and_only_while_workers_are_missing():
-    result = replace(forkline.pool(RECORDS), expected_workers=2, is_incomplete=True)
+    result = replace(forkline.pool(RECORDS), expected_workers=100, is_incomplete=True)
 
     interval = add_sequential_interval(result).sequential_interval
 
     # The boundary at half of the workers is sqrt(17 / 16 * ln(17 / 0.05^2)) = 3.062.
     margin_ratio = (result.estimate - interval.lower) / (result.estimate - result.interval.lower)
     assert (margin_ratio, interval.upper) == (pytest.approx(3.062 / 1.96, rel=1e-3), 1)
-    for fields in ({"state": "sealed"}, {"is_incomplete": False}, {"expected_workers": None}):
+    for fields in (
+        {"state": "sealed"},
+        {"is_incomplete": False},
+        {"expected_workers": None},
+        {"worker_count": 7},
+    ):
         assert add_sequential_interval(replace(result, **fields)).sequential_interval is None
 
 
 def test_difference_is_widened_if_either_run_is_incomplete():
     comparison = forkline.compare(RECORDS, RECORDS)
-    incomplete = replace(comparison.b, expected_workers=2, is_incomplete=True)
+    incomplete = replace(comparison.b, expected_workers=100, is_incomplete=True)
 
     interval = compute_sequential_difference(replace(comparison, b=incomplete))
 

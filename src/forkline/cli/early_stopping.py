@@ -44,6 +44,6 @@ def poll_open_runs(
         if is_last and any(source.run.state != "sealed" for source in runs):
             raise RunIncompleteError(
                 f"no interval for repeated looks after {max_wait_seconds:g} s: the run has no "
-                "scores, or it has all of its workers and must be sealed"
+                "scores, too few workers, or all of its workers and must be sealed"
             )
     return None

@@ -12,10 +12,13 @@ from forkline.results import Comparison, Interval, Result
 
 # Robbins's boundary is tightest near a quarter of the expected workers with this value.
 _MIXTURE_SCALE = 32
+# Workers that are all in one branch show no branch effect. Of two equal branches, so many are all
+# in the same one with a probability below 1%.
+_MIN_WORKER_COUNT = 8
 
 
 def add_sequential_interval(result: Result) -> Result:
-    """Return `result`, with `sequential_interval` if it is provisional and incomplete."""
+    """Return `result`, with `sequential_interval` if it is provisional, incomplete and not tiny."""
     progress = _get_progress(result)
     if not progress or result.estimate is None or result.interval is None:
         return result
@@ -30,18 +33,20 @@ def add_sequential_interval(result: Result) -> Result:
 def compute_sequential_difference(comparison: Comparison) -> Interval | None:
     """Return the interval of `comparison` for repeated looks.
 
-    It is None unless one of the runs has a `sequential_interval`.
+    It is None if neither run is incomplete, or if an incomplete one has too few workers.
     """
-    progress = min(filter(None, map(_get_progress, (comparison.a, comparison.b))), default=None)
+    shares = map(_get_progress, (comparison.a, comparison.b))
+    progress = min((share for share in shares if share is not None), default=None)
     return (
         _widen_interval(comparison.difference, comparison.interval, progress) if progress else None
     )
 
 
 def _get_progress(result: Result) -> float | None:
-    """Return the fraction of the workers that have reported, if more are expected."""
+    """Return the fraction of the workers that have reported, if more are expected; 0 if few."""
     if result.state == "provisional" and result.is_incomplete and result.expected_workers:
-        return result.worker_count / result.expected_workers
+        has_enough = result.worker_count >= _MIN_WORKER_COUNT
+        return result.worker_count / result.expected_workers if has_enough else 0.0
     return None
 
 

@@ -16,7 +16,7 @@ from forkline.schema import PoolingOptions
 
 # The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
 # has the coverage at other values.
-_SKEWNESS_FACTOR = 1.75
+_LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
 
 
 @dataclass(frozen=True)
@@ -119,12 +119,13 @@ def _compute_pseudo_weight(
     """Return the design effect of a cluster or group that is unlike any that was drawn.
 
     The fewer failures (or passes) there are, the less they show about the correlation within one.
-    With none, a declared cluster may fail whole. A fork is less likely to, and counts as the
-    geometric mean of one test and all of its tests.
+    With none, a declared cluster may fail whole. A fork is less likely to: it counts at most as
+    the geometric mean of one test and all of its tests, and failures rule it out sooner.
     """
     weight = 1 + (cluster_size - 1) / (1 + test_count * variance)
     for term in terms:
-        design_effect = 1 + (term.group_size - 1) / (1 + term.cell_count * variance)
+        evidence = 1 + term.cell_count * variance
+        design_effect = 1 + (term.group_size - 1) / (evidence * evidence)
         weight = max(weight, min(design_effect, math.sqrt(term.group_size)))
     return weight
 
@@ -140,8 +141,10 @@ def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, fl
         if test_count == 1:
             fraction = compute_critical_value(fit.confidence, 1)
         return margin + step * fraction, margin + step * fraction
-    # Johnson's correction for skewness, only on the side of the long tail.
+    # Johnson's correction for skewness.
     z = compute_critical_value(fit.confidence)
     cubes = fit.sums.get_test_sum(queries.CUBES) / test_count**3
-    shift = _SKEWNESS_FACTOR * (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
-    return margin + max(0.0, -shift), margin + max(0.0, shift)
+    shift = (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
+    long_margin = margin + _LONG_TAIL_FACTOR * abs(shift)
+    short_margin = margin - _SHORT_TAIL_FACTOR * min(margin, abs(shift))
+    return (short_margin, long_margin) if shift > 0 else (long_margin, short_margin)
