@@ -36,9 +36,7 @@ def test_estimate_equals_dersimonian_laird_in_pymare() -> None:
     estimator = pymare.estimators.DerSimonianLaird()
     summary = estimator.fit_dataset(pymare.Dataset(EFFECTS, VARIANCES)).summary()
 
-    # The smallest variance is raised to the second smallest, which moves the estimate slightly.
-    expected = summary.get_fe_stats()["est"].item()
-    assert forkline.pool(STUDIES).estimate == pytest.approx(expected, rel=1e-3)
+    assert forkline.pool(STUDIES).estimate == pytest.approx(summary.get_fe_stats()["est"].item())
 
 
 def test_interval_is_close_to_knapp_hartung_in_statsmodels() -> None:

@@ -16,6 +16,7 @@ from forkline.pooling.queries import Floats
 # as much for skewed scores.
 _NOISE_ALLOWANCE = 16.0
 _MAX_Z_SCORE = 2.5
+_MAX_PRECISION_RATIO = 4.0  # of the most precise unit to the next, per sample
 
 
 def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[Floats, float]:
@@ -30,7 +31,9 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
         return by_count, 0.0
     if len(counts) > 2:
         # No single worker can take the weight by claiming a precision.
-        score_variances = np.maximum(score_variances, np.partition(score_variances, 1)[1])
+        second_smallest = np.partition(score_variances, 1)[1]
+        is_implausible = score_variances * _MAX_PRECISION_RATIO < second_smallest
+        score_variances = np.where(is_implausible, second_smallest, score_variances)
     effect_variance = _estimate_effect_variance(
         units.estimates, score_variances / counts, discounts
     )
