@@ -89,6 +89,8 @@ most 2 s. The cost is that downtime does not count, and that a new disk counts f
 - A store replaced between the start's comparison and its new epoch left a replica in an unknown epoch.
 - A creation that was in flight across a restore made a second run of that ID on other nodes. The nodes
   are now asked after the commit as well as before it.
+- A value from a snapshot that had been in use for a moment arrived after a newer anchor, so its loss went
+  unnoticed. A value that arrives out of order is now a second anchor until the next write.
 - An interrupted recovery raised the epochs, so that its repetition took every disk for an old one.
 
 Found by reasoning, then scripted: a restored store with an old checkpoint lists log segments that have

@@ -31,7 +31,7 @@ from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness_service import WitnessService
-from forkline.replication.witness_store import ClockReading
+from forkline.replication.witness_store import ClockReading, WitnessStore
 from forkline.service import lifecycle
 from forkline.service.retention import Retention
 from forkline.service.submissions import Submissions
@@ -358,6 +358,14 @@ def ignore_anchor() -> Patch:
 def witness_any_value() -> Iterator[None]:
     with ignore_anchor(), mock.patch.object(witness, "includes_run", return_value=True):
         yield
+
+
+@register_bug
+def forget_late_anchor() -> Patch:
+    async def write(original, store, header, *arguments, **options):
+        await original(store, replace(header, late_anchor=None), *arguments, **options)
+
+    return wrap_method(WitnessStore, "write", write)
 
 
 @register_bug

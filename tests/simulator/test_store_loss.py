@@ -103,6 +103,28 @@ def test_idle_nodes_refuse_a_snapshot_until_the_store_is_put_back():
     check_race(steps, "ignore_anchor")
 
 
+def test_value_from_a_snapshot_that_was_in_use_for_a_while_is_not_lost():
+    async def steps(script):
+        cluster, (a, _, _) = script.cluster, script.list_replicas()
+        client = RunClient(cluster, "new", RunConfig())
+        image = cluster.metadata.take_image()
+        held = script.block("WitnessRuns", is_holding=True)
+        outage = block_store(script, [machine.replica_name for machine in cluster.machines])
+        creation = client.create_run(a)
+        await asyncio.sleep(0.05)
+        restore_and_catch_up(script, image)
+        script.unblock(outage)
+        pin = script.client.pin_run(a)  # gives the anchors a higher revision than the creation's
+        await asyncio.sleep(1.2)
+        script.unblock(held)
+        await asyncio.gather(creation, pin)
+        await recover_store(cluster)
+        await client.get_run(a)
+        await progress.finish_run(cluster, client)
+
+    check_race(steps, "forget_late_anchor")
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_snapshot_from_before_the_seal_gives_no_second_one(is_deleted):
     async def steps(script):

@@ -306,7 +306,11 @@ class _Recovery:
                 elif own and stored and not includes_run(stored, own):
                     await self._discard_copy(own, stored)
         header = replace(
-            self._copies.header, generation=self._registry.generation, anchor=None, key_revisions={}
+            self._copies.header,
+            generation=self._registry.generation,
+            anchor=None,
+            late_anchor=None,
+            key_revisions={},
         )
         await self._copies.write(header, nodes={})
 

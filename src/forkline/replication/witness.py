@@ -218,7 +218,7 @@ class Witness:
         if changes or is_check:
             nodes = await self._compare_store() if is_check else None
             if not is_check:
-                await self._require_anchor()
+                await self._require_anchors()
             await self._write(changes, latest.values(), nodes, key_revisions)
         for run_id, copy in copies.items():
             self.copies.cache_copy(run_id, copy)
@@ -233,10 +233,17 @@ class Witness:
     ) -> None:
         stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
         changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
-        anchors = [stored.anchor, *(run for run in runs if run.run_id in changed_ids)]
+        anchor, late_anchor = stored.anchor, stored.late_anchor
+        if changed := sorted(
+            (r for r in runs if r.run_id in changed_ids), key=lambda r: r.revision
+        ):
+            is_late = anchor is not None and changed[0].revision <= anchor.revision
+            late_anchor = changed[0] if is_late else None
+            anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
         header = replace(
             stored,
-            anchor=max(anchors, key=lambda run: run.revision if run else -1),
+            anchor=anchor,
+            late_anchor=late_anchor,
             key_revisions=stored.key_revisions | key_revisions,
             completeness="complete" if self.has_all_runs else stored.completeness,
         )
@@ -253,12 +260,16 @@ class Witness:
         if not (includes_run(current, latest) and includes_run(latest, run)):
             raise UnavailableError(f"two values of run {run.run_id!r} contradict each other")
 
-    async def _require_anchor(self) -> None:
-        """One read suffices: a store of another cluster or history does not have the anchor."""
-        if (anchor := self.copies.header.anchor) is None:
+    async def _require_anchors(self) -> None:
+        """These reads suffice: a store of another cluster or history does not have the anchors."""
+        header = self.copies.header
+        anchors = [run for run in (header.anchor, header.late_anchor) if run]
+        if not anchors:
             await self._require_generation()
-        elif not _includes_anchor(current := await self._registry.find_run(anchor.run_id), anchor):
-            await self._refuse_run(current, anchor)
+        reads = [self._registry.find_run(anchor.run_id) for anchor in anchors]
+        for anchor, current in zip(anchors, await asyncio.gather(*reads), strict=True):
+            if not _includes_anchor(current, anchor):
+                await self._refuse_run(current, anchor)
 
     async def _require_revisions(self) -> None:
         for key, revision in self.copies.header.key_revisions.items():
@@ -269,7 +280,7 @@ class Witness:
         """Raise unless the store includes everything on the disk. Returns its nodes."""
         listing = asyncio.ensure_future(self._registry.store.list_prefix(NODES_PREFIX))
         # Concurrently, because confirmations wait for this.
-        checks = (self._require_generation(), self._require_anchor(), self._require_revisions())
+        checks = (self._require_generation(), self._require_anchors(), self._require_revisions())
         for outcome in await asyncio.gather(*checks, listing, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome

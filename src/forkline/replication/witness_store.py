@@ -63,6 +63,9 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     generation: Generation
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
+    # The oldest copy of the last write, if it arrived after a newer one: it could be from another
+    # history, such as a snapshot that was in use for a while.
+    late_anchor: Run | None = None
     key_revisions: dict[str, int] = {}  # writes of other keys on which the disk depends
     completeness: Completeness = "partial"
     uptime_seconds: float = 0.0
