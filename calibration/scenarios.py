@@ -316,7 +316,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "5_samples": lambda: Scenario(build_independent(200, 5), "gaussian"),
         "3_samples": lambda: Scenario(build_independent(200, 3), "gaussian"),
         "10_samples_unequal": lambda: Scenario(
-            vary_stddev(build_independent(200, 10), 8), "gaussian"
+            vary_stddev(build_independent(200, 10), 8), "gaussian", max_width_ratio=2
         ),
         "skewed_20_workers": lambda: Scenario(build_independent(20, 20), "exponential"),
         "skewed_400_workers": lambda: Scenario(build_independent(400, 20), "exponential"),

@@ -1,5 +1,7 @@
 # Auditing the method with new generators
 
+This is about `forkline/1`. [smaller-method.md](smaller-method.md) describes what replaced it.
+
 ## Problem
 
 The method had been tuned on its own calibration suite. To see what that hid, about 530 designs were

@@ -1,5 +1,7 @@
 # Resolving the method's weak spots
 
+This is about `forkline/1`. [smaller-method.md](smaller-method.md) describes what replaced it.
+
 ## Problem
 
 The first design had five parts: a multiplicative discount, inverse-variance weights with a
