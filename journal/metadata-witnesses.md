@@ -91,6 +91,8 @@ most 2 s. The cost is that downtime does not count, and that a new disk counts f
   are now asked after the commit as well as before it.
 - A value from a snapshot that had been in use for a moment arrived after a newer anchor, so its loss went
   unnoticed. A value that arrives out of order is now a second anchor until the next write.
+- Sealers that were in flight repeated the anchor's fence on the restored store and went on, so the anchor
+  seemed to be included. A run now lists the revisions of its last six versions.
 - An interrupted recovery raised the epochs, so that its repetition took every disk for an old one.
 
 Found by reasoning, then scripted: a restored store with an old checkpoint lists log segments that have

@@ -370,6 +370,8 @@ class Machine:
         elif loop is self.replica_loop:
             self._cluster.record_event("failed_exit" if error else "clean_exit", self.host)
             self.kill_replica()
+            if isinstance(error, ConfigurationError) and "disagree" in str(error):
+                self._cluster.record_event("undecidable_recovery", self.host)
             if _has_error(error, NodeRestartError | ConfigurationError):
                 self.kill_ingress()
                 self.kill_reducer()
@@ -387,7 +389,7 @@ class Machine:
         return (
             isinstance(error, InjectedDiskError)
             or (
-                isinstance(error, NodeRestartError | ConfigurationError)
+                isinstance(error, NodeRestartError | ConfigurationError | SupersededError)
                 and self._cluster.metadata.was_replaced
             )
             or (isinstance(error, CorruptDataError) and self.may_be_corrupt)

@@ -124,7 +124,8 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     await workload.run()
     injection.cancel()
     faults.heal()
-    await recover_store(cluster)
+    if not await recover_store(cluster):
+        return  # refusing is right
     await progress.complete_membership_changes(cluster, faults.removed_names)
     cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in workload.clients))

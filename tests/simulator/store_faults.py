@@ -97,15 +97,27 @@ def is_store_accepted(cluster: Cluster) -> bool:
     )
 
 
-async def recover_store(cluster: Cluster) -> None:
-    """Act as an operator who restarts the nodes with the option if any of them asks for it."""
+async def recover_store(cluster: Cluster) -> bool:
+    """Act as an operator who restarts the nodes with the option if any of them asks for it.
+
+    Returns False if two histories conflict and the disk that would decide is lost.
+    """
     if cluster.metadata.was_replaced:
         await asyncio.sleep(3.5)  # longer than any delayed request, and then a poll
         if not is_store_accepted(cluster):
             for machine in cluster.nodes.values():
                 restart_to_recover(machine)
+        counts = cluster.event_counts
+        has_lost_disk = any(counts[name] for name in ("wiped", "rolled_back", "replaced"))
+
+        def is_undecidable() -> bool:
+            return has_lost_disk and counts["undecidable_recovery"] > 0
+
         await progress.wait_until_resolved(
-            lambda: None if is_store_accepted(cluster) else "the store is not recovered"
+            lambda: None if is_store_accepted(cluster) or is_undecidable() else "no recovery"
         )
+        if is_undecidable():
+            return False
         for machine in cluster.nodes.values():
             machine.start()
+    return True

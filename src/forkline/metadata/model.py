@@ -101,6 +101,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     record_count: int | None = None
     result: bytes | None = None  # the sealed reply, byte for byte
     version: int = 0  # `Registry` increases it at every commit
+    earlier_revisions: tuple[int, ...] = ()  # of its last few versions, the newest first
     pin_version: int = 0  # increases at every pin and unpin, so it is odd while the run is pinned
     # `config` keeps the labels of the creation, so that repeating that request still succeeds.
     edited_labels: dict[str, str] | None = None

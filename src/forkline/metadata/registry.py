@@ -30,6 +30,7 @@ NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
 ACTIVE_PREFIX = "forkline/active/"
 NOTICES_PREFIX = "forkline/notices/"
+EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 200
 
 
@@ -208,7 +209,11 @@ class Registry:
     async def _commit_run(
         self, run: Run, previous: Run | None, conditions: dict[str, int]
     ) -> Run | None:
-        run = replace(run, version=previous.version + 1 if previous else 1)
+        if previous is None:
+            run = replace(run, version=1)
+        else:
+            revisions = (previous.revision, *previous.earlier_revisions)[:EARLIER_REVISION_COUNT]
+            run = replace(run, version=previous.version + 1, earlier_revisions=revisions)
         writes = _build_writes(run)
         if previous is None:
             writes[PLACEMENT_KEY] = b""

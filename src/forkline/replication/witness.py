@@ -350,11 +350,11 @@ def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
 
 def _includes_anchor(current: Run | None, anchor: Run) -> bool:
     """A restored store can repeat the anchor's change, but not at the anchor's revision."""
-    return (
-        current is not None
-        and includes_run(current, anchor)
-        and (current.revision == anchor.revision or current.version > anchor.version)
-    )
+    if current is None or not includes_run(current, anchor):
+        return False
+    revisions = (current.revision, *current.earlier_revisions)
+    distance = current.version - anchor.version
+    return distance >= len(revisions) or revisions[distance] == anchor.revision
 
 
 def _describe_run(run: Run | None) -> str:
