@@ -93,6 +93,8 @@ most 2 s. The cost is that downtime does not count, and that a new disk counts f
   unnoticed. A value that arrives out of order is now a second anchor until the next write.
 - Sealers that were in flight repeated the anchor's fence on the restored store and went on, so the anchor
   seemed to be included. A run now lists the revisions of its last six versions.
+- A delayed commit of one recovery declared the next one complete: in an empty store, both had the same
+  revisions. Each generation now has a key of its own, which commits compare too.
 - An interrupted recovery raised the epochs, so that its repetition took every disk for an old one.
 
 Found by reasoning, then scripted: a restored store with an old checkpoint lists log segments that have

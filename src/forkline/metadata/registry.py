@@ -4,6 +4,7 @@ Keys, under one prefix:
 
     cluster_id
     generation            absent until a node finds the store stale, or recovers it
+    generation/ID         empty; written with cluster_id when that generation begins
     placement             empty; its revision changes whenever a run is created
     membership            empty; its revision changes whenever a node is drained or removed
     nodes/NAME
@@ -53,6 +54,9 @@ class Registry:
             CLUSTER_ID_KEY: get_revision(cluster),
             GENERATION_KEY: get_revision(generation),
         }
+        if self.generation.generation_id and self.generation.state != "stale":
+            # Every recovery of an empty store writes those two keys at the same revision.
+            self._guards[format_generation_key(self.generation)] = get_revision(cluster)
 
     async def commit(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -227,6 +231,10 @@ class Registry:
 
 def get_revision(entry: Entry | None) -> int:
     return entry.revision if entry else 0
+
+
+def format_generation_key(generation: Generation) -> str:
+    return f"{GENERATION_KEY}/{generation.generation_id.hex()}"
 
 
 def decode_generation(entry: Entry | None) -> Generation:

@@ -39,6 +39,7 @@ from forkline.metadata.registry import (
     NODES_PREFIX,
     RUNS_PREFIX,
     decode_generation,
+    format_generation_key,
     get_revision,
 )
 from forkline.replication.witness import Witness
@@ -161,6 +162,7 @@ class _Recovery:
             generation_id=self._context.rng.randbytes(8),
             state="recovering",
         )
+        writes[format_generation_key(generation)] = b""
         logger.warning("beginning recovery %d of the metadata store", generation.number)
         await store.commit(
             {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)},
