@@ -3,8 +3,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
@@ -18,8 +17,6 @@ from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.storage.extents import EXTENT
 
-# Decoding is a third of the time to index a stream. The tailer reads less than this at a time.
-MIN_PREFETCHED_RECORD_COUNT = 8192
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
 _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 
@@ -48,10 +45,7 @@ class StreamIndex:
         missing = subtract_batches(selection.batches, stream_rows.batches)
 
         def add_files(files: StreamFiles) -> None:
-            buffers = files.iterate_buffers()
-            if files.archive_path or _get_record_counts(files).sum() >= MIN_PREFETCHED_RECORD_COUNT:
-                buffers = _prefetch_buffers(buffers)
-            rows = [np.empty(0, np.uint32), *map(self._add_buffer, buffers)]
+            rows = [np.empty(0, np.uint32), *map(self._add_buffer, files.iterate_buffers())]
             stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
@@ -99,7 +93,9 @@ class _StreamRows:
         if files.archive_path is not None:
             self.archive_rows = rows
             return
-        record_counts = _get_record_counts(files)
+        record_counts = np.frombuffer(files.extent_table, "<u4")[
+            _RECORD_COUNT_FIELD :: EXTENT.size // 4
+        ]
         if record_counts.sum() != len(rows):
             raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(rows)}")
         batch_numbers = np.concatenate([np.arange(*pair) for pair in self._number_ranges(batches)])
@@ -121,16 +117,3 @@ class _StreamRows:
             first_number = origin_index << _SEQUENCE_BITS
             ranges.append((first_number + start, first_number + end))
         return ranges
-
-
-def _get_record_counts(files: StreamFiles) -> Array:
-    return np.frombuffer(files.extent_table, "<u4")[_RECORD_COUNT_FIELD :: EXTENT.size // 4]
-
-
-def _prefetch_buffers(buffers: Iterator[memoryview]) -> Iterator[memoryview]:
-    """Decode the next buffer in another thread while the caller indexes the current one."""
-    with ThreadPoolExecutor(1) as executor:
-        pending = executor.submit(next, buffers, None)
-        while (buffer := pending.result()) is not None:
-            pending = executor.submit(next, buffers, None)
-            yield buffer
