@@ -22,6 +22,9 @@ SCORE_SCENARIOS = {
         Effects(worker=0.3, noise=0.5), (1,) * 5, "none", shared_count=80, own_count=0
     ),
     "repeats": replace(_SHARDS, effects=Effects(noise=1), repeat_count=4, score="pass_fail"),
+    "one_record_for_each_trial": ScoreDesign(
+        Effects(noise=1), (30,) * 4, "none", own_count=1, layout="seeds", score="pass_fail"
+    ),
     "reexecutions": replace(_CORE, reexecuted_count=16),
     "pass_rate_of_99": replace(_SHARDS, score="pass_fail", rate=0.99),
     "graded": replace(_SHARDS, own_count=2, score="graded", rate=0.9, max_width_ratio=1.7),

@@ -139,6 +139,25 @@ def test_strays_widen_the_interval_gradually():
     assert widths.max() < 1.5 * widths[0]
 
 
+@pytest.mark.parametrize(
+    ("worker_count", "lineage", "stray_lineage"),
+    [(10, [], ["debug"]), (4, ["s"], ["debug"]), (4, ["s"], []), (1, ["s"], ["s"])],
+)
+def test_stray_with_one_score_changes_little(worker_count, lineage, stray_lineage):
+    scores = (np.random.default_rng(0).random((worker_count, 100)) < 0.6).tolist()
+    records = [build_record(n, name_scores(row, 100 * n), *lineage) for n, row in enumerate(scores)]
+    stray = build_record("stray", {"new": 0}, *stray_lineage)
+    assert get_width(pool([*records, stray]).interval) < 1.5 * get_width(pool(records).interval)
+
+
+@pytest.mark.parametrize("tags", [{}, {"new": {"repo": "b"}}])
+def test_one_test_beside_one_cluster_changes_little(tags):
+    scores = name_scores([1, 0, 1] * 100)
+    tags = tags | {test: {"repo": "a"} for test in scores}
+    result = pool([build_record(0, scores | {"new": 0}, tags=tags)], cluster_by="repo")
+    assert result.interval == result.floor_interval
+
+
 def test_copies_of_a_worker_are_one_branch_however_many_they_are():
     rng = np.random.default_rng(0)
     records = [build_record(n, name_scores(rng.normal(size=9).tolist()), "s") for n in range(8)]

@@ -5,7 +5,6 @@ a fork beside which the trunk continued, and the prompts and other IDs that some
 """
 
 import hashlib
-import math
 from dataclasses import dataclass, replace
 from typing import Any, Literal
 
@@ -14,6 +13,7 @@ import numpy as np
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.method.branches import find_branch_nodes
+from forkline.pooling.per_test.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.per_test.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
@@ -24,10 +24,6 @@ from forkline.pooling.per_test.score_queries import (
 )
 from forkline.pooling.queries import Integers, RecordColumns, Rounds
 
-# Between these two minority shares, a factor's weight in the interval rises from 0 to 1.
-_STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
-# From this many groups on, a minority can measure their spread, and so is more than strays.
-_MIN_REPLICATE_COUNT = 3
 _MAX_CONTEXT_FACTOR_COUNT = 4
 
 
@@ -71,16 +67,12 @@ def find_factors(
     [totals] = yield [TotalsQuery(Sample(metric, branches, {}, None))]
     worker_count, test_counts = int(columns.worker_indexes.max()) + 1, columns.metrics.test_counts
     [answer] = yield [ContextQuery(branches, worker_count, test_counts, totals.max_worker_count)]
-    return factors + _find_context_factors(answer, columns.worker_indexes)
+    return factors + _find_context_factors(answer, columns.worker_indexes, test_counts)
 
 
-def _compute_relevance(labels: Integers) -> float:
-    """Rate the members outside the largest group, from 0 for strays to 1 for replicates."""
-    sizes = np.bincount(labels)
-    minority_share = 1 - int(sizes.max()) / len(labels)
-    share = minority_share * min(_MIN_REPLICATE_COUNT, math.sqrt(np.count_nonzero(sizes) - 1))
-    position = min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
-    return position * position * (3 - 2 * position)  # smoothstep
+def _rate_minority(labels: Integers, test_counts: Array) -> float:
+    sizes = np.bincount(labels, test_counts)
+    return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
 def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list[Factor]:
@@ -94,20 +86,26 @@ def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list
     roots = _find_roots(nodes, parents, branch_depth)
     is_parent = np.bincount(parents[1:], minlength=len(parents)) > 0
     roots[~has_lineage & ~is_parent[nodes]] = 0
-    forks = []
-    while branch_depth is None and (relevance := _compute_relevance(roots)) < 1:
-        trunk_end = np.argmax(np.bincount(roots))
-        if trunk_end in nodes and len(np.unique(roots)) > _MIN_REPLICATE_COUNT:
-            break  # see _find_roots
+    test_counts = np.bincount(workers, columns.metrics.test_counts)
+    kind: Literal["branches", "shards"] = "branches"
+    forks, relevance = [], 1.0
+    while branch_depth is None and (rating := _rate_minority(roots, test_counts)) < 1:
+        trunk_end = np.argmax(np.bincount(roots, test_counts))
         is_trunk = roots == trunk_end
         inner_roots = _find_roots(nodes[is_trunk], parents, None)
         if inner_roots.min() == inner_roots.max():
+            relevance = rating
             break
-        if relevance:
-            forks.append(build_factor("fork", roots[workers], workers, relevance))
-        roots[is_trunk] = inner_roots
-    is_flat = not is_parent[roots[roots > 0]].any()
-    return [replace(build_factor("branches", roots[workers], workers), is_flat=is_flat), *forks]
+        if trunk_end in nodes and len(np.unique(roots)) > MIN_REPLICATE_COUNT:
+            break  # see _find_roots
+        if rating:
+            forks.append(build_factor("fork", roots[workers], workers, rating))
+        roots[is_trunk], kind = inner_roots, kind if trunk_end else "shards"
+    is_flat = kind == "shards" or not is_parent[roots[roots > 0]].any()
+    return [
+        replace(build_factor(kind, roots[workers], workers, relevance), is_flat=is_flat),
+        *forks,
+    ]
 
 
 def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) -> Integers:
@@ -116,12 +114,14 @@ def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) ->
     trunk_end = int(np.argmax(np.bincount(np.maximum(0, parents[roots]))))
     if branch_depth is None and trunk_end in nodes:
         is_sibling = (parents[roots] == parents[trunk_end]) & (roots != trunk_end)
-        if len(np.unique(roots[is_sibling])) >= _MIN_REPLICATE_COUNT:
+        if len(np.unique(roots[is_sibling])) >= MIN_REPLICATE_COUNT:
             roots[parents[roots] == trunk_end] = trunk_end
     return roots
 
 
-def _find_context_factors(answer: Integers, workers: Integers) -> list[Factor]:
+def _find_context_factors(
+    answer: Integers, workers: Integers, test_counts: Integers
+) -> list[Factor]:
     """Arrange the sets of workers that share an ID into factors, within which sets are disjoint."""
     labels, shares = np.split(answer, [CONTEXT_GROUPS_PER_RECORD], axis=1)
     records, ranks = np.nonzero(shares >= FULL_CONTEXT_SHARE)
@@ -131,7 +131,7 @@ def _find_context_factors(answer: Integers, workers: Integers) -> list[Factor]:
     starts = np.flatnonzero(np.diff(labels[records, ranks][order], prepend=0, append=0))
     factor_labels = np.zeros((_MAX_CONTEXT_FACTOR_COUNT, len(workers)), np.int64)
     _assign_sets(records[order], starts, factor_labels)
-    relevances = map(_compute_relevance, factor_labels)
+    relevances = (_rate_minority(row, test_counts) for row in factor_labels)
     return [
         build_factor("context", row, workers, relevance)
         for row, relevance in zip(factor_labels, relevances, strict=True)

@@ -1,5 +1,6 @@
 """Measures how much the means of clusters or branches differ."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,6 +11,10 @@ from forkline.pooling.queries import Floats
 
 # Beyond this, more degrees of freedom narrow a 95% interval by less than 4%.
 _AMPLE_DEGREES_OF_FREEDOM = 30
+# Between these two minority shares, the weight of the groups' spread rises from 0 to 1.
+_STRAY_SHARE, _REPLICATE_SHARE = 1 / 30, 1 / 10
+# From this many groups on, a minority can measure their spread, and so is more than strays.
+MIN_REPLICATE_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -41,6 +46,16 @@ def estimate_group_spread(
     shares = counts * np.square(capped)
     shares /= sum_ordered(shares)
     return GroupSpread(sum_ordered(shares * deviations / divisors), degrees_of_freedom, shares)
+
+
+def compute_relevance(largest_share: float, group_count: int) -> float:
+    """Rate the groups beside the largest, from 0 for strays to 1 for replicates.
+
+    With only strays beside it, the effect of the largest group is part of the estimand.
+    """
+    share = (1 - largest_share) * min(MIN_REPLICATE_COUNT, math.sqrt(group_count - 1))
+    position = min(1.0, max(0.0, (share - _STRAY_SHARE) / (_REPLICATE_SHARE - _STRAY_SHARE)))
+    return position * position * (3 - 2 * position)  # smoothstep
 
 
 def _cap_weights(weights: Floats, counts: Floats) -> tuple[Floats, Floats, float]:

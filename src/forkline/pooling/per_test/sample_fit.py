@@ -14,11 +14,12 @@ from forkline.pooling.method.arithmetic import compute_critical_value, sum_by_gr
 from forkline.pooling.method.cluster_design import compute_cluster_design
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.factors import Factor
-from forkline.pooling.per_test.group_spread import estimate_group_spread
+from forkline.pooling.per_test.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.per_test.score_queries import Moments, MomentsQuery, Sample, Totals
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 
 _MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
+_MIN_CLONE_CELL_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -123,7 +124,7 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
     if not totals.test_count:
         return None
     spread = max(totals.highest - totals.lowest, totals.highest_cell - totals.lowest_cell)
-    representatives = _find_representatives(totals.cell_hashes)
+    representatives = _find_representatives(totals)
     multiplicities = np.bincount(representatives, totals.cell_counts > 0, len(representatives))
     query = MomentsQuery(
         sample=sample,
@@ -141,7 +142,10 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
     return SampleSums(totals, query, moments, representatives)
 
 
-def _find_representatives(hashes: Integers) -> Integers:
+def _find_representatives(totals: Totals) -> Integers:
+    """Return the first clone of each group. Groups with a few of the tests tie by chance."""
+    is_small = totals.cell_counts < min(_MIN_CLONE_CELL_COUNT, totals.test_count / 2)
+    hashes = np.where(is_small, np.arange(len(is_small)), totals.cell_hashes)
     order = np.argsort(hashes)
     is_start = np.diff(hashes[order], prepend=~hashes[order[:1]]) != 0
     representatives = np.arange(len(hashes))
@@ -208,7 +212,9 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     cluster_square = compute_square(
         confidence, spread.variance * weight_squares, degrees_of_freedom
     )
-    cluster_square, mean_size = max(square, cluster_square), test_count * weight_squares
+    relevance = compute_relevance(float(rows[0].max()), _count_clusters(sums.totals))
+    cluster_square = square + relevance * relevance * max(0.0, cluster_square - square)
+    mean_size = 1 + relevance * relevance * (test_count * weight_squares - 1)
     return SampleFit(
         sums, confidence, variance, square, cluster_square, degrees_of_freedom, mean_size
     )
