@@ -92,6 +92,9 @@ fails with it. Random seeds find fewer of them, since repair closes most windows
 | `ignore_checkpoint_positions`, `recover_without_loss_notice` | 1 each |
 | The other twelve | 0 |
 
+Rebuilding an archive from a log hid `archive_on_one_replica` from 2,000 seeds, where 3 of 200 had found it.
+It now loses data only if no other log has exactly the sealed batches, so a script arranges that.
+
 ## Wrong guesses
 
 | Guess | What showed it | Fix |

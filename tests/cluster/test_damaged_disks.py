@@ -101,6 +101,7 @@ def test_restarts_beside_a_stopped_node_and_missing_archives(start_cluster: Star
         for node in cluster.nodes:
             node.stop()
             (node.data_directory / "archives").rename(node.data_directory / "moved")
+            shutil.rmtree(node.data_directory / "log")  # it could rebuild the archives
         for index in range(3):
             cluster.restart_node(index)
         wait_for_problem(client, "lacks the archives of")

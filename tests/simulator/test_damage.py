@@ -372,6 +372,26 @@ def test_returning_volumes_rebuild_an_archive_that_only_their_copies_held():
     check_race(steps, "never_rebuild_archives")
 
 
+def test_manifest_is_kept_until_a_majority_holds_the_archive():
+    """No other log has exactly the sealed batches, so only the manifest can rebuild it."""
+
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        script.disable_repair(a, b, c)
+        await acknowledge_on_majority(script)
+        script.block("Append", targets=[a])
+        assert await script.client.submit(b, [OTHER_RECORD]) == "unavailable"
+        script.block("ListBatches", targets=[b])
+        script.block("ReadArchive")
+        script.block("BuildArchive", sources=[b, c])
+        assert await script.client.seal(a) == "ok"
+        await asyncio.sleep(2 * SETTLE_SECONDS)
+        assert any(path.endswith(".archive") for path in a.file_system.files)
+        await empty_disks([a])
+
+    check_race(steps, "archive_on_one_replica")
+
+
 def test_refused_run_does_not_fail_another_in_the_same_group_commit():
     async def steps(script):
         a, b, c = script.list_replicas()

@@ -13,11 +13,11 @@ from tests.simulator.simulation import run_seed
 
 SEEDS_PER_TEST = 100
 MAX_SEEDS_PER_BUG = 2000
-# The other planted bugs are covered by test_races.py, which costs far less than a search.
+# The other planted bugs are covered by scripts, which cost far less than a search.
 SEARCHED_BUGS = (
     *("acknowledge_before_fsync", "read_without_write_back", "lose_fence_at_restart"),
     *("count_superseded_epoch", "skip_directory_fsync"),
-    *("compact_without_copying", "archive_on_one_replica", "recover_from_damaged_majority"),
+    *("compact_without_copying", "recover_from_damaged_majority"),
 )
 # Each block of seeds must reach these, or the simulator has stopped testing them.
 EXPECTED_EVENTS = (
