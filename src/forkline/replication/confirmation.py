@@ -54,6 +54,8 @@ class StoreAudit:
         min_count = len(names) // 2 + 1 if needs_majority else 1
         # So many nodes include a member of every majority that has witnessed a run.
         full_count = len(names) - (settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT) // 2
+        if needs_majority:  # that member may have lost its disk, so hear every prompt node
+            full_count = len(names)
         timeout_seconds = settings.request_timeout_seconds
         calls = [
             context.transport.call(Endpoint(name), CheckStore(), object, timeout_seconds)
