@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
+from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness_messages import (
@@ -190,7 +191,11 @@ class ConfirmedRuns:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
         except (UnavailableError, StorageFullError):
             await self.audit.require_any()
-            return run, False
+            # The audit may have seen another store than the first read.
+            current = await self._registry.find_run(run_id)
+            if current is None or not includes_run(current, run):
+                raise UnavailableError(f"the metadata store has lost run {run_id!r}") from None
+            return current, False
 
     async def _require_absent(self, run_id: str) -> None:
         await self.audit.require_majority()
