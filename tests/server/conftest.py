@@ -1,13 +1,15 @@
 import pytest
 
-from forkline.records.warmup import load_kernels
+from forkline.records import warmup as record_warmup
+from forkline.server.compiled import warmup as server_warmup
 from tests.server.harness import run_server
 
 
 @pytest.fixture(scope="session", autouse=True)
 def _load_kernels():
     """Compile before a client's timeout runs."""
-    load_kernels()
+    record_warmup.load_kernels()
+    server_warmup.load_kernels()
 
 
 @pytest.fixture

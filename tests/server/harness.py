@@ -181,10 +181,10 @@ class ServerThread:
         )
         metrics = Metrics([route.name for route in ROUTES], *counters)
         application = Application(settings, self.services, self.services, metrics)
-        self.http = HttpServer(application, limits, metrics)
+        self.http = HttpServer(application, limits, metrics, self._listener, tls_context)
         self._stop = asyncio.Event()
         self._started.set()
-        await self.http.serve_requests(self._listener, tls_context, self._stop, TIMEOUT_SECONDS)
+        await self.http.serve_requests(self._stop, TIMEOUT_SECONDS)
 
     def connect(self):
         self._clients.append(RawClient(self.port))
@@ -212,11 +212,11 @@ def run_server(secret=None, tls_context=None, counters=None, **limit_values):
     try:
         yield server
         server.close_clients()
-        wait_until(lambda: not server.http.connections)
+        wait_until(lambda: not server.http.connections and not server.http.count_connections())
     finally:
         server.close_clients()
         server.begin_drain()
         server.thread.join(TIMEOUT_SECONDS)
-    assert server.http.buffered_bytes == server.http.unsent_bytes == 0
+    assert server.http.count_buffered_bytes() == server.http.unsent_bytes == 0
     assert server.services.open_export_count == 0
     assert server.loop_errors == []

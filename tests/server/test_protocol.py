@@ -247,7 +247,7 @@ def test_drain_finishes_requests_and_refuses_connections():
         server.services.held_futures = []
         uploading.send(encode_submission(RECORD)[:-1])
         waiting.send(encode_submission(RECORD))
-        wait_until(lambda: server.services.held_futures and len(server.http.connections) == 3)
+        wait_until(lambda: server.services.held_futures and server.http.count_connections() == 3)
         server.begin_drain()
         wait_until(lambda: is_refused(server.port))
         server.services.release_submissions()

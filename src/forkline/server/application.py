@@ -28,7 +28,7 @@ from forkline.server.parsing import RequestHead, parse_head
 from forkline.server.responses import Response, build_problem_response
 from forkline.server.routes import ROUTES, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Request, Route, match_route, parse_query
-from forkline.server.submission import Submitter
+from forkline.server.submission import GroupResponder, Submitter
 from forkline.service.cluster import ClusterService
 from forkline.service.runs import RunService
 from forkline.settings import NodeSettings
@@ -81,14 +81,30 @@ class Application:
         """Call `respond` exactly once, now or later."""
         if request.rejection is not None:
             respond(request.rejection)
-        elif (
-            request.route_name == _SUBMIT_ROUTE_NAME
-            and len(body) <= SMALL_BODY_BYTES
-            and not request.content_encoding
-        ):
+        elif self.is_plain_submission(request) and len(body) <= SMALL_BODY_BYTES:
             self._submitter.submit_small_body(request, body, respond)
         else:
             self._tasks.start(self._run_handler(request, body, respond))
+
+    def is_plain_submission(self, request: Request) -> bool:
+        """Return whether `request` is permitted to submit its body, which is not compressed."""
+        return (
+            request.route_name == _SUBMIT_ROUTE_NAME
+            and request.rejection is None
+            and not request.content_encoding
+        )
+
+    def submit_converted(
+        self,
+        request: Request,
+        records: list[bytes],
+        request_count: int,
+        body_size: int,
+        respond: GroupResponder,
+    ) -> bool:
+        """See `Submitter.submit_converted`."""
+        run_id = request.resource_id
+        return self._submitter.submit_converted(run_id, records, request_count, body_size, respond)
 
     async def _run_handler(
         self, request: Request, body: bytes, respond: Callable[[Response], None]

@@ -1,4 +1,4 @@
-"""One HTTP/1.1 connection.
+"""The state machine of one HTTP/1.1 connection on the general path, free of sockets.
 
     IDLE -> HEAD -> BODY -> HANDLING -> WRITING -> IDLE or CLOSING
 
@@ -11,10 +11,9 @@ import asyncio
 import contextlib
 import logging
 import math
-import socket
-import struct
+from collections.abc import Sequence
 from time import perf_counter_ns
-from typing import TYPE_CHECKING, Final, cast
+from typing import TYPE_CHECKING, Final, Protocol
 
 from forkline.errors import (
     ForklineError,
@@ -23,7 +22,8 @@ from forkline.errors import (
     OverloadedError,
     RequestTimeoutError,
 )
-from forkline.server.limits import MAX_HEAD_BYTES, SMALL_BODY_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.compiled.socket_kernels import CONTINUE
+from forkline.server.limits import MAX_HEAD_BYTES, WRITE_BUFFER_BYTES
 from forkline.server.parsing import (
     HEAD_END,
     UNPARSED_HEAD,
@@ -33,7 +33,6 @@ from forkline.server.parsing import (
     validate_head_prefix,
 )
 from forkline.server.responses import (
-    CONTINUE,
     Response,
     build_problem_response,
     encode_response,
@@ -55,16 +54,58 @@ _WRITING: Final = 4
 _CLOSING: Final = 5
 
 
-class HttpConnection(asyncio.Protocol):
-    """Reads requests, passes them to the application, and writes its responses in order."""
+class ByteChannel(Protocol):
+    """What a connection needs from its socket."""
 
-    _transport: asyncio.Transport
+    can_write_eof: bool
+    is_closing: bool
+    unsent_size: int
 
-    def __init__(self, server: "HttpServer") -> None:
+    def pause_reading(self) -> None: ...
+
+    def resume_reading(self) -> None: ...
+
+    def write_buffers(self, buffers: Sequence[bytes]) -> None:
+        """Send or buffer `buffers`. Past `WRITE_BUFFER_BYTES`, call `pause_writing`."""
+
+    def write_eof(self) -> None: ...
+
+    def close(self) -> None:
+        """Stop reading, and close once the buffered bytes are sent."""
+
+    def reset(self) -> None:
+        """Close now, so that no client takes a partial response for a whole one."""
+
+    def release(self) -> bool:
+        """Return the socket to the fast path if possible. It then calls the connection no more."""
+
+
+class HttpConnection:
+    """Reads requests, passes them to the application, and writes its responses in order.
+
+    It is in `server.connections` until its channel is lost or released and no handler is running.
+
+    Args:
+        idle_tick: When the socket was accepted or, if `has_responded`, sent its last response.
+        request_tick: When the first request began, or 0 if it has yet to.
+    """
+
+    def __init__(
+        self,
+        server: "HttpServer",
+        channel: ByteChannel,
+        idle_tick: int,
+        request_tick: int,
+        has_responded: bool,
+    ) -> None:
+        server.connections.add(self)
         self._server = server
+        self._channel = channel
         self._state = _IDLE
-        self._idle_since_tick = 0
-        self._deadline_tick: float = 0
+        self._idle_since_tick = idle_tick
+        self._request_tick = request_tick
+        is_expected = has_responded or request_tick > 0
+        self._deadline_tick = math.inf if is_expected else idle_tick + server.limits.read_ticks
         self._request: Request | None = None
         self._body: FixedSizeBody | ChunkedBody | None = None
         self._pending = b""
@@ -76,18 +117,20 @@ class HttpConnection(asyncio.Protocol):
         self._is_lost = False
         self._write_waiter: asyncio.Future[None] | None = None  # while the send buffer is full
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
-        self._idle_since_tick = self._server.tick
-        self._deadline_tick = self._server.tick + self._server.limits.read_ticks
-        try:
-            self._server.add_connection(self)
-        except OverloadedError as error:
-            self._reject_request(build_problem_response(error))
-            self._deadline_tick = self._server.tick + 1
+    def refuse_connection(self) -> None:
+        """Answer a connection that is past the limit."""
+        limit = self._server.limits.max_connections
+        error = OverloadedError(f"the process has its limit of {limit} connections")
+        self._reject_request(build_problem_response(error))
+        self._deadline_tick = self._server.tick + 1
 
-    def connection_lost(self, exc: Exception | None) -> None:
+    def continue_response(self, data: bytes, is_last: bool) -> None:
+        """Send the rest of a response that the fast path began."""
+        self._is_last_request = is_last
+        self._channel.write_buffers((data,))
+        self._finish_response(is_last)
+
+    def handle_loss(self) -> None:
         self._is_lost = True
         self._pending, self._body = b"", None
         self._wake_writer()
@@ -96,15 +139,16 @@ class HttpConnection(asyncio.Protocol):
             self._release_bytes()
             self._server.connections.discard(self)
 
-    def eof_received(self) -> bool:
+    def receive_eof(self) -> bool:
+        """Return whether the channel should stay open for a response."""
         self._has_received_eof = True
         # A client may shut down its sending side and then wait. TLS cannot be half-closed.
-        return self._state in (_HANDLING, _WRITING) and self._transport.can_write_eof()
+        return self._state in (_HANDLING, _WRITING) and self._channel.can_write_eof
 
     def pause_writing(self) -> None:
         server, limits = self._server, self._server.limits
         self._write_waiter = server.loop.create_future()
-        self._unsent_bytes = self._transport.get_write_buffer_size()
+        self._unsent_bytes = self._channel.unsent_size
         server.unsent_bytes += self._unsent_bytes
         transfer_ticks = self._unsent_bytes / limits.min_bytes_per_tick
         self._deadline_tick = server.tick + limits.write_ticks + transfer_ticks
@@ -112,7 +156,7 @@ class HttpConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self._wake_writer()
 
-    def data_received(self, data: bytes) -> None:
+    def receive_data(self, data: bytes) -> None:
         state = self._state
         try:
             if state <= _HEAD:
@@ -128,8 +172,9 @@ class HttpConnection(asyncio.Protocol):
         """Close the connection if the client is late, or has been idle for over `idle_ticks`."""
         tick, state = self._server.tick, self._state
         if state == _IDLE:
-            if tick > min(self._deadline_tick, self._idle_since_tick + idle_ticks):
-                self._close_transport()
+            deadline_tick = min(self._deadline_tick, self._idle_since_tick + idle_ticks)
+            if tick > deadline_tick and not self._request_tick:
+                self._close_channel()
         elif tick <= self._deadline_tick:
             return
         elif state in (_HEAD, _BODY):
@@ -138,19 +183,10 @@ class HttpConnection(asyncio.Protocol):
             self._reject_request(build_problem_response(error))
             self._deadline_tick = tick + 1
         elif state == _CLOSING or self._write_waiter is not None:
-            self.abort_transport()
-
-    def abort_transport(self) -> None:
-        """Reset the connection, so that no client takes a partial response for a whole one."""
-        if self._is_lost:
-            return
-        with contextlib.suppress(OSError):
-            self._transport.get_extra_info("socket").setsockopt(
-                socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
-            )
-        self._transport.abort()
+            self._channel.reset()
 
     def _receive_head(self, data: bytes) -> None:
+        request_tick, self._request_tick = self._request_tick or self._server.tick, 0
         if self._state == _HEAD:
             data, self._pending = self._pending + data, b""
             self._release_bytes()
@@ -166,7 +202,7 @@ class HttpConnection(asyncio.Protocol):
             self._charge_bytes(body_size)
             self._dispatch_request(request, data[head_size:])
         else:
-            self._begin_body(request, data[head_size:])
+            self._begin_body(request, data[head_size:], request_tick)
 
     def _store_partial_head(self, data: bytes) -> None:
         if len(data) >= MAX_HEAD_BYTES:
@@ -182,15 +218,15 @@ class HttpConnection(asyncio.Protocol):
         self._charge_bytes(len(data))
         self._pending = data
 
-    def _begin_body(self, request: Request, data: bytes) -> None:
+    def _begin_body(self, request: Request, data: bytes, request_tick: int) -> None:
         body_size = request.head.body_size
         # Only received bytes are charged: a declared size alone must not exhaust the budget.
         self._server.check_budget(body_size or 0, body_size or 0)
         self._body = ChunkedBody() if body_size is None else FixedSizeBody(body_size)
         self._state = _BODY
-        self._deadline_tick = self._server.tick + self._server.limits.read_ticks
+        self._deadline_tick = request_tick + self._server.limits.read_ticks
         if request.head.expects_continue and body_size != 0 and not data:
-            self._transport.write(CONTINUE)
+            self._channel.write_buffers((CONTINUE,))
         self._receive_body(data)
 
     def _receive_body(self, data: bytes) -> None:
@@ -206,10 +242,6 @@ class HttpConnection(asyncio.Protocol):
                 self._deadline_tick + len(data) / limits.min_bytes_per_tick,
                 self._server.tick + limits.read_ticks,
             )
-            if len(data) > SMALL_BODY_BYTES:
-                # Otherwise libuv reads up to 8 MB from this client before it serves another.
-                self._transport.pause_reading()
-                self._server.loop.call_soon(self._transport.resume_reading)
             return
         self._body, self._pending = None, remainder
         self._dispatch_request(request, body.content.getvalue())
@@ -223,7 +255,7 @@ class HttpConnection(asyncio.Protocol):
             self._is_last_request = True  # The client sends the unanswered requests again.
             return
         self._pending += data
-        self._transport.pause_reading()
+        self._channel.pause_reading()
 
     def _dispatch_request(self, request: Request, body: bytes) -> None:
         self._state = _HANDLING
@@ -247,8 +279,10 @@ class HttpConnection(asyncio.Protocol):
         if response.stream is not None:
             server.tasks.start(self._send_stream(head, response, is_last or head.is_http_10))
             return
-        if not self._transport.is_closing():
-            self._transport.writelines(encode_response(head, response, server.date_header, is_last))
+        if not self._channel.is_closing:
+            self._channel.write_buffers(
+                encode_response(head, response, server.date_header, is_last)
+            )
         self._finish_response(is_last)
 
     async def _send_stream(self, head: RequestHead, response: Response, is_last: bool) -> None:
@@ -256,14 +290,14 @@ class HttpConnection(asyncio.Protocol):
         try:
             async with contextlib.aclosing(response.stream):
                 async for parts in encode_stream(head, response, self._server.date_header, is_last):
-                    if self._transport.is_closing():
+                    if self._channel.is_closing:
                         break
-                    self._transport.writelines(parts)
+                    self._channel.write_buffers(parts)
                     await (self._write_waiter or asyncio.sleep(0))
         except Exception:
             logger.exception("response stream failed", extra={"path": head.path})
             self._server.metrics.count_failed_stream()
-            self.abort_transport()
+            self._channel.reset()
         self._finish_response(is_last)
 
     def _finish_response(self, is_last: bool) -> None:
@@ -279,22 +313,24 @@ class HttpConnection(asyncio.Protocol):
             # Through the loop, so that a long pipeline neither recurses nor delays other clients.
             self._server.loop.call_soon(self._process_pipelined)
         elif self._has_received_eof:
-            self._close_transport()
+            self._close_channel()
+        elif self._channel.release():
+            self._server.connections.discard(self)
         else:
             self._begin_idle()
 
     def _process_pipelined(self) -> None:
-        if self._transport.is_closing():
+        if self._channel.is_closing:
             return
         data, self._pending = self._pending, b""
         self._release_bytes()
         self._begin_idle()
-        self.data_received(data)
+        self.receive_data(data)
         if self._has_received_eof:
             if self._state <= _BODY:
-                self._close_transport()
+                self._close_channel()
         elif self._state <= _BODY or not self._pending:
-            self._transport.resume_reading()
+            self._channel.resume_reading()
 
     def _begin_idle(self) -> None:
         self._state = _IDLE
@@ -303,22 +339,22 @@ class HttpConnection(asyncio.Protocol):
 
     def _close_after_response(self) -> None:
         if self._has_received_eof or not (self._is_last_request or self._pending):
-            self._close_transport()
+            self._close_channel()
             return
         # Closing with unread input sends a reset, which can destroy the response before the
         # client reads it (RFC 9112, section 9.6). Discard input until the client closes.
         self._state, self._pending = _CLOSING, b""
         self._deadline_tick = self._server.tick + self._server.limits.read_ticks
         self._release_bytes()
-        if not self._transport.is_closing():
-            self._transport.resume_reading()
-            if self._transport.can_write_eof():
-                self._transport.write_eof()
+        if not self._channel.is_closing:
+            self._channel.resume_reading()
+            if self._channel.can_write_eof:
+                self._channel.write_eof()
 
-    def _close_transport(self) -> None:
+    def _close_channel(self) -> None:
         self._state = _CLOSING
         self._deadline_tick = self._server.tick + self._server.limits.read_ticks
-        self._transport.close()
+        self._channel.close()
 
     def _wake_writer(self) -> None:
         self._server.unsent_bytes -= self._unsent_bytes

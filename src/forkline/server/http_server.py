@@ -5,17 +5,17 @@ import socket
 import ssl
 from collections.abc import Callable
 from email.utils import formatdate
-from functools import partial
 from typing import Protocol
 
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import OverloadedError
-from forkline.server.acceptor import Acceptor
 from forkline.server.connection import HttpConnection
 from forkline.server.limits import SMALL_BODY_BYTES, ConnectionLimits
 from forkline.server.metrics import Metrics
+from forkline.server.poller import SocketPoller
 from forkline.server.responses import Response, build_problem_response
 from forkline.server.routing import Request
+from forkline.server.submission import GroupResponder
 
 _PRESSURE_FRACTION = 0.9
 _LARGE_BODY_FRACTION = 0.75
@@ -33,67 +33,79 @@ class HttpApplication(Protocol):
     ) -> None:
         """Call `respond` exactly once, now or later."""
 
+    def is_plain_submission(self, request: Request) -> bool:
+        """Return whether `request` is permitted to submit its body, which is not compressed."""
+
+    def submit_converted(
+        self,
+        request: Request,
+        records: list[bytes],
+        request_count: int,
+        body_size: int,
+        respond: GroupResponder,
+    ) -> bool:
+        """See `Submitter.submit_converted`."""
+
 
 class HttpServer:
     """Serves `application` on one listening socket."""
 
     def __init__(
-        self, application: HttpApplication, limits: ConnectionLimits, metrics: Metrics
+        self,
+        application: HttpApplication,
+        limits: ConnectionLimits,
+        metrics: Metrics,
+        listener: socket.socket,
+        tls_context: ssl.SSLContext | None,
     ) -> None:
         self.application = application
         self.limits = limits
         self.metrics = metrics
         self.loop = asyncio.get_running_loop()
-        self.connections: set[HttpConnection] = set()
-        self.buffered_bytes = 0
+        self.connections: set[HttpConnection] = set()  # of the general path
+        self.buffered_bytes = 0  # likewise
         self.unsent_bytes = 0
         self.is_draining = False
         # Counts timer expirations, not time, so that a pause of this process times out no client.
         self.tick = 0
         self.date_header = b""
         self.tasks = BackgroundTasks()
+        self._poller = SocketPoller(self, listener, tls_context)
 
-    async def serve_requests(
-        self,
-        listener: socket.socket,
-        tls_context: ssl.SSLContext | None,
-        stop: asyncio.Event,
-        drain_timeout_seconds: float,
-    ) -> None:
+    def count_connections(self) -> int:
+        return int(self._poller.state["connection_count"])
+
+    def count_buffered_bytes(self) -> int:
+        """Return the size of the requests in progress on both paths."""
+        return self.buffered_bytes + int(self._poller.state["buffered_bytes"])
+
+    def get_kernel_budget(self) -> int:
+        """Return what the kernels may buffer. Within it, `check_budget` would refuse nothing."""
+        return int(self.limits.max_buffered_bytes * _LARGE_BODY_FRACTION) - self.buffered_bytes
+
+    async def serve_requests(self, stop: asyncio.Event, drain_timeout_seconds: float) -> None:
         """Serve until `stop` is set, then finish the requests in progress."""
-        acceptor = Acceptor(listener, tls_context, partial(HttpConnection, self), self.limits)
         self._advance_tick()
         try:
-            await acceptor.start_accepting()
+            self._poller.start_accepting()
             await stop.wait()
             # Each response now says "Connection: close". An idle connection stays open for a
             # tick, because closing it could cross a request that its client has just sent.
             self.is_draining = True
-            acceptor.stop_accepting()
+            self._poller.stop_accepting()
             deadline = self.loop.time() + drain_timeout_seconds
-            await asyncio.sleep(0)  # lets the last connection that uvloop accepted register
-            while (self.connections or acceptor.handshakes) and self.loop.time() < deadline:
+            while (self.connections or self.count_connections()) and self.loop.time() < deadline:
                 await asyncio.sleep(_DRAIN_POLL_SECONDS)
         finally:
             self._timer.cancel()
-            for connection in list(self.connections):
-                connection.abort_transport()
-
-    def add_connection(self, connection: HttpConnection) -> None:
-        """Track `connection`. Raises `OverloadedError` if it is past the limit."""
-        self.connections.add(connection)
-        self.metrics.count_connection()
-        if len(self.connections) > self.limits.max_connections:
-            raise OverloadedError(
-                f"the process has its limit of {self.limits.max_connections} connections"
-            )
+            self._poller.close_connections()
 
     def check_budget(self, added_bytes: int, message_bytes: int) -> None:
         """Raise `OverloadedError` unless a message of `message_bytes` may buffer `added_bytes`."""
         limit: float = self.limits.max_buffered_bytes
         if message_bytes > SMALL_BODY_BYTES:
             limit *= _LARGE_BODY_FRACTION
-        if self.buffered_bytes + added_bytes > limit:
+        if self.count_buffered_bytes() + added_bytes > limit:
             raise OverloadedError(f"the process buffers its limit of {limit:.0f} bytes")
 
     def admit_response(self, response: Response) -> Response:
@@ -112,8 +124,10 @@ class HttpServer:
         idle_ticks = limits.idle_ticks
         if self.is_draining:
             idle_ticks = 1
-        elif len(self.connections) > _PRESSURE_FRACTION * limits.max_connections:
+        elif self.count_connections() > _PRESSURE_FRACTION * limits.max_connections:
             idle_ticks = limits.idle_ticks_under_pressure
         for connection in list(self.connections):
             connection.check_deadline(idle_ticks)
-        self.metrics.set_usage(len(self.connections), self.buffered_bytes + self.unsent_bytes)
+        self._poller.check_deadlines(idle_ticks)
+        buffered_bytes = self.count_buffered_bytes() + self.unsent_bytes
+        self.metrics.set_usage(self.count_connections(), buffered_bytes)

@@ -10,6 +10,7 @@ MAX_DOCUMENT_BYTES = MIB // 2  # any request body other than records
 MAX_CHUNK_FRAMING_BYTES = 4 * MIB
 # A larger body is parsed in slices, and cannot use the last quarter of the buffer budget.
 SMALL_BODY_BYTES = 128 * 1024
+READ_BYTES = 256 * 1024  # from one socket, before the others have their turn
 # With more than this waiting for a client to read, its connection starts no further response.
 WRITE_BUFFER_BYTES = 4096
 MAX_CONCURRENT_REQUESTS = 1024  # that need the permission "read" or "operate"
@@ -31,6 +32,9 @@ class ConnectionLimits:
     read_ticks: int = 10  # for a whole head, and the most a body may lag behind the minimum rate
     write_ticks: int = 30  # the most a response may lag behind the minimum rate
     min_bytes_per_tick: int = 16 * 1024
+    # Once requests have been queueing for `burst_seconds`, those that wait longer get 429.
+    max_queue_delay_seconds: float = 0.1
+    burst_seconds: float = 0.5
 
 
 def derive_limits(settings: NodeSettings) -> ConnectionLimits:

@@ -78,14 +78,16 @@ class Metrics:
         self._counters = SharedCounters(descriptor, slot_count, column_count, slot)
         self._row = self._counters.row
 
-    def count_response(self, request: Request | None, status: int, duration_ns: int) -> None:
-        """Count a response. Only successes enter the histogram: fast refusals would skew it."""
+    def count_response(
+        self, request: Request | None, status: int, duration_ns: int, count: int = 1
+    ) -> None:
+        """Count responses. Only successes enter the histogram: fast refusals would skew it."""
         row = self._row
         block = self._block_columns[UNMATCHED_ROUTE_NAME if request is None else request.route_name]
-        row[block + _STATUS_OFFSETS[status]] += 1
+        row[block + _STATUS_OFFSETS[status]] += count
         if status < 300:
-            row[block + bisect_left(_BUCKET_NANOSECONDS, duration_ns)] += 1
-            row[block + _SUM_OFFSET] += duration_ns
+            row[block + bisect_left(_BUCKET_NANOSECONDS, duration_ns)] += count
+            row[block + _SUM_OFFSET] += duration_ns * count
 
     def count_submission(self, body_size: int) -> None:
         self._row[_BODY_BYTES] += body_size
@@ -96,8 +98,8 @@ class Metrics:
     def count_late_records(self, record_count: int) -> None:
         self._row[_LATE_RECORDS] += record_count
 
-    def count_connection(self) -> None:
-        self._row[_ACCEPTS] += 1
+    def count_connections(self, count: int) -> None:
+        self._row[_ACCEPTS] += count
 
     def count_failed_stream(self) -> None:
         self._row[_FAILED_STREAMS] += 1

@@ -15,6 +15,11 @@ from forkline.errors import BadRequestError, LimitExceededError
 from forkline.server.limits import MAX_CHUNK_FRAMING_BYTES
 
 HEAD_END = b"\r\n\r\n"
+# The only headers that llhttp or this server acts on. The fast path relies on that.
+INTERPRETED_HEADERS = frozenset(
+    b"authorization connection content-encoding content-length expect host origin "
+    b"proxy-connection sec-fetch-site transfer-encoding upgrade".split()
+)
 
 
 class RequestHead(msgspec.Struct, frozen=True, gc=False):
@@ -31,6 +36,7 @@ class RequestHead(msgspec.Struct, frozen=True, gc=False):
 
     def get_header(self, name: bytes) -> str:
         """Return the value of the header with lower-case `name`, or "" if it is absent."""
+        assert name in INTERPRETED_HEADERS
         return self.headers.get(name, b"").decode("latin-1")
 
 

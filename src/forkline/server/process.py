@@ -31,7 +31,9 @@ async def run_ingress(
     metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
     runs = RunService(context, ReducerClient(context))
     application = Application(settings, runs, ClusterService(context), metrics)
-    server = HttpServer(application, derive_limits(settings), metrics)
-    await server.serve_requests(
-        listener, create_server_context(settings.tls), stop, settings.request_timeout_seconds
-    )
+    tls_context = create_server_context(settings.tls)
+    if tls_context is not None:
+        # Only the process that issued a ticket could resume its session, and most clients never do.
+        tls_context.num_tickets = 0
+    server = HttpServer(application, derive_limits(settings), metrics, listener, tls_context)
+    await server.serve_requests(stop, settings.request_timeout_seconds)

@@ -12,7 +12,6 @@ from forkline.server.parsing import RequestHead
 
 JSON_TYPE = "application/json"
 PROBLEM_TYPE = "application/problem+json"
-CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 
 logger = logging.getLogger(__name__)
 

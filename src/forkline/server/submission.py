@@ -3,10 +3,11 @@
 import asyncio
 from collections.abc import Callable
 from functools import partial
+from typing import TypeAlias
 
 import msgspec
 
-from forkline.errors import OverloadedError, RunSealedError, UnavailableError
+from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.records.ingest import iterate_body, parse_body
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.limits import MAX_BODY_SIZE
@@ -25,6 +26,9 @@ PART_BYTES = 2 * MIB
 # The buffer budget of the connections counts only compressed bytes.
 MAX_DECOMPRESSED_BYTES = 2 * MAX_BODY_SIZE
 
+# Answers a range of a group's requests. None stands for the acknowledgement of each one's records.
+GroupResponder: TypeAlias = Callable[[int, int, Response | None], None]
+
 
 class Submitter:
     """Parses submissions and answers them once `RunService` has made them durable."""
@@ -32,7 +36,6 @@ class Submitter:
     def __init__(self, runs: RunService, metrics: Metrics) -> None:
         self._runs = runs
         self._metrics = metrics
-        self._encode_json = msgspec.json.Encoder().encode
         self._parse_lock = asyncio.Lock()
         self._decompressed_size = 0  # of the requests in progress
 
@@ -48,6 +51,64 @@ class Submitter:
             respond(build_problem_response(error))
         else:
             future.add_done_callback(partial(self._respond, respond, _get_record_ids(records)))
+
+    def submit_converted(
+        self,
+        run_id: str,
+        records: list[bytes],
+        request_count: int,
+        body_size: int,
+        respond: GroupResponder,
+    ) -> bool:
+        """Submit together the records of several requests, each of which has equally many.
+
+        Each request gets the response that it would get alone. Returns False if all were refused
+        at once for overload.
+        """
+        self._metrics.count_submission(body_size)
+        future = self._submit_range(run_id, records, 0, request_count, respond)
+        return not (future.done() and isinstance(_get_error(future), OverloadedError))
+
+    def _submit_range(
+        self, run_id: str, records: list[bytes], start: int, end: int, respond: GroupResponder
+    ) -> "asyncio.Future[None]":
+        try:
+            future = self._runs.submit(run_id, records)
+        except Exception as error:
+            future = asyncio.get_running_loop().create_future()
+            future.set_exception(error)
+        future.add_done_callback(partial(self._respond_range, run_id, records, start, end, respond))
+        return future
+
+    def _respond_range(
+        self,
+        run_id: str,
+        records: list[bytes],
+        start: int,
+        end: int,
+        respond: GroupResponder,
+        future: "asyncio.Future[None]",
+    ) -> None:
+        error = _get_error(future)
+        if error is None:
+            self._metrics.count_acknowledged_records(len(records))
+            respond(start, end, None)
+            return
+        # The run's score policy refuses a submission as a whole, before it stores any of it.
+        must_split = isinstance(error, InvalidRecordError) and end - start > 1
+        if not must_split and not isinstance(error, RunSealedError):
+            respond(start, end, build_problem_response(error))
+            return
+        late_ids = set(error.late_record_ids if isinstance(error, RunSealedError) else ())
+        size = len(records) // (end - start)
+        for index, offset in enumerate(range(0, len(records), size), start):
+            own_records = records[offset : offset + size]
+            if must_split:
+                self._submit_range(run_id, own_records, index, index + 1, respond)
+            else:
+                record_ids = _get_record_ids(own_records)
+                own_late_ids = [item for item in dict.fromkeys(record_ids) if item in late_ids]
+                respond(index, index + 1, self._build_response(record_ids, own_late_ids))
 
     async def submit_body(self, request: Request, body: bytes) -> Response:
         """Submit a body that is large or compressed."""
@@ -127,9 +188,7 @@ class Submitter:
         record_ids: list[str],
         future: "asyncio.Future[None]",
     ) -> None:
-        error = (
-            UnavailableError("the node is stopping") if future.cancelled() else future.exception()
-        )
+        error = _get_error(future)
         if error is None:
             respond(self._build_response(record_ids, []))
         elif isinstance(error, RunSealedError):
@@ -140,7 +199,7 @@ class Submitter:
     def _build_response(self, record_ids: list[str], late_ids: list[str]) -> Response:
         if not late_ids:
             self._metrics.count_acknowledged_records(len(record_ids))
-            return Response(self._encode_json(Acknowledgement(record_ids)))
+            return build_acknowledgement(record_ids)
         self._metrics.count_late_records(len(late_ids))
         message = (
             f"the run is sealed; {len(late_ids)} of the records are stored as late records, "
@@ -148,6 +207,15 @@ class Submitter:
         )
         error = RunSealedError(message, record_ids=record_ids, late_record_ids=late_ids)
         return build_problem_response(error)
+
+
+def build_acknowledgement(record_ids: list[str]) -> Response:
+    """Return the response to a submission whose records are all in the run."""
+    return Response(msgspec.json.encode(Acknowledgement(record_ids)))
+
+
+def _get_error(future: "asyncio.Future[None]") -> BaseException | None:
+    return UnavailableError("the node is stopping") if future.cancelled() else future.exception()
 
 
 def _get_record_ids(records: list[bytes]) -> list[str]:

@@ -1,0 +1,261 @@
+"""All client sockets of a process, on one epoll instance that the event loop watches.
+
+The kernels own a connection while it is idle or carries an ordinary submission. For any other
+request it gets a channel and an `HttpConnection`, until it is idle again.
+"""
+
+import logging
+import os
+import select
+import socket
+import ssl
+import time
+from collections import OrderedDict
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from forkline.records.compiled.workspace import thread_memory
+from forkline.server.channels import SocketChannel, TlsChannel
+from forkline.server.compiled import socket_kernels
+from forkline.server.compiled.poll_state import (
+    CLOSED,
+    GENERAL,
+    HAS_UNKNOWN_HEAD,
+    IS_PAST_LIMIT,
+    RECEIVING,
+    allocate_poll_state,
+)
+from forkline.server.connection import HttpConnection
+from forkline.server.fast_path import FastPath
+
+if TYPE_CHECKING:
+    from forkline.server.http_server import HttpServer
+
+logger = logging.getLogger(__name__)
+
+_LISTEN_BACKLOG = 65_535  # the kernel caps it at net.core.somaxconn
+_ACCEPT_RETRY_SECONDS = 0.5
+# With this many submissions in progress, a new one waits for a group commit anyway. Polling at an
+# interval then shares the cost of a wakeup among requests: journal/ingress-fast-path.md.
+_MIN_PACED_SUBMISSIONS = 32
+_POLL_INTERVAL_SECONDS = 0.002
+# An acknowledgement passes through several callbacks, each in its own iteration of the loop.
+_ITERATIONS_BETWEEN_POLLS = 4
+_MAX_READ_SECONDS = 0.003  # of the general path in one poll
+
+
+class SocketPoller:
+    """Accepts the connections of `listener`, and moves each between the two paths.
+
+    Either the event loop watches the epoll instance, or a poll is scheduled, or one is running.
+    Work that no event will report therefore needs `schedule_poll`.
+    """
+
+    def __init__(
+        self, server: "HttpServer", listener: socket.socket, tls_context: ssl.SSLContext | None
+    ) -> None:
+        self.states = allocate_poll_state()
+        self.state = self.states[0]
+        self._server = server
+        self._loop = server.loop
+        self._listener = listener
+        self._tls_context = tls_context
+        self._epoll = select.epoll()
+        self._workspace = thread_memory.workspace
+        self._fast_path = FastPath(server, self)
+        self._channels: dict[int, SocketChannel] = {}
+        self._ready_channels: OrderedDict[SocketChannel, None] = OrderedDict()
+        self._unknown_heads: set[int] = set()  # descriptors whose input may yield a template
+        self._is_watching = False
+        self._is_poll_due = False  # scheduled or running
+        self._is_closed = False
+        self._connections = self.state["connections"]
+        self._handoffs = self.state["handoffs"]
+        self._received = self.state["received"].data
+        self.state["epoll"], self.state["listener"] = self._epoll.fileno(), listener.fileno()
+        self.state["max_connections"] = server.limits.max_connections
+        self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
+        self.state["burst_ns"] = server.limits.burst_seconds * 1e9
+        self.state["has_tls"] = tls_context is not None
+
+    def start_accepting(self) -> None:
+        self._listener.setblocking(False)
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # inherited
+        self._listener.listen(_LISTEN_BACKLOG)
+        self._epoll.register(self._listener, select.EPOLLIN | select.EPOLLET)
+        self.schedule_poll()
+
+    def stop_accepting(self) -> None:
+        """Accept the queued connections, which closing would reset, and close the listener."""
+        self.state["is_listener_ready"] = True
+        for _ in range(_LISTEN_BACKLOG):
+            self._poll_sockets()
+            if not self.state["is_listener_ready"]:
+                break
+        self._epoll.unregister(self._listener)
+        self.state["listener"], self.state["is_listener_ready"] = -1, False
+        self._listener.close()
+        self.schedule_poll()
+
+    def close_connections(self) -> None:
+        """End every connection and stop polling. Later responses are dropped."""
+        self._fast_path.is_closed = self._is_closed = True
+        for channel in list(self._channels.values()):
+            channel.reset()
+        for descriptor in np.flatnonzero(self._get_connections()["state"] != CLOSED).tolist():
+            socket_kernels.close_connection(self.states, descriptor)
+        self._set_watching(False)
+        self._epoll.close()
+
+    def check_deadlines(self, idle_ticks: int) -> None:
+        """Apply the timeouts of `HttpConnection.check_deadline` to the kernels' connections."""
+        tick = self.state["tick"] = self._server.tick
+        rows = self._get_connections()
+        is_waiting = (rows["state"] == RECEIVING) & ~rows["is_queued"]
+        has_input = rows["input_size"] > 0
+        first_ticks = min(idle_ticks, self._server.limits.read_ticks)
+        idle_until = rows["idle_tick"] + np.where(rows["has_responded"], idle_ticks, first_ticks)
+        for descriptor in np.flatnonzero(is_waiting & ~has_input & (tick > idle_until)).tolist():
+            socket_kernels.close_connection(self.states, descriptor)
+        # The general path judges the pace of a body that takes more than a tick.
+        is_slow = (rows["state"] == RECEIVING) & has_input & (tick > rows["request_tick"] + 1)
+        for descriptor in np.flatnonzero(is_slow).tolist():
+            self.open_channel(descriptor)
+
+    def open_channel(self, descriptor: int) -> SocketChannel:
+        """Move a connection from the kernels to the general path."""
+        is_registered, has_hangup, has_responded, idle_tick, request_tick = (
+            socket_kernels.acquire_connection(self.states, descriptor)
+        )
+        channel = self._channels[descriptor] = (
+            SocketChannel(self, descriptor, request_tick > 0, has_hangup)
+            if self._tls_context is None
+            else TlsChannel(self, descriptor, self._tls_context)
+        )
+        channel.connection = HttpConnection(
+            self._server, channel, idle_tick, request_tick, has_responded
+        )
+        if is_registered:
+            self.schedule_read(channel)
+        else:
+            channel.reset()
+        return channel
+
+    def take_input(self, descriptor: int) -> tuple[bytes, bool]:
+        """Return what the kernels received and declined, and whether the socket may have more."""
+        data = bytes(self._received[: socket_kernels.take_input(self.states, descriptor)])
+        if descriptor in self._unknown_heads:
+            self._unknown_heads.remove(descriptor)
+            self._fast_path.add_template(data)
+        return data, bool(self._connections[descriptor]["is_readable"])
+
+    def release_channel(self, channel: SocketChannel, is_readable: bool) -> None:
+        del self._channels[channel.descriptor]
+        del channel.connection  # a reference cycle
+        socket_kernels.release_connection(self.states, channel.descriptor, is_readable)
+        if is_readable:
+            self.schedule_poll()
+
+    def close_channel(self, channel: SocketChannel) -> None:
+        del self._channels[channel.descriptor]
+        self._unknown_heads.discard(channel.descriptor)
+        socket_kernels.close_connection(self.states, channel.descriptor)
+        self._loop.call_soon(_report_loss, channel)
+
+    def watch_output(self, descriptor: int, is_watched: bool) -> None:
+        self._epoll.modify(descriptor, socket_kernels.READ_EVENTS | select.EPOLLOUT * is_watched)
+
+    def schedule_read(self, channel: SocketChannel) -> None:
+        self._ready_channels[channel] = None
+        self.schedule_poll()
+
+    def schedule_poll(self) -> None:
+        if not self._is_poll_due:
+            self._is_poll_due = True
+            self._loop.call_soon(self._run_poll)
+
+    def _get_connections(self) -> np.ndarray:
+        return self._connections[: self.state["descriptor_end"]]  # type: ignore[no-any-return]
+
+    def _set_watching(self, is_watching: bool) -> None:
+        if is_watching and not self._is_watching:
+            self._loop.add_reader(self._epoll.fileno(), self._handle_readiness)
+        elif self._is_watching and not is_watching:
+            self._loop.remove_reader(self._epoll.fileno())
+        self._is_watching = is_watching
+
+    def _handle_readiness(self) -> None:
+        if not self._is_poll_due:
+            self._is_poll_due = True
+            self._run_poll()
+
+    def _defer_poll(self, iteration_count: int) -> None:
+        if iteration_count:
+            self._loop.call_soon(self._defer_poll, iteration_count - 1)
+        else:
+            self._run_poll()
+
+    def _run_poll(self) -> None:
+        if self._is_closed:
+            return
+        has_backlog, is_paced = True, False
+        try:
+            has_backlog, is_paced = self._poll_sockets()
+        finally:
+            self._set_watching(not is_paced)
+            if has_backlog or self._ready_channels or self.state["queue_length"]:
+                self._defer_poll(_ITERATIONS_BETWEEN_POLLS if has_backlog else 1)
+            elif is_paced:
+                self._loop.call_later(_POLL_INTERVAL_SECONDS, self._run_poll)
+            else:
+                self._is_poll_due = False
+
+    def _poll_sockets(self) -> tuple[bool, bool]:
+        """Return whether the kernels have work left, and whether to wait before the next poll."""
+        server = self._server
+        group_count, handoff_count, accepted_count, submitted_count, errno, has_backlog = (
+            socket_kernels.poll_sockets(
+                self.states, self._workspace, time.time(), server.get_kernel_budget()
+            )
+        )
+        if accepted_count:
+            server.metrics.count_connections(accepted_count)
+        if errno:
+            logger.warning("accepting a connection failed: %s", os.strerror(errno))
+            self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
+        if handoff_count:
+            self._dispatch_events(self._handoffs[:handoff_count].tolist())
+        if group_count:
+            self._fast_path.submit_groups(group_count)
+        if self._ready_channels:
+            self._read_channels()
+        return has_backlog, group_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
+
+    def _dispatch_events(self, events: list[list[int]]) -> None:
+        for descriptor, mask in events:
+            if channel := self._channels.get(descriptor):
+                channel.handle_events(mask)
+            elif self._connections[descriptor]["state"] == GENERAL:
+                if mask & HAS_UNKNOWN_HEAD:
+                    self._unknown_heads.add(descriptor)
+                channel = self.open_channel(descriptor)
+                if mask & IS_PAST_LIMIT:
+                    channel.connection.refuse_connection()
+
+    def _read_channels(self) -> None:
+        """Give each ready channel at most one read, in order, until the time is used."""
+        deadline = time.perf_counter() + _MAX_READ_SECONDS
+        for _ in range(len(self._ready_channels)):
+            self._ready_channels.popitem(last=False)[0].read_input()
+            if time.perf_counter() > deadline:
+                return
+
+    def _resume_accepting(self) -> None:
+        self.state["is_listener_ready"] = self.state["listener"] >= 0
+        self.schedule_poll()
+
+
+def _report_loss(channel: SocketChannel) -> None:
+    channel.connection.handle_loss()
+    del channel.connection  # a reference cycle
