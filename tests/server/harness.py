@@ -67,6 +67,7 @@ class ScriptedServices:
         self.submissions = []
         self.held_futures = None  # a list: submissions wait there instead of succeeding
         self.submit_error = None
+        self.score_policy = ScorePolicy()
         self.accepted_count = 0  # submissions that succeed before `submit_error` applies
         self.result = b"{}"
         self.export_chunks = []  # an exception among them is raised
@@ -75,6 +76,7 @@ class ScriptedServices:
         self.open_export_count = 0
 
     def submit(self, run_id, records):
+        self.score_policy.check_records(records)
         self.submissions.append((run_id, records))
         future = asyncio.get_running_loop().create_future()
         if self.submit_error is not None and len(self.submissions) > self.accepted_count:
@@ -94,7 +96,7 @@ class ScriptedServices:
         return self.result
 
     async def get_score_policy(self, run_id):
-        return ScorePolicy()
+        return self.score_policy
 
     async def select_export(self, run_id, late):
         return []
@@ -164,6 +166,7 @@ class ServerThread:
     def __init__(self, secret, tls_context, limits, counters):
         self.services = ScriptedServices()
         self.loop_errors = []
+        self.converted_count = 0  # requests that took the fast path
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port = self._listener.getsockname()[1]
         self.url = f"{'https' if tls_context else 'http'}://127.0.0.1:{self.port}"
@@ -181,10 +184,33 @@ class ServerThread:
         )
         metrics = Metrics([route.name for route in ROUTES], *counters)
         application = Application(settings, self.services, self.services, metrics)
+        self._count_converted_requests(application)
         self.http = HttpServer(application, limits, metrics, self._listener, tls_context)
         self._stop = asyncio.Event()
         self._started.set()
         await self.http.serve_requests(self._stop, TIMEOUT_SECONDS)
+
+    def _count_converted_requests(self, application):
+        submit_converted = application.submit_converted
+
+        def count_and_submit(request, records, request_count, *arguments):
+            self.converted_count += request_count
+            return submit_converted(request, records, request_count, *arguments)
+
+        application.submit_converted = count_and_submit
+
+    @contextmanager
+    def block_loop(self):
+        """What clients send within the block is seen by one poll."""
+        is_blocked, may_continue = threading.Event(), threading.Event()
+        self.http.loop.call_soon_threadsafe(
+            lambda: is_blocked.set() or may_continue.wait(TIMEOUT_SECONDS)
+        )
+        assert is_blocked.wait(TIMEOUT_SECONDS)
+        try:
+            yield
+        finally:
+            may_continue.set()
 
     def connect(self):
         self._clients.append(RawClient(self.port))

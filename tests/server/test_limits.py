@@ -79,8 +79,9 @@ def test_submission_holds_budget_until_it_is_durable_even_if_its_client_left():
     body_size = len(json.dumps(make_record()))
     with run_server(max_buffered_bytes=2 * body_size) as server:
         server.services.held_futures = []
-        for _ in range(2):
-            server.connect().send(SUBMISSION)
+        server.connect().send(SUBMISSION)
+        wait_until(lambda: len(server.services.held_futures) == 1)
+        server.connect().send(SUBMISSION)
         wait_until(lambda: len(server.services.held_futures) == 2)
         server.close_clients()
         assert get_status(server, SUBMISSION) == 429

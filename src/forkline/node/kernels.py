@@ -9,6 +9,7 @@ from numba.core import event
 from forkline.node.directory_lock import DirectoryLockedError, lock_directory
 from forkline.records import warmup as record_warmup
 from forkline.reduce import warmup as reduce_warmup
+from forkline.server.compiled import warmup as server_warmup
 
 # After this long the holder of the lock is presumed paused, and this process compiles too.
 COMPILE_LOCK_TIMEOUT_SECONDS = 120.0
@@ -51,3 +52,4 @@ def load_kernels() -> None:
 def _run_samples() -> None:
     record_warmup.load_kernels()
     reduce_warmup.load_kernels()
+    server_warmup.load_kernels()

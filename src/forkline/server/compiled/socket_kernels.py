@@ -28,6 +28,7 @@ from forkline.records.intrinsics import (
     encode_hex_key,
     load_uint32,
     store_uint32,
+    to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import RECORD_ID_SIZE, STORED_SIZE_OFFSET
@@ -314,7 +315,7 @@ def _serve_request(
         return DEFERRED, 0
     if is_chunked:
         body = state.body[: read_chunks(body, state.body)]
-    record_count = convert_body(state, workspace, body)
+    record_count = convert_body(state, workspace, cast_to_array(body))
     spent_ns = read_clock_ns(state.scratch) - now_ns
     run.round, run.spent_ns = state.round, spent_ns + run.spent_ns * (run.round == state.round)
     if record_count == 0:
@@ -327,6 +328,9 @@ def _serve_request(
 def _serve_connection(state: PollState, workspace: Workspace, descriptor: int, now_ns: int) -> None:
     connection = state.connections[descriptor]
     size = 0
+    if connection.state == RECEIVING and state.buffered_bytes > state.max_buffered_bytes:
+        _hand_over(state, descriptor, 0)
+        return
     if connection.state == RECEIVING:
         size = receive_bytes(descriptor, state.received[:MAX_REQUEST_SIZE])
         connection.is_readable = size == MAX_REQUEST_SIZE or (connection.has_hangup and size > 0)
@@ -402,7 +406,7 @@ def _write_tickets(state: PollState) -> None:
         records_end += record_count
     for index in range(state.request_count):
         request = state.requests[index]
-        group, offset = state.groups[request[GROUP]], np.int64(request[STORED_OFFSET])
+        group, offset = state.groups[request[GROUP]], to_int(request[STORED_OFFSET])
         store_uint32(state.tickets, group[TICKETS_END], request[DESCRIPTOR])
         group[TICKETS_END] += TICKET_HEADER_SIZE
         for _ in range(group[RECORDS_EACH]):
@@ -473,7 +477,7 @@ def send_responses(
         state.submitted_count -= 1
         # Closing with unread input would reset the connection.
         size = _WOULD_BLOCK
-        if is_copied and not (is_last and connection.is_readable):
+        if is_copied and not (is_last and receive_bytes(descriptor, state.scratch) > 0):
             size = send_bytes(descriptor, message, is_last)
         if size == _WOULD_BLOCK or 0 <= size < len(message):
             return offset, max(size, 0), state.queue_length > 0
