@@ -1,5 +1,7 @@
 """Measurements behind journal/http-layer.md. Needs wrk, uvicorn, granian, psutil and trustme.
 
+It runs at commit 953eb59.
+
 Usage: python -m experiments.http_layers.compare cpu|accept|stall SERVER_CPU CLIENT_CPUS [SERVER...]
 
 cpu: CPU time of the server's processes for one 13.5 KB POST, under wrk with 64 connections.

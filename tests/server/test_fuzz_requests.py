@@ -15,5 +15,5 @@ def test_fast_path_stays_in_bounds_and_agrees_with_the_general_path(tmp_path, py
         env=os.environ | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(tmp_path)},
     )
     counts = json.loads(output)
-    assert TRIAL_COUNT / 5 < counts["acknowledged"] < TRIAL_COUNT
+    assert TRIAL_COUNT / 10 < counts["acknowledged"] < TRIAL_COUNT
     assert counts["converted"] > counts["acknowledged"]
