@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/2": "9fda6eb1e7ab106a72c9538a85fa6726755e745c181b8c61a2cce852fa4366e0"
+    "forkline/2": "22fa0d0e13599c93dee7a5dce5a2978eb98398d171817100229872370c64ca0e"
 }
 
 

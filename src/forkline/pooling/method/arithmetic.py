@@ -82,3 +82,9 @@ def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> 
     """Return the `probability` quantile of a chi-squared variable divided by its mean."""
     shape = degrees_of_freedom / 2
     return round_quantile(float(special.gammaincinv(shape, probability)) / shape)
+
+
+def compute_smoothstep(position: float) -> float:
+    """Return a value that rises from 0 at `position` 0 to 1 at 1, with no slope at either end."""
+    position = min(1.0, max(0.0, position))
+    return position * position * (3 - 2 * position)

@@ -2,26 +2,36 @@
 
 import numpy as np
 
-from forkline.pooling.queries import Integers
+from forkline.pooling.method.arithmetic import compute_smoothstep, sum_by_group, sum_ordered
+from forkline.pooling.queries import Floats, Integers
 
 # A named fork of several workers is a stray only beside a subtree this many times as large.
 _MIN_TRUNK_TO_FORK_RATIO = 30
+# A worker with this many samples can show an effect.
+_REPLICATE_SAMPLE_COUNT = 30
 
 
 def find_branch_nodes(
-    nodes: Integers, parents: Integers, branch_depth: int | None = None
+    nodes: Integers,
+    parents: Integers,
+    branch_depth: int | None = None,
+    sample_counts: Floats | None = None,
 ) -> Integers:
     """Return the tree node that roots the branch of each of `nodes`, one for each worker.
 
     With `branch_depth`, workers are in one branch if their paths agree up to that index, and at
     depth 0 the workers without a lineage are one branch, node 0. Otherwise the trunk runs from the
     root to the first fork, and a branch is a subtree that leaves it or a worker on it.
+    `sample_counts` has an element for each of `nodes`; with it, a few samples are strays too.
     """
     is_trunk = np.zeros(len(parents), dtype=np.bool_)
     is_trunk[0] = True
     if branch_depth is None:
-        trunk_end, subtree_sizes = 0, _count_subtree_sizes(nodes, parents)
-        while (child := _find_trunk_child(trunk_end, parents, subtree_sizes)) is not None:
+        subtree_sizes = _sum_subtrees(nodes, parents, np.ones(len(nodes)))
+        trunk_end, subtree_samples = 0, None
+        if sample_counts is not None:
+            subtree_samples = _sum_subtrees(nodes, parents, np.rint(sample_counts))
+        while child := _find_trunk_child(trunk_end, parents, subtree_sizes, subtree_samples):
             is_trunk[child] = True
             trunk_end = child
     for _ in range(branch_depth or 0):
@@ -43,25 +53,45 @@ def is_stray_count(count: float, other_count: float) -> bool:
     return 2 * (count + 1) * (count + 1) <= other_count
 
 
-def _count_subtree_sizes(nodes: Integers, parents: Integers) -> Integers:
-    """Count `nodes` under every node, doubling the covered depth in each pass."""
+def compute_sample_relevance(worker_counts: Floats, sample_counts: Floats) -> float:
+    """Rate the groups beside the largest, from 0 for a single sample to 1 for replicates.
+
+    The mean of a few scores is mostly noise. Taking it as a second draw of the largest group's
+    effect, at 1 degree of freedom, would turn any interval into the whole range of the scores.
+    Several workers measure a spread better than one, so their samples count once for each.
+    """
+    largest, total_count = np.argmax(sample_counts), sum_ordered(sample_counts)
+    minor_count = total_count - float(sample_counts[largest])
+    minor_count *= sum_ordered(worker_counts) - float(worker_counts[largest])
+    limit = min(_REPLICATE_SAMPLE_COUNT, total_count / _MIN_TRUNK_TO_FORK_RATIO)
+    return compute_smoothstep(minor_count / limit)
+
+
+def _sum_subtrees(nodes: Integers, parents: Integers, values: Floats) -> Floats:
+    """Sum the `values` of `nodes` under every node, doubling the covered depth in each pass."""
     node_count = len(parents)
     # Index `node_count` is a sink above the root.
-    sizes = np.bincount(nodes, minlength=node_count + 1)
+    sizes = sum_by_group(nodes, values, node_count + 1)
     ancestors = np.append(np.where(parents < 0, node_count, parents), node_count)
     while ancestors.min() < node_count:
-        sizes = sizes + np.bincount(ancestors, sizes, node_count + 1).astype(np.int64)
+        sizes = sizes + sum_by_group(ancestors, sizes, node_count + 1)
         sizes[node_count] = 0
         ancestors = ancestors[ancestors]
     return sizes[:node_count]
 
 
-def _find_trunk_child(node: int, parents: Integers, subtree_sizes: Integers) -> int | None:
+def _find_trunk_child(
+    node: int, parents: Integers, subtree_sizes: Floats, subtree_samples: Floats | None
+) -> int | None:
     """Return the child of `node` beside which there are only strays."""
     children = np.flatnonzero(parents == node)
     children = children[subtree_sizes[children] > 0]
     if len(children) < 2:
         return int(children[0]) if len(children) else None
+    if subtree_samples is not None:
+        samples = subtree_samples[children]
+        if compute_sample_relevance(subtree_sizes[children], samples) < 1:
+            return int(children[np.argmax(samples)])
     largest = int(np.argmax(subtree_sizes[children]))
     trunk_size = int(subtree_sizes[children[largest]])
     side_sizes = np.delete(subtree_sizes[children], largest)

@@ -6,7 +6,13 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_fixed_point_scale, compute_mean, sum_ordered
+from forkline.pooling.method.arithmetic import (
+    compute_fixed_point_scale,
+    compute_mean,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.method.branches import compute_sample_relevance
 from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.discount import compute_discounts
 from forkline.pooling.method.effects import (
@@ -23,6 +29,7 @@ from forkline.pooling.method.score_model import (
     count_degrees_of_freedom,
     estimate_score_variances,
     estimate_variance_slope,
+    find_derived_precisions,
     select_score_model,
 )
 from forkline.pooling.method.undeclared import Agreement, measure_agreement
@@ -50,6 +57,7 @@ class Fit:
     agreement: Agreement
     score_variance: float  # of one score, averaged with the weights
     degrees_of_freedom: float  # of `agreement.total_variance`
+    relevance: float  # of the effects; below 1 if one branch has all but a few samples
     branch_effect: Effect | None
     sample_effect: Effect | None
     kind_effects: dict[str, Effect]
@@ -71,15 +79,18 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     variances = score_variances.used / units.sample_counts
     weights, suspected_bias = choose_weights(units, variances, discounts)
 
-    unit_nodes = assign_branch_nodes(columns, units, options.branch_depth)
+    unit_nodes = assign_branch_nodes(columns, units, loads, options.branch_depth)
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
+    relevance = compute_sample_relevance(
+        np.bincount(branches).astype(np.float64), sum_by_group(branches, units.sample_counts)
+    )
     design = Design(units.estimates, variances, discounts, branches, views)
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
     kinds = [kind for kind in GROUPING_KINDS if KIND_MASKS[kind] != moments.view.mask]
     tasks: list[Rounds[Any]] = [
-        _count_distinct_evidence(columns, score_variances, masks[0]),
+        _count_distinct_evidence(columns, score_variances, scale.width, masks[0]),
         measure_sample_effect(design, leveled),
         *(measure_kind_effect(columns, kind, design, leveled) for kind in kinds),
     ]
@@ -91,8 +102,8 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
 
     agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
-    # Bounded scores that are all equal have no variance for their spread to fall short of.
-    if score_variances.has_spread or not scale.bounds:
+    # Scores that are all equal have no measured variance for their spread to fall short of.
+    if score_variances.has_spread or not (scale.bounds or score_variances.is_unknown):
         score_step = 1.0 if scale.model == "pass_fail" else 0.0
         agreement = yield from measure_agreement(columns, units, design, moments, score_step)
     score_variance = compute_mean(weights, score_variances.used)
@@ -111,6 +122,7 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         agreement=agreement,
         score_variance=score_variance,
         degrees_of_freedom=degrees_of_freedom,
+        relevance=relevance if branch_effect else 1.0,
         branch_effect=branch_effect,
         sample_effect=sample_effect,
         kind_effects={kind: item for kind, item in zip(kinds, kind_effects, strict=True) if item},
@@ -121,16 +133,19 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
 
 
 def _count_distinct_evidence(
-    columns: RecordColumns, score_variances: ScoreVariances, sample_mask: int
+    columns: RecordColumns, score_variances: ScoreVariances, scale_width: float, sample_mask: int
 ) -> Rounds[DistinctEvidence]:
     """Give each ID the largest precision per ID of its holders, rounded down.
 
-    Where the pooled variance gives a larger precision than a placeholder, it replaces that. It is
-    the variance of a sample, so the IDs of other kinds then have no share in it.
+    If most precisions are those that Forkline derives for equal scores, the pooled variance
+    replaces them where it gives a larger one. It is the variance of a sample, so the IDs of other
+    kinds then have no share in it.
     """
-    pooled = columns.sample_counts / score_variances.pooled * score_variances.is_placeholder
-    precisions = np.maximum(columns.precisions, pooled)
-    mask = sample_mask if score_variances.is_placeholder.any() else ALL_KINDS_MASK
+    precisions, mask = columns.precisions, ALL_KINDS_MASK
+    is_derived = find_derived_precisions(columns, scale_width) & score_variances.is_placeholder
+    if 2 * np.count_nonzero(is_derived) > len(precisions):
+        pooled = columns.sample_counts / score_variances.pooled * is_derived
+        precisions, mask = np.maximum(precisions, pooled), sample_mask
     view = build_view(columns, mask, np.arange(len(precisions)))
     # The sum over distinct IDs is at most the sum of all precisions, if the sizes are exact.
     scale = compute_fixed_point_scale(

@@ -5,7 +5,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.method.arithmetic import (
+    compute_critical_value,
+    compute_inflation,
+    sum_ordered,
+)
 from forkline.pooling.method.bounded_interval import compute_bounded_interval
 from forkline.pooling.method.fit import Fit
 from forkline.results import Interval
@@ -62,9 +66,11 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
         below = max(below, leveled.below - shift, _SHIFT_FACTOR * shift)
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
     lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
-    return Margins(
-        max(inner.below, min(below, mean - lowest)), max(inner.above, min(above, highest - mean))
-    )
+    below, above = min(below, mean - lowest), min(above, highest - mean)
+    if fit.relevance < 1:
+        below = inner.below + fit.relevance * fit.relevance * (below - inner.below)
+        above = inner.above + fit.relevance * fit.relevance * (above - inner.above)
+    return Margins(max(inner.below, below), max(inner.above, above))
 
 
 def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
@@ -109,9 +115,12 @@ def _compute_margins(
         return Margins(below + shortfall * share, above + shortfall * (1 - share))
     margin = max(floor, value * math.sqrt(variance))
     # As in Wilson's interval, a bound uses the variance that scores would have there:
-    # distance^2 = margin^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
-    offset = min(margin * abs(fit.variance_slope), value) / 2
-    extension = margin * (offset + math.sqrt(1 + offset * offset) - 1)
+    # distance^2 = reach^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
+    # Effects are skewed as the scores are. Their allowance for few branches is left out.
+    inflation = compute_inflation(fit.branch_effect.degrees_of_freedom) if fit.branch_effect else 1
+    reach = math.sqrt(margin * margin + effect_term / inflation) if effect_term else margin
+    offset = min(reach * abs(fit.variance_slope), value) / 2
+    extension = reach * (offset + math.sqrt(1 + offset * offset) - 1)
     if effect_term:
         margin = math.sqrt(margin * margin + effect_term)
     # One very imprecise worker can suggest any bias, so it adds at most one margin.

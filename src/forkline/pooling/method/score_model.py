@@ -86,7 +86,9 @@ def estimate_score_variances(
     """Return the variances under `scale`. `sample_weights` are the discounted sample counts."""
     estimates, counts = units.estimates, units.sample_counts
     reported = units.variances * counts
-    is_placeholder = _find_placeholders(columns, scale)
+    is_placeholder = find_derived_precisions(columns, scale.width)
+    if scale.bounds:
+        is_placeholder |= np.isin(columns.estimates, scale.bounds)
     lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
     observed = reported
@@ -115,21 +117,15 @@ def estimate_score_variances(
     return ScoreVariances(used, observed, pooled, is_placeholder, has_spread)
 
 
-def _find_placeholders(columns: RecordColumns, scale: NamedModel) -> NDArray[np.bool_]:
-    """Return which records hold only equal scores, whose precision is therefore invented.
-
-    Those are the records at a bound, and those with the precision that
-    `records.scores.compute_precision` gives to equal scores.
-    """
+def find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:
+    """Return which precisions are those of `records.scores.compute_precision` for equal scores."""
     counts = columns.sample_counts.astype(np.float64)
     rates = 0.5 / (counts + 1)
     squared_widths = counts / (columns.precisions * rates * (1 - rates))
-    is_placeholder = np.zeros(len(counts), np.bool_)
-    for width in (np.maximum(1.0, np.abs(columns.estimates)), scale.width):
-        is_placeholder |= np.abs(np.square(width) / squared_widths - 1) < 1e-9
-    if scale.bounds:
-        is_placeholder |= np.isin(columns.estimates, scale.bounds)
-    return is_placeholder
+    is_derived = np.zeros(len(counts), np.bool_)
+    for width in (np.maximum(1.0, np.abs(columns.estimates)), scale_width):
+        is_derived |= np.abs(np.square(width) / squared_widths - 1) < 1e-9
+    return is_derived
 
 
 def count_degrees_of_freedom(

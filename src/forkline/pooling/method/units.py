@@ -13,6 +13,10 @@ from forkline.pooling.method.covariance import Product, build_view, evaluate_pro
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.records.layout import ALL_KINDS_MASK
 
+# More shards than this measure their own spread with a critical value under 1.42 times the normal.
+_MAX_SHARD_COUNT = 4
+_MIN_REPLICATE_LOAD = 1.5  # another worker repeats half of the samples
+
 
 @dataclass(frozen=True)
 class Units:
@@ -37,16 +41,34 @@ def build_units(columns: RecordColumns) -> Rounds[Units]:
     return _merge_clones(workers, _prefer_attached_clones(columns, workers, originals))
 
 
-def assign_branch_nodes(columns: RecordColumns, units: Units, branch_depth: int | None) -> Integers:
-    """Return the tree node that roots the branch of each unit."""
+def assign_branch_nodes(
+    columns: RecordColumns, units: Units, loads: Floats, branch_depth: int | None
+) -> Integers:
+    """Return the tree node that roots the branch of each unit.
+
+    `loads` has the mean number of units that hold one of a unit's samples.
+    """
     nodes, parents = columns.node_indexes, columns.node_parents
+    if branch_depth is None and _are_shards(columns, units, loads):
+        return np.zeros(len(loads), np.int64)
     if 2 * np.count_nonzero(units.worker_counts > 1) > len(units.rows):
-        record_branches = find_branch_nodes(nodes, parents, branch_depth)
+        sample_counts = columns.sample_counts.astype(np.float64)
+        record_branches = find_branch_nodes(nodes, parents, branch_depth, sample_counts)
         is_elsewhere = record_branches != record_branches[units.rows][units.record_units]
         # Most outcomes recur exactly in other branches, so forks have no effect to group them by.
         if 2 * np.count_nonzero(np.bincount(units.record_units, is_elsewhere)) > len(units.rows):
             return nodes[units.rows]
-    return find_branch_nodes(nodes[units.rows], parents, branch_depth)
+    return find_branch_nodes(nodes[units.rows], parents, branch_depth, units.sample_counts)
+
+
+def _are_shards(columns: RecordColumns, units: Units, loads: Floats) -> bool:
+    """Return whether the units are a few parts of one evaluation, and not its replicates."""
+    counts = units.sample_counts
+    return bool(
+        not columns.node_parents[columns.node_indexes].any()
+        and 1 < len(counts) <= _MAX_SHARD_COUNT
+        and loads[counts == counts.max()].max() < _MIN_REPLICATE_LOAD
+    )
 
 
 def rank_worker_ids(columns: RecordColumns, rows: Integers) -> Integers:

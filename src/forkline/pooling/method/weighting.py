@@ -48,13 +48,15 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
         return by_count, 0.0
     # Hausman's test, with each unit as an independent `discounts` fraction of a worker.
     contrast = by_count - by_precision
-    bias = sum_ordered(contrast * (units.estimates - compute_mean(by_precision, units.estimates)))
+    residuals = units.estimates - compute_mean(by_precision, units.estimates)
+    bias = sum_ordered(contrast * residuals)
     bias_variance = sum_ordered(np.square(contrast) * totals / (counts * discounts))
-    z_score = max(
-        abs(bias) / math.sqrt(bias_variance) if bias_variance else 0.0,
-        _measure_rank_correlation(units.estimates, score_variances),
-    )
-    if z_score > _MAX_Z_SCORE:
+    bias_z_score = bias / math.sqrt(bias_variance) if bias_variance else 0.0
+    z_score = max(abs(bias_z_score), _measure_rank_correlation(units.estimates, score_variances))
+    # A long upper tail biases weights by sample variance downward, and skews t statistics downward.
+    tail_z_score = -_measure_skewness(residuals * np.sqrt(counts / totals), discounts)
+    joint_z_score = abs(bias_z_score + tail_z_score) / math.sqrt(2)
+    if max(z_score, abs(tail_z_score), joint_z_score) > _MAX_Z_SCORE:
         return by_count, 0.0
     return by_precision, bias * (1 - 1 / (z_score * z_score)) if z_score > 1 else 0.0
 
@@ -76,6 +78,20 @@ def _measure_rank_correlation(first: Floats, second: Floats) -> float:
     if not squares:
         return 0.0
     return abs(sum_ordered(first * second)) * math.sqrt((len(first) - 1) / squares)
+
+
+def _measure_skewness(statistics: Floats, discounts: Floats) -> float:
+    """Return the skewness of the units' t statistics, in standard errors.
+
+    A long tail skews them however much the units' true variances differ.
+    """
+    statistics = statistics - compute_mean(discounts, statistics)
+    variance = compute_mean(discounts, np.square(statistics))
+    if not variance:
+        return 0.0
+    statistics /= math.sqrt(variance)
+    skewness = compute_mean(discounts, np.square(statistics) * statistics)
+    return skewness * math.sqrt(sum_ordered(discounts) / 6)
 
 
 def _center_ranks(values: Floats) -> Floats:
