@@ -1,0 +1,48 @@
+# Comparing two runs in the cluster
+
+## The problem
+
+`forkline compare` downloaded both runs and pooled them three times: 108 s and 7.3 GB for two runs of
+400,000 workers. The goal was under 2 s at 40,000, with a client whose memory does not grow.
+
+## Design
+
+A pair must meet in one reducer, and the two runs may share no node.
+
+| Option | Outcome |
+|---|---|
+| Send each test's mean up the tree | 800,000 IDs for a run of 40,000; IDs must stay in their partition |
+| Send the second run's index | It would reuse a warm index, but its hash table is seeded for one process, and an archived baseline has no index. Not built |
+| **Copy the second run as it is stored** | 52 MB of log in 0.2 to 0.3 s, or a 15 MB archive. The same reader serves rosters |
+
+The copy goes through the other group's reducers, not its replicas, which acknowledge writes. It is
+written to an unnamed file, so the code that reads and verifies local files reads it unchanged.
+
+Scored runs keep separate indexes, built in two threads. Means also need the union of the runs. Rather
+than build a third index, both go into one, and the three record sets are subsets of it. The first
+record of the first run selects the way; a run that turns out to be mixed is indexed again.
+
+The tree encodes any dataclass of arrays, and a query merges its own answers, so the per-test method
+needed no change in `reduce/`.
+
+## Speed
+
+Pass/fail runs of 40,000 workers with 200 tagged tests. The 32-core virtual machine had a load average
+of 10 to 50 throughout, and equal work differed by a factor of 2 in CPU time.
+
+| Change | Alone |
+|---|---|
+| Intern each key once for the evidence and score indexes | Evidence index 0.25 to 0.10 s a run |
+| Compare a test's tags with its known bytes before parsing and hashing them | Score kernel 0.45 to 0.30 s |
+| Keep an archived run's index for 60 s | A second comparison takes 0.7 to 1.0 s |
+| Decode ahead in a second thread | Slower in most of 18 trials, with more CPU time. Removed |
+| Three partitions instead of one | 3.3-4.1 to 2.8-3.0 s, for twice the CPU time. Not adopted |
+| Chunks of 8 MiB instead of 1 MiB | No difference above the noise |
+
+Wrong guess: that two indexing threads wait for the GIL. Their wall time equalled their CPU time.
+
+The goal is met for indexed runs, and missed for cold scored ones (`docs/reduce.md`). In a lone reducer
+a cold comparison took 1.5 s when its memory had just been in use, and 2.0 to 2.4 s otherwise, with
+1.4 s of system time for 70,000 to 90,000 page faults. In a cluster it took 3 to 4 s; the rest of that
+difference was not traced. Untried: size the index's arrays from the archive's record count, and store
+each test's mean with a sealed run, so that the default comparison needs no index.
