@@ -46,6 +46,7 @@ def main() -> None:
     add = parser.add_argument_group("large run").add_argument
     add("--large-workers", type=int, default=1_000_000, help=" ")
     add("--large-rate", type=float, default=20_000, help="--seconds counts from its last record")
+    add("--large-read-interval", type=float, default=0, help="seconds between reads; 0: none")
     parser.set_defaults(rate=5000, workers=4000)
     options = parser.parse_args()
     prepare_process(options)
@@ -56,7 +57,7 @@ def main() -> None:
             build_stream(options, "large", options.large_rate),
             worker_count=options.large_workers,
             batch_size=options.batch_size,
-            read_interval_seconds=0,
+            read_interval_seconds=options.large_read_interval,
             max_run_count=1,
         )
         send_seconds = options.large_workers / (1 - plan.duplicate_fraction) / options.large_rate
@@ -69,6 +70,9 @@ def main() -> None:
 
     figures = summarize_measurement(measurement, options.warmup_seconds)
     figures |= summarize_large_seal(measurement, options.warmup_seconds)
+    if options.large_read_interval:
+        large_reads = measurement.select_latencies("read", label="large")
+        figures |= summarize_latencies("large_read", large_reads)
     figures |= verify_sealed_runs(options, measurement.sealed_runs)
     publish_report(options, Report(figures, measurement))
 
