@@ -29,7 +29,11 @@ async def limit_duration(timeout_seconds: float, operation: str) -> AsyncIterato
 
 
 async def retry_while_unavailable(
-    attempt: Callable[[], Awaitable[T]], retry_seconds: float, *, timeout_seconds: float
+    attempt: Callable[[], Awaitable[T]],
+    retry_seconds: float,
+    *,
+    timeout_seconds: float,
+    final_errors: tuple[type[UnavailableError], ...] = (),
 ) -> T:
     """Repeat `attempt` for `retry_seconds`; a running attempt may last `timeout_seconds`."""
     loop = asyncio.get_running_loop()
@@ -39,8 +43,8 @@ async def retry_while_unavailable(
         while True:
             try:
                 return await attempt()
-            except UnavailableError:
-                if loop.time() + delay_seconds >= deadline:
+            except UnavailableError as error:
+                if isinstance(error, final_errors) or loop.time() + delay_seconds >= deadline:
                     raise
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, MAX_RETRY_DELAY_SECONDS)

@@ -17,6 +17,7 @@ from forkline.metadata.endpoints import MetadataAccessError
 from forkline.metadata.model import Generation, Node
 from forkline.metadata.registry import Registry
 from forkline.rpc.connection import WIRE_VERSION, derive_key
+from forkline.rpc.liveness import LivenessMonitor
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport
@@ -37,6 +38,10 @@ class NodeContext:
     transport: Transport
     rng: random.Random
     get_unix_time: Callable[[], float]
+
+    @functools.cached_property
+    def liveness(self) -> LivenessMonitor:
+        return LivenessMonitor(self.transport, self.settings.name)
 
     @property
     def peer_namespace(self) -> bytes:

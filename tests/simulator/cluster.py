@@ -16,10 +16,10 @@ from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node, NodeRestartError, decode_value
 from forkline.metadata.registry import NODES_PREFIX, Registry
 from forkline.reduce.client import ReducerClient
-from forkline.reduce.messages import Ping
 from forkline.replication.messages import GetStatus
 from forkline.replication.startup import SUPERSEDED_MARKER_PATH
 from forkline.rpc.connection import WIRE_VERSION
+from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
 from forkline.service.cluster import ClusterService

@@ -14,7 +14,7 @@ from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
-from forkline.rpc.transport import Endpoint, Handlers, R, Request
+from forkline.rpc.transport import Endpoint, Handlers, R, RefusedConnectionError, Request
 from tests.simulator.disk import resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 
@@ -191,7 +191,8 @@ class SimulatedTransport:
 
     def _fail(self, endpoint: Endpoint, future: asyncio.Future[Any], reason: str) -> None:
         self._servers.pop(endpoint, None)
-        resolve_future(future, UnavailableError(f"{endpoint.node}: {reason}"))
+        error_class = RefusedConnectionError if reason == "connection refused" else UnavailableError
+        resolve_future(future, error_class(f"{endpoint.node}: {reason}"))
 
 
 def _finish_call(call: _Call, is_error: bool, body: bytes) -> None:

@@ -16,6 +16,7 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.reduce import messages
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.replication.reducers import Progress, RecordCounts, Selection
+from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
 from forkline.storage.extents import EXTENT
@@ -82,7 +83,7 @@ class SimulatedReducer:
 
     def get_handlers(self) -> Handlers:
         return {
-            messages.Ping: self._storage.answer_ping,
+            Ping: self._storage.answer_ping,
             messages.CountSelection: self.count_selection,
             messages.CountProgress: self.count_progress,
             messages.ComputeDocument: self.compute_document,

@@ -8,7 +8,7 @@ import random
 from collections.abc import Awaitable, Callable, Iterator
 from unittest import mock
 
-from forkline.reduce import client, liveness, local_storage
+from forkline.reduce import client, local_storage
 from forkline.replication import (
     archiver,
     checkpoints,
@@ -20,6 +20,7 @@ from forkline.replication import (
     startup,
     witness_service,
 )
+from forkline.rpc import liveness
 from forkline.service import maintenance, replica_node, runs, submissions
 from forkline.storage import batch_store, log
 from tests.simulator import progress

@@ -16,7 +16,9 @@ def test_nearly_expired_submission_does_not_fail_a_fresh_one(shared_step):
         if shared_step == "routing":
             a.kill_ingress()
             a.start()
-        blockage = script.block(None, sources=[a], is_holding=True)
+        # A node whose pings are held too would refuse both submissions without waiting.
+        kind = "Append" if shared_step == "append" else None
+        blockage = script.block(kind, sources=[a], is_holding=True)
         # These time out after 2 s. Until then the next two wait, and so they form one group.
         for number in range(MAX_REQUESTS_IN_FLIGHT if shared_step == "append" else 1):
             script.client.submit(a, [create_record(RUN_ID, 10 + number)])

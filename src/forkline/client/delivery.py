@@ -20,6 +20,7 @@ MAX_RUN_PAUSE_SECONDS = 1.0
 # A node that answers probes is hedged after this long even if the budget is spent.
 HEDGE_DELAY_SECONDS = 1.0
 LONG_HEDGE_DELAY_SECONDS = 10.0
+QUORUM_PROBE_INTERVALS = 2  # the node's round trip to its peers follows the client's own
 NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
 LARGE_BODY_BYTES = 2**16
 MIN_REMAINING_SECONDS = 0.05  # of a call that leaves a queue
@@ -194,6 +195,8 @@ class _Delivery:
                 return None
             if elapsed_seconds >= failover_seconds:
                 self._nodes.watch_liveness(url, interval_seconds)
+                if self._request.is_long:  # a long reduce and a missing quorum look alike
+                    self._nodes.watch_quorum(url, QUORUM_PROBE_INTERVALS * interval_seconds)
 
     def _should_hedge(
         self, url: str, sent_at: float, failover_seconds: float, upload_seconds: float

@@ -38,6 +38,8 @@ class _NodeHealth:
     replied_at: float = -math.inf
     next_probe_at: float = -math.inf
     liveness_probe: asyncio.Task[None] | None = None
+    served_at: float = -math.inf  # like `replied_at`, without liveness probes
+    next_quorum_probe_at: float = -math.inf
 
 
 class NodeSelector:
@@ -87,7 +89,7 @@ class NodeSelector:
         """Note that the node at `url` answered a request that was sent at `sent_at`."""
         self.has_reached_node = True
         health = self._health[url]
-        health.replied_at = time.monotonic()
+        health.replied_at = health.served_at = time.monotonic()
         health.lost_races *= LOST_RACE_DECAY
         # A slow node's reply to an earlier request is no sign of recovery.
         if health.suspected_at is not None and sent_at >= health.suspected_at:
@@ -116,6 +118,13 @@ class NodeSelector:
         is_probing = health.liveness_probe is not None and not health.liveness_probe.done()
         if not is_probing and time.monotonic() - health.replied_at >= timeout_seconds:
             health.liveness_probe = self._tasks.start(self._probe_liveness(url, timeout_seconds))
+
+    def watch_quorum(self, url: str, timeout_seconds: float) -> None:
+        """Suspect a node unless it serves a request, or reaches its peers, in `timeout_seconds`."""
+        health, now = self._health[url], time.monotonic()
+        if now >= health.next_quorum_probe_at:
+            health.next_quorum_probe_at = now + timeout_seconds
+            self._tasks.start(self._probe_quorum(url, timeout_seconds))
 
     def add_run(self, run: RunInfo) -> None:
         """Prefer the nodes of `run`. A URL that the caller did not give is verified first."""
@@ -157,6 +166,12 @@ class NodeSelector:
         sent_at = time.monotonic()
         await self._probe(url, "/healthz", timeout_seconds)
         if self._health[url].replied_at < sent_at:
+            self.suspect(url)
+
+    async def _probe_quorum(self, url: str, timeout_seconds: float) -> None:
+        sent_at = time.monotonic()
+        is_ready = await self._probe(url, "/readyz", timeout_seconds)
+        if not is_ready and self._health[url].served_at < sent_at:
             self.suspect(url)
 
     async def _probe_recovery(self, url: str) -> None:

@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
 from forkline.metadata.model import Node, Stream
-from forkline.reduce.liveness import PING_INTERVAL_SECONDS, LivenessMonitor
 from forkline.reduce.placement import choose_slot, list_candidate_nodes
 from forkline.replication.messages import CountRecords
+from forkline.rpc.liveness import PING_INTERVAL_SECONDS
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, R, Request
 
 # A hedge indexes the whole stream again, so it starts only after a silence about that long.
@@ -28,7 +28,7 @@ class Dispatcher:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._monitor = LivenessMonitor(context.transport)
+        self._monitor = context.liveness
 
     async def call_reducer(
         self, stream: Stream, partition: int, request: Request, reply_type: type[R]

@@ -10,11 +10,6 @@ from forkline.results import SharedEvidence
 from forkline.rpc.transport import Request
 from forkline.schema import EvidenceKind, PoolingOptions
 
-
-class Ping(Request, frozen=True):
-    """Reply: None, once the process has reached the replica of its node."""
-
-
 # Requests to the reducer that becomes the root of the tree.
 
 

@@ -18,6 +18,7 @@ from forkline.reduce.root import Root
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tailer import POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.tree import TreeNode
+from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
 
 # The rest of a node's budget is for process images, ingest queues and the reduces in progress.
@@ -42,7 +43,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     tree = TreeNode(context.transport, cache, dispatcher)
     root = Root(reader, cache, tree, settings.reduce_fan_in)
     handlers: Handlers = {
-        messages.Ping: storage.answer_ping,
+        Ping: storage.answer_ping,
         messages.CountSelection: root.count_selection,
         messages.ComputeDocument: root.compute_document,
         messages.CompareSelections: root.compare_selections,
@@ -72,7 +73,7 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     storage = LocalStorage(context)
     archiver = Archiver(storage)
     handlers: Handlers = {
-        messages.Ping: storage.answer_ping,
+        Ping: storage.answer_ping,
         messages.BuildArchive: archiver.build_archive,
         messages.VerifyArchive: archiver.verify_archive,
         messages.OpenExport: archiver.open_export,

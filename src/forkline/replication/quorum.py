@@ -15,9 +15,13 @@ from forkline.errors import ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.replication.messages import QuorumReply
 from forkline.replication.obstacles import advise_start
+from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
 from forkline.rpc.transport import Endpoint, Request, Transport
 
 Q = TypeVar("Q", bound=QuorumReply)
+
+# A request waits this long even for unreachable replicas, which may have just returned.
+MIN_WAIT_SECONDS = 0.15
 
 
 class Epochs(dict[str, int]):
@@ -33,8 +37,9 @@ class Epochs(dict[str, int]):
 
 
 class Quorums:
-    def __init__(self, transport: Transport) -> None:
+    def __init__(self, transport: Transport, liveness: LivenessMonitor) -> None:
         self.transport = transport
+        self.liveness = liveness
         self.epochs = Epochs()
 
     async def gather(
@@ -54,6 +59,7 @@ class Quorums:
 
         Raises:
             StorageFullError: so many replicas are full that no majority is left.
+            IsolatedError: so many are unreachable that no majority is left.
             UnavailableError: no majority replied within `timeout_seconds`.
         """
         self.epochs.observe(stream.epochs)
@@ -77,7 +83,9 @@ class _Gathering(Generic[Q]):
         self._request = request
         self._reply_type = reply_type
         self._loop = asyncio.get_running_loop()
-        self._deadline = self._loop.time() + timeout_seconds
+        self._started_at = self._loop.time()
+        self._deadline = self._started_at + timeout_seconds
+        self._waiting_nodes: set[str] = set()  # asked, and yet to answer without an error
         self._replies: dict[str, Q] = {}
         self._errors: dict[str, BaseException] = {}
         self._outcome: asyncio.Future[dict[str, Q]] = self._loop.create_future()
@@ -88,23 +96,48 @@ class _Gathering(Generic[Q]):
         for node in self._stream.replicas:
             if node not in known_replies:
                 self._send(node)
-        timer = self._loop.call_at(self._deadline, self._expire)
-        try:
-            return await self._outcome
-        finally:
-            timer.cancel()
+        if not self._outcome.done():
+            self._schedule_check()
+        return await self._outcome
+
+    def _schedule_check(self) -> None:
+        check_at = self._loop.time() + PING_INTERVAL_SECONDS
+        if check_at < self._deadline:
+            self._loop.call_at(check_at, self._check_silence)
+        else:
+            self._loop.call_at(self._deadline, self._expire)
+
+    def _check_silence(self) -> None:
+        """Probe the replicas that have not answered, even if a majority has."""
+        liveness, stream = self._quorums.liveness, self._stream
+        for node in stream.replicas:
+            if node in self._waiting_nodes:
+                liveness.probe_endpoint(Endpoint(node))
+        if self._outcome.done():
+            return
+        unreachable = set(liveness.list_unreachable(stream.replicas)) & self._waiting_nodes
+        has_waited = self._loop.time() - self._started_at >= MIN_WAIT_SECONDS
+        if has_waited and len(stream.replicas) - len(unreachable) < stream.majority:
+            self._expire(IsolatedError)
+        else:
+            self._schedule_check()
 
     def _send(self, node: str) -> None:
         timeout_seconds = self._deadline - self._loop.time()
         if not self._outcome.done() and timeout_seconds > 0:
+            self._waiting_nodes.add(node)
             transport = self._quorums.transport
             call = transport.call(Endpoint(node), self._request, self._reply_type, timeout_seconds)
             call.add_done_callback(functools.partial(self._receive, node))
 
     def _receive(self, node: str, call: asyncio.Future[Q]) -> None:
-        if self._outcome.done() or call.cancelled():
+        if call.cancelled():
             return
-        error = call.exception()
+        if (error := call.exception()) is None:
+            self._waiting_nodes.discard(node)
+            self._quorums.liveness.record_reply(Endpoint(node))
+        if self._outcome.done():
+            return
         if error is None and (refusal := self._get_refusal(call.result())):
             error = build_recovery_error(refusal)
         if error:
@@ -133,7 +166,7 @@ class _Gathering(Generic[Q]):
             message = f"no quorum has disk space: {self._errors[full[0]]}"
             self._outcome.set_exception(StorageFullError(message))
 
-    def _expire(self) -> None:
+    def _expire(self, error_class: type[UnavailableError] = UnavailableError) -> None:
         if self._outcome.done():
             return
         errors = {
@@ -144,7 +177,7 @@ class _Gathering(Generic[Q]):
         causes = list(dict.fromkeys(map(str, errors.values())))
         if not any(map(_is_recovery_error, errors.values())):  # which names its own remedy
             causes.append(f"if down, start {advise_start(list(errors))}")
-        self._outcome.set_exception(UnavailableError(f"no quorum of replicas: {'; '.join(causes)}"))
+        self._outcome.set_exception(error_class(f"no quorum of replicas: {'; '.join(causes)}"))
 
 
 def build_recovery_error(reason: str) -> UnavailableError:

@@ -41,6 +41,7 @@ from forkline.replication.messages import (
 from forkline.replication.obstacles import describe_obstacle
 from forkline.replication.quorum import Epochs, build_recovery_error
 from forkline.replication.streams import StreamTable
+from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
 from forkline.rpc.transport import Endpoint, Handlers
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
@@ -48,6 +49,7 @@ from forkline.storage.segment import Batch, compute_checksum
 
 MAX_UNSYNCED_BYTES = 256 * 2**20
 FETCH_TIMEOUT_SECONDS = 3.0
+MAX_SOURCE_SILENCE_SECONDS = 0.3
 # Repair and archiving may use most of the disk reserve: reads, seals and freeing space need them.
 REPAIR_RESERVE_FRACTION = 0.125
 
@@ -75,6 +77,7 @@ class Replica:
 
     def get_handlers(self) -> Handlers:
         return {
+            Ping: self.answer_ping,
             Append: self.append,
             ListBatches: self.list_batches,
             StoreBatches: self.store_batches,
@@ -85,6 +88,9 @@ class Replica:
             CountRecords: self.count_records,
             Locate: self.locate,
         }
+
+    async def answer_ping(self, request: Ping) -> None:
+        pass
 
     async def append(self, request: Append) -> AppendReply:
         if self.store.log.unsynced_bytes > MAX_UNSYNCED_BYTES:
@@ -165,7 +171,7 @@ class Replica:
 
     async def pull_batches(self, stream: Stream, batches: BatchSet, sources: Iterable[str]) -> None:
         """Add the missing ones of `batches` from `sources`, then from the other replicas."""
-        for source in dict.fromkeys((*sources, *stream.replicas)):
+        for source in sorted(dict.fromkeys((*sources, *stream.replicas)), key=self._is_silent):
             if source != self.name and self.store.find_missing(stream.stream_id, batches):
                 try:
                     await self._pull_from(source, stream, batches)
@@ -199,14 +205,24 @@ class Replica:
         async with self._pull_locks.setdefault((stream.stream_id, source), asyncio.Lock()):
             while missing := self.store.find_missing(stream.stream_id, batches):
                 self.require_disk_space(REPAIR_RESERVE_FRACTION)
-                request = FetchBatches(stream.stream_id, missing)
-                fetched = await self.context.transport.call(
-                    Endpoint(source), request, list[Batch], FETCH_TIMEOUT_SECONDS
-                )
+                fetched = await self._fetch_from(source, FetchBatches(stream.stream_id, missing))
                 if not fetched or self.streams.observe(stream) is None:
                     return
                 self._add_batches(fetched)
                 await self.store.log.flush()
+
+    async def _fetch_from(self, source: str, request: FetchBatches) -> list[Batch]:
+        endpoint = Endpoint(source)
+        call = self.context.transport.call(endpoint, request, list[Batch], FETCH_TIMEOUT_SECONDS)
+        while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
+            self.context.liveness.probe_endpoint(endpoint)
+            if self._is_silent(source):
+                raise UnavailableError(f"{source} answers no ping")
+        return call.result()
+
+    def _is_silent(self, node: str) -> bool:
+        silence_seconds = self.context.liveness.get_silence_seconds(Endpoint(node))
+        return silence_seconds > MAX_SOURCE_SILENCE_SECONDS
 
     def _add_batches(self, batches: Iterable[Batch]) -> None:
         for batch in batches:

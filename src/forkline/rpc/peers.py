@@ -12,7 +12,7 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.rpc.connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
-from forkline.rpc.transport import REPLICA_ROLE, Endpoint, R, Request
+from forkline.rpc.transport import REPLICA_ROLE, Endpoint, R, RefusedConnectionError, Request
 
 # A replica that is this far behind is skipped, and repaired later.
 MAX_UNSENT_REPLICA_BYTES = 16 * 2**20
@@ -36,6 +36,7 @@ class _ClientConnection(Connection):
         super().__init__(key, is_server=False)
         self.failure: str | None = None
         self.failed_at = 0.0
+        self.is_refused = False
         self._endpoint = endpoint
         self._max_unsent_bytes = (
             MAX_UNSENT_REPLICA_BYTES if endpoint.role == REPLICA_ROLE else MAX_UNSENT_REDUCER_BYTES
@@ -93,7 +94,8 @@ class _ClientConnection(Connection):
         return self._queued_bytes
 
     def _build_error(self, reason: str) -> UnavailableError:
-        return UnavailableError(f"{self._endpoint.role} of {self._endpoint.node}: {reason}")
+        message = f"{self._endpoint.role} of {self._endpoint.node}: {reason}"
+        return RefusedConnectionError(message) if self.is_refused else UnavailableError(message)
 
     def _fail_call(self, call_id: int, reason: str) -> None:
         self._finish_call(call_id, self._build_error(reason))
@@ -152,4 +154,5 @@ class Peers:
                     lambda: connection, host, port, ssl=self._tls_context
                 )
         except (OSError, ForklineError) as error:
+            connection.is_refused = isinstance(error, ConnectionRefusedError)
             connection.fail(f"cannot connect ({str(error) or type(error).__name__})")

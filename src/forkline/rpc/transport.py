@@ -6,6 +6,8 @@ from typing import Any, NamedTuple, Protocol, TypeAlias, TypeVar
 
 import msgspec
 
+from forkline.errors import UnavailableError
+
 R = TypeVar("R")
 
 REPLICA_ROLE = "replica"
@@ -13,6 +15,10 @@ ARCHIVER_ROLE = "archiver"
 REDUCER_ROLE_PREFIX = "reducer-"  # followed by the slot number
 # The replica that the metadata store names. A node's own processes otherwise call their siblings.
 REGISTERED_REPLICA_ROLE = "registered-replica"
+
+
+class RefusedConnectionError(UnavailableError):
+    """The endpoint's machine answered that no process listens."""
 
 
 class Endpoint(NamedTuple):

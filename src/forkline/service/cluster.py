@@ -1,10 +1,12 @@
 """Cluster health and membership."""
 
 import asyncio
+import contextlib
 from typing import Literal
 
 from msgspec.structs import replace
 
+from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.model import Node, get_replication_factor
@@ -41,6 +43,7 @@ class ClusterService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._audit = StoreAudit(context)
+        self._contact_checks = Coalescer(self._require_contact)
 
     async def get_status(self) -> ClusterStatus:
         is_metadata_available = True
@@ -86,6 +89,7 @@ class ClusterService:
                 f"the node is still recovering {count} runs{hint}",
                 damaged_run_count=status.damaged_run_count,
             )
+        await self._contact_checks.get(None)
 
     async def set_draining(self, name: str, is_draining: bool) -> None:
         """Stop or resume placing runs on the node. A draining node hands over its archives."""
@@ -104,6 +108,14 @@ class ClusterService:
         await self._context.directory.refresh()
         names = [node.name for node in self._list_nodes()]
         await broadcast(self._context, names, StartScrub(), object)
+
+    async def _require_contact(self, _: None) -> None:
+        context = self._context
+        with contextlib.suppress(UnavailableError, TimeoutError):  # refreshes an old directory
+            await asyncio.wait_for(
+                context.directory.get_node(context.settings.name), STATUS_TIMEOUT_SECONDS
+            )
+        await context.liveness.require_contact([node.name for node in self._list_nodes()])
 
     async def _describe_obstacles(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
         names = [name for name, replica in replicas.items() if replica.blocked_run_count]

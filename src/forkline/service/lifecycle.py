@@ -49,7 +49,7 @@ class Lifecycle:
     def __init__(self, context: NodeContext, reducers: Reducers) -> None:
         self.context = context
         self.reducers = reducers
-        self.quorums = Quorums(context.transport)
+        self.quorums = Quorums(context.transport, context.liveness)
         self.runs = ConfirmedRuns(context, self.quorums)
         self._registry = context.registry
         self._closings = Coalescer(self._close_stream)

@@ -18,6 +18,7 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
+from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
@@ -183,6 +184,7 @@ class RunService:
             attempt,
             settings.request_timeout_seconds,
             timeout_seconds=settings.reduce_timeout_seconds,
+            final_errors=(IsolatedError,),
         )
 
     @asynccontextmanager

@@ -1,0 +1,114 @@
+"""Measures for how long other processes have not answered pings."""
+
+import asyncio
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from forkline.errors import ForklineError, UnavailableError
+from forkline.rpc.transport import Endpoint, RefusedConnectionError, Request, Transport
+
+PING_INTERVAL_SECONDS = 0.1
+PING_TIMEOUT_SECONDS = 2
+# A probe ends even without an answer, because the node may have left the cluster.
+MAX_PROBE_SECONDS = 300
+# Several TCP retransmissions long, so that packet loss alone does not make a node unreachable.
+UNREACHABLE_SECONDS = 1.0
+
+
+class Ping(Request, frozen=True):
+    """Reply: None. A reducer or an archiver answers only if its node's replica does."""
+
+
+class IsolatedError(UnavailableError):
+    """This node cannot reach a majority. Another node may, so a request is not retried here."""
+
+
+@dataclass
+class _Probe:
+    checked_at: float  # event loop time
+    silence_seconds: float = 0.0  # as of `checked_at`
+    is_refused: bool = False  # the process is down, but its machine answers
+    task: asyncio.Task[None] = field(init=False)
+
+
+class LivenessMonitor:
+    """One for each process, so that what a submission finds out about a node also serves a read.
+
+    It pings only on request, and affects only latency: no guarantee depends on it. A stall of this
+    process does not count as the silence of another.
+    """
+
+    def __init__(self, transport: Transport, node_name: str) -> None:
+        self._transport = transport
+        self._node_name = node_name
+        self._probes: dict[Endpoint, _Probe] = {}
+
+    def probe_endpoint(self, endpoint: Endpoint) -> asyncio.Task[None]:
+        """Ping `endpoint` until it answers, unless that is already in progress."""
+        if endpoint not in self._probes:
+            probe = self._probes[endpoint] = _Probe(asyncio.get_running_loop().time())
+            probe.task = asyncio.create_task(self._ping_until_answered(endpoint, probe))
+        return self._probes[endpoint].task
+
+    def record_reply(self, endpoint: Endpoint) -> None:
+        """Note any reply from `endpoint`: a ping can wait behind large requests."""
+        if probe := self._probes.get(endpoint):
+            probe.checked_at, probe.silence_seconds = probe.task.get_loop().time(), 0.0
+
+    def get_silence_seconds(self, endpoint: Endpoint) -> float:
+        """Return for how long a probe of `endpoint`, or of its node's replica, has had no reply."""
+        probes = filter(None, map(self._probes.get, (endpoint, Endpoint(endpoint.node))))
+        return max(map(_measure_silence, probes), default=0.0)
+
+    def list_unreachable(self, node_names: Collection[str]) -> list[str]:
+        """Return the other nodes whose replicas neither answer nor refuse connections."""
+        return [
+            name
+            for name in node_names
+            if name != self._node_name
+            and (probe := self._probes.get(Endpoint(name)))
+            and not probe.is_refused
+            and _measure_silence(probe) >= UNREACHABLE_SECONDS
+        ]
+
+    async def require_contact(self, node_names: Collection[str]) -> None:
+        """Ping the nodes, and raise `IsolatedError` if more than half of them are unreachable."""
+        endpoints = [Endpoint(name) for name in node_names if name != self._node_name]
+        tasks = {endpoint: self.probe_endpoint(endpoint) for endpoint in endpoints}
+        while True:
+            pending = [
+                task
+                for endpoint, task in tasks.items()
+                if not task.done() and not self._probes[endpoint].is_refused
+            ]
+            if 2 * len(pending) <= len(node_names):
+                return
+            if 2 * (count := len(self.list_unreachable(node_names))) > len(node_names):
+                raise IsolatedError(f"this node cannot reach {count} of {len(node_names)} nodes")
+            await asyncio.wait(
+                pending, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+
+    async def _ping_until_answered(self, endpoint: Endpoint, probe: _Probe) -> None:
+        try:
+            while probe.silence_seconds < MAX_PROBE_SECONDS:
+                call = self._transport.call(endpoint, Ping(), type(None), PING_TIMEOUT_SECONDS)
+                while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
+                    _advance_probe(probe)
+                try:
+                    return call.result()
+                except ForklineError as error:
+                    probe.is_refused = isinstance(error, RefusedConnectionError)
+                await asyncio.sleep(PING_INTERVAL_SECONDS)
+                _advance_probe(probe)
+        finally:
+            del self._probes[endpoint]
+
+
+def _measure_silence(probe: _Probe) -> float:
+    elapsed_seconds = probe.task.get_loop().time() - probe.checked_at
+    return probe.silence_seconds + min(elapsed_seconds, 2 * PING_INTERVAL_SECONDS)
+
+
+def _advance_probe(probe: _Probe) -> None:
+    probe.silence_seconds, probe.checked_at = _measure_silence(probe), probe.task.get_loop().time()
