@@ -306,3 +306,24 @@ def test_tombstone_survives_the_replacement_of_all_its_nodes():
         assert await script.client.create_run(next(iter(cluster.nodes.values()))) == "run_deleted"
 
     run_script(steps, node_count=6)
+
+
+def test_interrupted_start_does_not_make_a_disk_look_rolled_back():
+    async def steps(script):
+        cluster, (a, b, c) = script.cluster, script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        await asyncio.sleep(1)
+        script.block("reply commit", targets=[a])
+        await script.restart(a)
+        await asyncio.sleep(1)  # its peers witness the epoch of which it never hears
+        for machine in a, b, c:
+            machine.lose_power()
+        script.unblock(*cluster.network.blockages)
+        cluster.replace_store(EMPTY_STORE)
+        for machine in a, b:
+            restart_to_recover(machine)
+        await asyncio.sleep(4)
+        assert await script.client.get_result(b) == "ok"
+        c.start()
+
+    run_script(steps)

@@ -128,19 +128,24 @@ class _Recovery:
                 raise ConfigurationError(str(error)) from None
             await self._begin_generation()
             raise NodeRestartError("a recovery of the metadata store has begun") from None
+        await self._update_header(epoch_before_start=self._witness.get_stored_epoch())
 
     async def _detect_old_disk(self) -> None:
         await self._context.directory.refresh()
-        header = replace(self._copies.header, completeness=self._get_completeness())
+        await self._update_header(completeness=self._get_completeness())
+
+    async def _update_header(self, **changes: object) -> None:
+        header = replace(self._copies.header, **changes)
         if header != self._copies.header:
             with suppress(StorageFullError):
                 await self._copies.write(header)
 
     def _get_completeness(self) -> Completeness:
         node = self._context.directory.nodes.get(self._node.name, self._node)
-        if self._copies.header.is_complete and 0 < self._witness.get_stored_epoch() < node.epoch:
+        header, epoch = self._copies.header, self._witness.get_stored_epoch()
+        if header.is_complete and 0 < epoch < node.epoch and epoch != header.epoch_before_start:
             return "outdated"
-        return self._copies.header.completeness
+        return header.completeness
 
     async def _begin_generation(self) -> None:
         store, header = self._registry.store, self._copies.header
@@ -219,7 +224,7 @@ class _Recovery:
         have_all_joined = names <= pages.keys() and not unknown_count
         if not (have_all_joined or may_omit_nodes):
             return
-        # A crash during a start also outdates a disk, so that alone does not stop a recovery.
+        # A start on a full disk also outdates it, so that alone does not stop a recovery.
         accepted = ("complete", "outdated") if have_all_joined else ("complete",)
         missing = names - {name for name, page in pages.items() if page.completeness in accepted}
         try:

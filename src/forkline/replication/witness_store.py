@@ -68,6 +68,9 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     late_anchor: Run | None = None
     key_revisions: dict[str, int] = {}  # writes of other keys on which the disk depends
     completeness: Completeness = "partial"
+    # This disk's newest own epoch when its last start began. While it has no later one, that start
+    # explains a higher epoch in the store.
+    epoch_before_start: int = 0
     uptime_seconds: float = 0.0
 
     @property
