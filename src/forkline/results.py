@@ -13,6 +13,7 @@ ResultWarning = Literal[
     "shared_private_difference",  # tests that several workers hold score differently from the rest
     "missing_cluster_tag",  # some tests lack the `cluster_by` tag and count as independent
     "missing_metric",  # no record has `metric`, so the result has no statistics
+    "ambiguous_metric",  # records have several metrics, and no option says which is the headline
 ]
 Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[
@@ -85,6 +86,21 @@ class RepeatedPassRate(msgspec.Struct, frozen=True, kw_only=True):
     pass_hat_k: ScoreSummary  # pass^k: the probability that every attempt passes
 
 
+class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
+    """The attempts at tests that have no score in a result's metric. The statistics omit them.
+
+    An attempt is missing if its score is null, if its record names the test but gives it no score
+    in the metric, or if the test has fewer repeats than another test of its record. With every
+    missing score equal to x, the estimate would be (1 - share) * present_mean + share * x.
+    """
+
+    count: int
+    # The rest is None if the records are pooled as means.
+    test_count: int | None = None  # distinct tests that have no score at all
+    share: float | None = None  # each test's fraction of missing attempts, averaged over all tests
+    present_mean: float | None = None  # of the tests, weighted by their fraction that is present
+
+
 class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The pooled estimate of a record set. The statistics are None if `record_count` is 0."""
 
@@ -114,6 +130,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     score_range: tuple[float, ...] | None = None  # lowest and highest; None if unbounded
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[ResultWarning, ...] = ()
+    missing_scores: MissingScores | None = None
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
