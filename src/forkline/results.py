@@ -134,6 +134,9 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
+    # Only with the warning `possible_worker_effects`. It contains `interval`, and holds if the
+    # workers differ by effects of their own, and not only by the difficulty of their tests.
+    worker_effects_interval: Interval | None = None
     # Only SCORE_METHOD_VERSION sets the rest.
     metric: str | None = None  # of `estimate` and `interval`
     where: dict[str, str] = {}  # the slice that every statistic describes
@@ -260,6 +263,8 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     shared_evidence_count: int  # IDs that both runs hold
     correlation: float  # between the two estimates, as used for `interval`
     test_counts: ComparedTestCounts | None = None
+    # As in `Result`, for `difference`: set if the workers of either run may have effects on it.
+    worker_effects_interval: Interval | None = None
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common.
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
