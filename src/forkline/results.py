@@ -199,6 +199,21 @@ class Slice(ScoreSummary, frozen=True, kw_only=True):
     value: str
 
 
+class ReferenceInterval(msgspec.Struct, frozen=True, kw_only=True):
+    """What a method that ignores some of the dependence between records would report."""
+
+    estimate: float
+    interval: Interval
+    width_ratio: float | None  # the result's width over this one; None if this one is 0
+
+
+class ReferenceIntervals(msgspec.Struct, frozen=True, kw_only=True):
+    """The intervals of a result's `distinct_evidence` and `naive`."""
+
+    distinct_evidence: ReferenceInterval
+    naive: ReferenceInterval
+
+
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     """Why `result` has its width. Every list is ordered from most to least important."""
 
@@ -211,6 +226,9 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     recommendations: list[Recommendation]
     shared_evidence_count: int | None = None  # distinct IDs that several records hold
     deviating_branches: list[Branch] = []  # at most 10, by distance in standard errors
+    # The stored result, if an earlier release sealed the run and `result` differs from it.
+    sealed_result: Result | None = None
+    reference_intervals: ReferenceIntervals | None = None  # of `sealed_result`, or else `result`
     # Only SCORE_METHOD_VERSION sets the rest.
     shared_tests: ScoreSummary | None = None  # the tests that several workers hold
     private_tests: ScoreSummary | None = None  # the tests that one worker holds
@@ -273,5 +291,6 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     slices: list[SliceDifference] = []  # the 32 with the most common tests, by tag and value
     a_higher_count: int = 0  # common tests that score higher in `a`
     b_higher_count: int = 0
-    a_higher_tests: list[ChangedTest] = []  # at most 20, the largest difference first
+    # The largest difference first: `changed_test_limit` tests from `changed_test_offset` on.
+    a_higher_tests: list[ChangedTest] = []
     b_higher_tests: list[ChangedTest] = []

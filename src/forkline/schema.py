@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr
 
-from forkline.results import Interval
+from forkline.results import Interval, MissingScores
 
 EvidenceKind = Literal["test_case", "prompt", "observation", "base_model"]
 RunState = Literal["open", "sealing", "sealed", "deleted"]
@@ -17,6 +17,8 @@ RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
 MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
+DEFAULT_CHANGED_TEST_LIMIT = 20
+GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 NDJSON_TYPE = "application/x-ndjson"
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
@@ -68,6 +70,9 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
 
     # Pool only the tests that have all of these tag values.
     where: Annotated[dict[_Name, str], Meta(max_length=64)] = {}
+    # The page of a comparison's `a_higher_tests` and `b_higher_tests`.
+    changed_test_offset: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    changed_test_limit: Annotated[int, Meta(ge=1, le=1000)] = DEFAULT_CHANGED_TEST_LIMIT
 
 
 class RunOptions(MethodOptions, frozen=True, kw_only=True):
@@ -127,8 +132,15 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     received_count: int | None  # distinct records; this and the next two are None if unknown
     worker_count: int | None = None  # distinct workers
     missing_worker_count: int | None = None  # of `expected_workers`, by ID if there is a roster
-    estimate: float | None = None  # this and `interval` are of the sealed result
+    reported_worker_count: int | None = None  # of `expected_workers`; without it, `worker_count`
+    # Sealed without expected workers, or it has `lost_disks` in its result or the label GAP_LABEL.
+    is_incomplete: bool = False
+    # This and the next four are of the sealed result.
+    estimate: float | None = None
     interval: Interval | None = None
+    result_metric: str | None = None  # `metric` if the records are pooled as means
+    warnings: tuple[str, ...] = ()
+    missing_scores: MissingScores | None = None
     has_late_records: bool
     is_pinned: bool = False  # exempt from retention
     roster_digest: str | None = None  # None without a roster
@@ -138,12 +150,6 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     branch_depth: int | None = None
     metric: str | None = None
     require_scores: bool = False
-
-    def count_reported_workers(self) -> int | None:
-        """Return how many of `expected_workers` have a record; without it, `worker_count`."""
-        if self.expected_workers is None or self.missing_worker_count is None:
-            return self.worker_count
-        return self.expected_workers - self.missing_worker_count
 
 
 class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

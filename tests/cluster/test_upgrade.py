@@ -9,6 +9,7 @@ import pytest
 
 import forkline
 from forkline.node.local_cluster import LocalCluster
+from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.archive import read_description
 from forkline.records.archive_description import decode_description
 from tests.cluster.helpers import (
@@ -76,7 +77,10 @@ def test_recomputed_documents_name_the_current_method(client, runs):
     comparison, expected = client.compare(*SEALED_RUN_IDS), forkline.compare(a, b, **OPTIONS)
     assert (comparison.difference, comparison.interval) == (expected.difference, expected.interval)
     assert get_statistics(comparison.a) == get_statistics(expected.a)
-    assert client.get_result("archived").method == "forkline/1"
+    sealed, explanation = client.get_result("archived"), client.get_explanation("archived")
+    assert sealed.method == "forkline/1"
+    assert explanation.sealed_result == sealed
+    assert explanation.reference_intervals == compute_reference_intervals(sealed)
 
 
 def test_an_open_run_continues(client, runs):

@@ -14,7 +14,7 @@ from forkline.schema import ClusterStatus, NodeStatus, RunInfo
 
 def format_progress(run: RunInfo) -> str:
     """Return the distinct workers that have reported, out of the expected ones."""
-    count = run.count_reported_workers()
+    count = run.reported_worker_count
     reported = "?" if count is None else f"{count:,}"
     return reported if run.expected_workers is None else f"{reported} / {run.expected_workers:,}"
 
@@ -96,14 +96,16 @@ def _build_node_row(node: NodeStatus) -> list[Cell]:
 
 
 def _describe_state(run: RunInfo) -> str:
-    return f"{run.state}, late records" if run.has_late_records else run.state
+    flags = {"incomplete": run.is_incomplete, "late records": run.has_late_records}
+    return ", ".join([run.state, *(name for name, is_set in flags.items() if is_set)])
 
 
 def _format_score(run: RunInfo) -> str:
     if run.estimate is None or run.interval is None:
         return "-"
     numbers = NumberFormat(run.interval)
-    return f"{numbers.format_value(run.estimate)} {numbers.format_interval(run.interval)}"
+    score = f"{numbers.format_value(run.estimate)} {numbers.format_interval(run.interval)}"
+    return f"{score} ({run.result_metric})" if run.result_metric else score
 
 
 def _format_labels(run: RunInfo) -> str:

@@ -3,7 +3,6 @@
 import math
 from collections.abc import Mapping, Sequence
 from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal, localcontext
-from statistics import NormalDist
 
 from rich.console import RenderableType
 from rich.table import Table
@@ -11,6 +10,7 @@ from rich.text import Text
 
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
+from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.results import (
     Branch,
     ChangedTest,
@@ -182,16 +182,13 @@ def _render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]])
 
 
 def _render_intervals(result: Result, true_value: float | None) -> RenderableType:
-    interval, naive, distinct = result.interval, result.naive, result.distinct_evidence
-    assert result.estimate is not None
+    interval, references = result.interval, compute_reference_intervals(result)
     assert interval is not None
-    assert naive is not None
-    assert distinct is not None
+    assert references is not None
     intervals = {
         "Forkline": interval,
-        "Distinct evidence": result.floor_interval
-        or _build_interval(result.estimate, distinct.standard_error, interval),
-        "Naive": _build_interval(naive.estimate, naive.standard_error, interval),
+        "Distinct evidence": references.distinct_evidence.interval,
+        "Naive": references.naive.interval,
     }
     marks = [] if true_value is None else [true_value]
     plot = _Plot(
@@ -209,12 +206,6 @@ def _render_intervals(result: Result, true_value: float | None) -> RenderableTyp
     ]
     rows += [["True value", numbers.format_value(mark), plot.draw_point(mark)] for mark in marks]
     return build_table(["Method", f"{format_confidence(interval)} interval", "", ""], rows)
-
-
-def _build_interval(estimate: float, standard_error: float, template: Interval) -> Interval:
-    confidence = template.confidence
-    half_width = -NormalDist().inv_cdf((1 - confidence) / 2) * standard_error
-    return Interval(lower=estimate - half_width, upper=estimate + half_width, confidence=confidence)
 
 
 class _Plot:

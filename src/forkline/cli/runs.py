@@ -210,7 +210,7 @@ def watch_run(
         run = client.get_run(run_id)
         with show_progress(run_id, run.expected_workers) as set_progress:
             while run.state != "sealed":
-                set_progress(run.count_reported_workers() or 0)
+                set_progress(run.reported_worker_count or 0)
                 result = client.get_result(run_id) if estimates else None
                 if result and result.state != "sealed" and result.record_set_digest != digest:
                     digest = result.record_set_digest

@@ -8,7 +8,7 @@ import msgspec
 
 from forkline.documents import build_run_filter
 from forkline.errors import InvalidRequestError
-from forkline.schema import RunFilter, RunOrder, RunState
+from forkline.schema import PoolingOptions, RunFilter, RunOrder, RunState
 
 
 class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -24,7 +24,7 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def parse_overrides(self) -> dict[str, object]:
         """Return the fields of `PoolingOptions`, which are None where the query has no value."""
-        overrides = {name: getattr(self, name) for name in PoolingQuery.__struct_fields__}
+        overrides = {name: getattr(self, name, None) for name in PoolingOptions.__struct_fields__}
         if kinds := self.fixed_kinds:
             is_json = kinds.startswith("[")
             overrides["fixed_kinds"] = (
@@ -37,6 +37,11 @@ class PoolingQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class ResultQuery(PoolingQuery, frozen=True):
     include: Literal["record_ids"] | None = None
+
+
+class ComparisonQuery(PoolingQuery, frozen=True):
+    changed_test_offset: int | None = None
+    changed_test_limit: int | None = None
 
 
 class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -20,7 +20,12 @@ from forkline.schema import (
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
-from forkline.server.query_parameters import PoolingQuery, ResultQuery, RunListQuery
+from forkline.server.query_parameters import (
+    ComparisonQuery,
+    PoolingQuery,
+    ResultQuery,
+    RunListQuery,
+)
 from forkline.server.record_schema import RecordsBody
 from forkline.server.routing import Route
 
@@ -68,7 +73,7 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
     Route("GET", f"{_RUN}/explanation", handlers.get_explanation, "read",
           query_type=PoolingQuery, response_type=Explanation, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/comparison/{{other_run_id}}", handlers.compare_runs, "read",
-          query_type=PoolingQuery, response_type=Comparison,
+          query_type=ComparisonQuery, response_type=Comparison,
           errors=(*_MISSING_RUN, errors.RunIncompleteError)),
     Route("GET", f"{_RUN}/records", handlers.export_records, "read",
           media_type=NDJSON_TYPE, errors=_MISSING_RUN),

@@ -9,15 +9,22 @@ from forkline.context import NodeContext
 from forkline.metadata.model import Run
 from forkline.replication.messages import Survey, SurveyItem, SurveyReply
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
-from forkline.results import Interval
+from forkline.results import Interval, MissingScores
 from forkline.rpc.transport import Endpoint
-from forkline.schema import RunConfig, RunInfo
+from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS
 
 
-class _Score(msgspec.Struct):
+class _SealedSummary(msgspec.Struct):
+    """The fields of a sealed result that a run's description repeats."""
+
     estimate: float | None = None
     interval: Interval | None = None
+    metric: str | None = None
+    is_incomplete: bool = False
+    lost_disks: tuple[str, ...] = ()
+    warnings: tuple[str, ...] = ()
+    missing_scores: MissingScores | None = None
 
 
 async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run]) -> list[RunInfo]:
@@ -39,7 +46,11 @@ async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run
 
 
 def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> RunInfo:
-    score = msgspec.json.decode(run.result or b"{}", type=_Score)
+    sealed = msgspec.json.decode(run.result or b"{}", type=_SealedSummary)
+    reported_count = worker_count = progress.worker_count if progress else None
+    missing_count = progress.count_missing_workers(run.config) if progress else None
+    if run.config.expected_workers is not None and missing_count is not None:
+        reported_count = run.config.expected_workers - missing_count
     return RunInfo(
         run_id=run.run_id,
         state=run.state,
@@ -49,10 +60,15 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         nodes=list(run.streams[0].replicas),
         urls=[urls[name] for name in run.streams[0].replicas],
         received_count=progress.record_count if progress else run.record_count,
-        worker_count=progress.worker_count if progress else None,
-        missing_worker_count=progress.count_missing_workers(run.config) if progress else None,
-        estimate=score.estimate,
-        interval=score.interval,
+        worker_count=worker_count,
+        missing_worker_count=missing_count,
+        reported_worker_count=reported_count,
+        is_incomplete=bool(sealed.is_incomplete or sealed.lost_disks or run.labels.get(GAP_LABEL)),
+        estimate=sealed.estimate,
+        interval=sealed.interval,
+        result_metric=sealed.metric or run.config.metric if run.result else None,
+        warnings=sealed.warnings,
+        missing_scores=sealed.missing_scores,
         is_pinned=run.is_pinned and not run.is_deleted,
         has_late_records=bool(run.late_streams),
         lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),

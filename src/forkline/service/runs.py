@@ -13,11 +13,13 @@ from forkline.context import NodeContext
 from forkline.documents import resolve_pooling_options
 from forkline.errors import ConflictError, RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run
+from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.batch import pack_batch
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
+from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
@@ -136,7 +138,17 @@ class RunService:
         async def explain_run() -> bytes:
             async with self._select_records(run_id) as (run, selection):
                 options = resolve_pooling_options([run.config], overrides)
-                return await self._reducers.compute_explanation(selection, _get_state(run), options)
+                body = await self._reducers.compute_explanation(selection, _get_state(run), options)
+            explanation = msgspec.json.decode(body, type=Explanation)
+            sealed = None
+            if run.result and options == run.config.get_pooling_options():
+                sealed = msgspec.json.decode(run.result, type=Result)
+            explanation = msgspec.structs.replace(
+                explanation,
+                sealed_result=None if sealed == explanation.result else sealed,
+                reference_intervals=compute_reference_intervals(sealed or explanation.result),
+            )
+            return msgspec.json.encode(explanation)
 
         return await self._retry(explain_run)
 
