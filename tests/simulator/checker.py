@@ -19,6 +19,7 @@ from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.metadata.store import Entry
 from forkline.records.layout import RECORD_ID_SIZE
+from forkline.schema import RunInfo, RunState
 from tests.simulator.reducers import Document, count_records, list_record_ids
 
 STREAM_STATES = ("open", "fenced", "closed", "archived")
@@ -39,6 +40,11 @@ def require_subset(records: Collection[bytes], superset: Collection[bytes], mess
         raise PromiseViolationError(f"{message}: {short_ids}")
 
 
+def require_refusal(error: ForklineError) -> None:
+    if not isinstance(error, UnavailableError | StorageFullError | OverloadedError):
+        raise PromiseViolationError(f"a client received {error!r}") from error
+
+
 @dataclass(frozen=True)
 class Knowledge:
     """What clients have been told about a run. A request must reflect what preceded its start."""
@@ -50,6 +56,9 @@ class Knowledge:
     records: frozenset[bytes] = frozenset()  # acknowledged, or returned by a read
     late_records: frozenset[bytes] = frozenset()
 
+    def implies_creation(self) -> bool:
+        return self.is_created or self.is_sealed or self.is_deleted or bool(self.records)
+
 
 @dataclass
 class RunChecker:
@@ -58,6 +67,10 @@ class RunChecker:
     submitted: set[bytes] = field(default_factory=set)
     may_be_deleted: bool = False
     may_be_incomplete: bool = False
+    may_have_loss: bool = False  # an operator has given up disks
+    may_lose_logs: bool = False  # with `accept-loss`
+    created_at: float | None = None  # as told to the creator
+    accepted_losses: set[tuple[str, str, int]] = field(default_factory=set)  # stream, node, epoch
     # What was submitted before an operator accepted a loss. A document that lacks any must say so.
     forfeited: frozenset[bytes] = frozenset()
     forfeited_late: frozenset[bytes] = frozenset()
@@ -66,10 +79,17 @@ class RunChecker:
     sealed_records: frozenset[bytes] = frozenset()
     first_seal: Run | None = None
     is_result_published: bool = False
-    has_tombstone: bool = False  # in any history of the store
+    stored_states: set[RunState] = field(default_factory=set)  # in any history of the store
     # Once the store has been replaced, it can hold values that no client may be told. These are
     # the seals that it has held, by result, of which a client may be told one.
     committed_seals: dict[bytes, Run] | None = None
+    # What clients had been told before `--allow-missing-nodes`, by the time of the run's creation.
+    abandoned_records: dict[float, frozenset[bytes]] = field(default_factory=dict)
+    abandoned_results: dict[float, bytes] = field(default_factory=dict)
+
+    @property
+    def has_tombstone(self) -> bool:
+        return "deleted" in self.stored_states
 
     def learn(self, **changes: object) -> None:
         self.known = Knowledge(**{**vars(self.known), **changes})
@@ -81,10 +101,36 @@ class RunChecker:
         if not self.is_result_published:
             self.sealed_result, self.sealed_records = None, frozenset()
 
+    def abandon_lost_facts(self) -> None:
+        """Excuse the facts that the store lacks after a recovery with `--allow-missing-nodes`.
+
+        As long as the store has the same creation, a result must still say if it lacks records.
+        """
+        run, known = self.stored, self.known
+        is_forgotten = run is None or self.created_at not in (None, run.created_at)
+        if is_forgotten or not (run.is_deleted or run.result == (self.sealed_result or run.result)):
+            if self.is_result_published:
+                self.abandoned_results[self.created_at] = self.sealed_result
+            self.sealed_result, self.sealed_records = None, frozenset()
+            self.is_result_published = False
+        if is_forgotten:
+            self.abandoned_records[self.created_at] = known.records
+            self.known, self.created_at = Knowledge(), None
+            return
+        self.learn(
+            is_sealed=known.is_sealed and run.state in ("sealed", "deleted"),
+            is_deleted=known.is_deleted and run.is_deleted,
+            is_pinned=known.is_pinned and run.is_pinned,
+            late_records=frozenset(),  # a recovery cannot know of a stream that no disk has
+        )
+
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
-        self.has_tombstone |= run.is_deleted
+        self.stored_states.add(run.state)
         require(self.may_be_deleted or not run.is_deleted, "the run was deleted without a request")
+        self._check_accepted_losses(run)
+        if records := self.abandoned_records.pop(run.created_at, None):  # its disks have returned
+            self.learn(records=self.known.records | records)
         if self.committed_seals is not None:
             self.committed_seals |= {run.result: run} if run.result else {}
             return
@@ -96,9 +142,6 @@ class RunChecker:
                 require(order(new.state) >= order(old.state), "a stream's state went backward")
                 is_same = old.record_set_digest in (None, new.record_set_digest)
                 require(is_same, "the content of a closed stream changed")
-                if not new.is_final and new.accepted_losses != old.accepted_losses:
-                    name = "forfeited" if new is run.streams[0] else "forfeited_late"
-                    setattr(self, name, frozenset(self.submitted))
         if run.is_deleted:
             return
         if self.sealed_result is not None:
@@ -106,6 +149,31 @@ class RunChecker:
         elif run.result is not None:
             self._check_seal(run, run.result)
             self.first_seal = run
+
+    def check_creation(self, before: Knowledge, info: RunInfo, is_new: bool) -> None:
+        require(not (is_new and before.implies_creation()), "201 for a run that existed")
+        require(self.created_at in (None, info.created_at), "the ID was created twice")
+        self.check_not_deleted(before)
+        self.created_at = info.created_at
+        self.learn(is_created=True)
+
+    def check_description(self, before: Knowledge, info: RunInfo) -> None:
+        require(info.state in self.stored_states, f"the run was never {info.state}")
+        if before.is_created:
+            require(info.created_at == self.created_at, "a description of a second creation")
+        if info.state != "deleted":
+            self.check_not_deleted(before)
+            require(info.state == "sealed" or not before.is_sealed, "a sealed run was reopened")
+            require(info.is_pinned or not before.is_pinned, "a pin was lost")
+
+    def is_due_in_list(self, before: Knowledge, state: RunState | None) -> bool:
+        """Whether the run matched the filter `state` for the whole time of a listing."""
+        if state == "deleted":
+            return before.is_deleted
+        if state == "open":
+            return before.implies_creation() and self.stored_states == {"open"}
+        is_match = before.is_sealed if state == "sealed" else before.implies_creation()
+        return is_match and not self.has_tombstone
 
     def check_acknowledged(self, records: Collection[bytes]) -> None:
         if self.sealed_result is not None:
@@ -171,15 +239,15 @@ class RunChecker:
 
     def check_error(self, before: Knowledge, error: ForklineError) -> None:
         if isinstance(error, RunNotFoundError):
-            require(not before.is_created, "404 for a created run")
+            require(not before.implies_creation(), "404 for a created run")
         elif isinstance(error, RunDeletedError):
             require(self.has_tombstone, "410 for a run that is not deleted")
             self.learn(is_deleted=True)
         elif isinstance(error, RunIncompleteError):
             kept = before.records - self.forfeited
             require(not self.is_complete(kept), "409 run_incomplete for a complete run")
-        elif not isinstance(error, UnavailableError | StorageFullError | OverloadedError):
-            raise PromiseViolationError(f"a client received {error!r}") from error
+        else:
+            require_refusal(error)
 
     def is_complete(self, records: Collection[bytes]) -> bool:
         return count_records(records).worker_count >= (self.expected_workers or 1)
@@ -188,17 +256,29 @@ class RunChecker:
         is_unsealed = self.stored.state in ("open", "sealing")
         return is_unsealed and self.is_complete(self.known.records - self.forfeited)
 
+    def _check_accepted_losses(self, run: Run) -> None:
+        for stream in run.streams:
+            losses = {(stream.stream_id, *item) for item in stream.accepted_losses.items()}
+            require(self.may_have_loss or not losses, "a loss that no operator accepted")
+            if not losses <= self.accepted_losses:
+                self.accepted_losses |= losses
+                name = "forfeited" if stream is run.streams[0] else "forfeited_late"
+                setattr(self, name, frozenset(self.submitted))
+
     def _publish_result(self, encoded: bytes) -> None:
         for result, run in (self.committed_seals or {}).items():
             if self.sealed_result is None and encoded.startswith(result.removesuffix(b"}")):
                 self._check_seal(run, result)
                 is_disjoint = self.sealed_records.isdisjoint(self.known.late_records)
                 require(is_disjoint, "the seal holds records that were reported as late")
+                is_first = self.abandoned_results.get(run.created_at, result) == result
+                lost_disks = msgspec.json.decode(result, type=Document).lost_disks
+                require(is_first or lost_disks, "a second seal has no lost_disks")
         self.is_result_published = True
 
     def _check_loss_notice(self, expected: frozenset[bytes], document: Document) -> None:
         if document.lost_disks:
-            require(self.stored.streams[0].accepted_losses, "a loss that no operator accepted")
+            require(self.accepted_losses, "a loss that no operator accepted")
         else:
             require_subset(expected, document.records, "records are lost without a notice")
 
@@ -225,6 +305,20 @@ class Checker:
         for run_id, checker in self.runs.items():
             entry = entries.get(RUNS_PREFIX + run_id)
             checker.handle_store_replacement(entry and decode_value(entry.value, Run))
+
+    def check_listing(
+        self, before: Mapping[str, Knowledge], state: RunState | None, infos: list[RunInfo]
+    ) -> None:
+        """Check all pages of a list of the runs in `state`."""
+        run_ids = {info.run_id for info in infos}
+        require(len(run_ids) == len(infos), "a list holds a run twice")
+        for info in infos:
+            is_match = info.state == state if state else info.state != "deleted"
+            require(is_match, f"a list with {state=} holds a run that is {info.state}")
+            self.runs[info.run_id].check_description(before.get(info.run_id, Knowledge()), info)
+        for run_id, known in before.items():
+            is_due = self.runs[run_id].is_due_in_list(known, state)
+            require(run_id in run_ids or not is_due, f"a list with {state=} lacks {run_id}")
 
     def check_metadata_writes(self, writes: Mapping[str, bytes | None]) -> None:
         for key, value in writes.items():

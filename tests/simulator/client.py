@@ -9,7 +9,7 @@ from forkline.errors import ConflictError, ForklineError, RunSealedError
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.runs import RunService
 from tests.simulator.checker import Knowledge, require
-from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.cluster import Cluster, Ingress, Machine
 from tests.simulator.disk import resolve_future
 from tests.simulator.reducers import split_records
 
@@ -31,19 +31,14 @@ class RunClient:
 
     def create_run(self, machine: Machine) -> asyncio.Future[str]:
         async def create_run(runs: RunService, before: Knowledge) -> None:
-            _, is_new = await runs.create_run(self.run_id, self.config, self._roster_records)
-            self.checker.check_not_deleted(before)
-            require(not (is_new and before.is_created), "201 for a run that existed")
-            self.checker.learn(is_created=True)
+            info, is_new = await runs.create_run(self.run_id, self.config, self._roster_records)
+            self.checker.check_creation(before, info, is_new)
 
         return self._start_request(machine, create_run)
 
     def get_run(self, machine: Machine) -> asyncio.Future[str]:
         async def get_run(runs: RunService, before: Knowledge) -> None:
-            info = await runs.get_run(self.run_id)
-            self.checker.check_not_deleted(before)
-            require(info.state == "sealed" or not before.is_sealed, "a sealed run was reopened")
-            require(info.is_pinned or not before.is_pinned, "a pin was lost")
+            self.checker.check_description(before, await runs.get_run(self.run_id))
 
         return self._start_request(machine, get_run)
 
@@ -83,10 +78,8 @@ class RunClient:
 
     def export_records(self, machine: Machine, late: bool = False) -> asyncio.Future[str]:
         async def export_records(runs: RunService, before: Knowledge) -> None:
-            selections = await runs.select_export(self.run_id, late)
-            pages = [page async for page in runs.export_records(selections)]
             check = self.checker.check_late_export if late else self.checker.check_records
-            check(before, split_records(b"".join(pages)))
+            check(before, await read_export(runs, self.run_id, late=late))
 
         return self._start_request(machine, export_records, "late" * late)
 
@@ -108,6 +101,7 @@ class RunClient:
 
     def accept_loss(self, machine: Machine) -> asyncio.Future[str]:
         async def accept_loss(runs: RunService, before: Knowledge) -> None:
+            self.checker.may_have_loss = self.checker.may_lose_logs = True
             with contextlib.suppress(ConflictError):  # the replicas have yet to report the damage
                 await runs.accept_losses(LossAcceptance(run_ids=[self.run_id]))
                 self._cluster.record_event("accepted_loss", self.run_id)
@@ -117,19 +111,8 @@ class RunClient:
     def _start_request(
         self, machine: Machine, operation: Operation, detail: object = ""
     ) -> asyncio.Future[str]:
-        cluster, ingress = self._cluster, machine.ingress
-        future: asyncio.Future[str] = cluster.controller.create_future()
-        if ingress is None:
-            future.set_result("no_reply")
-            return future
-        name, description = operation.__name__, f"{self.run_id} at {machine.host} {detail}"
-        cluster.record_event(name, description)
-
-        async def run_request() -> str:
-            before = self.checker.known
-            if cluster.has_old_process():
-                # It and a lagging peer are a majority, which can have missed these in an outage.
-                before = dataclasses.replace(before, is_deleted=False, is_pinned=False)
+        async def run_request(ingress: Ingress) -> str:
+            before = get_knowledge(self._cluster, self.run_id)
             try:
                 await operation(ingress.runs, before)
             except RunSealedError as error:
@@ -139,14 +122,47 @@ class RunClient:
                 return error.code
             return "ok"
 
-        def finish_request(task: asyncio.Task[str]) -> None:
-            if not task.cancelled() and (error := task.exception()):
-                error.add_note(f"request: {name} {description}")
-                cluster.scheduler.failures.append(error)
-                return
-            outcome = "no_reply" if task.cancelled() else task.result()
-            cluster.record_event(f"{name} -> {outcome}", description)
-            resolve_future(future, outcome)
+        description = f"{self.run_id} {detail}"
+        return start_request(self._cluster, machine, run_request, operation.__name__, description)
 
-        ingress.loop.create_task(run_request()).add_done_callback(finish_request)
+
+def get_knowledge(cluster: Cluster, run_id: str) -> Knowledge:
+    """Return what a request that starts now must reflect."""
+    known = cluster.checker.runs[run_id].known
+    if cluster.has_old_process():
+        # It and a lagging peer are a majority, which can have missed these in an outage.
+        return dataclasses.replace(known, is_deleted=False, is_pinned=False)
+    return known
+
+
+async def read_export(runs: RunService, run_id: str, *, late: bool) -> list[bytes]:
+    selections = await runs.select_export(run_id, late)
+    return split_records(b"".join([page async for page in runs.export_records(selections)]))
+
+
+def start_request(
+    cluster: Cluster,
+    machine: Machine,
+    run_request: Callable[[Ingress], Awaitable[str]],
+    name: str,
+    detail: object = "",
+) -> asyncio.Future[str]:
+    """Run `run_request` in the machine's ingress. Any exception fails the simulation."""
+    future: asyncio.Future[str] = cluster.controller.create_future()
+    if (ingress := machine.ingress) is None:
+        future.set_result("no_reply")
         return future
+    description = f"at {machine.host} {detail}"
+    cluster.record_event(name, description)
+
+    def finish_request(task: asyncio.Task[str]) -> None:
+        if not task.cancelled() and (error := task.exception()):
+            error.add_note(f"request: {name} {description}")
+            cluster.scheduler.failures.append(error)
+            return
+        outcome = "no_reply" if task.cancelled() else task.result()
+        cluster.record_event(f"{name} -> {outcome}", description)
+        resolve_future(future, outcome)
+
+    ingress.loop.create_task(run_request(ingress)).add_done_callback(finish_request)
+    return future

@@ -4,10 +4,11 @@ import asyncio
 import random
 import zlib
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from types import UnionType
+from typing import Any
 
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext, format_peer_namespace
@@ -42,7 +43,10 @@ from tests.simulator.metadata import (
 from tests.simulator.network import Network, Server, SimulatedTransport
 from tests.simulator.reducers import SimulatedReducer
 
+MAX_NODE_COUNT = 12
 RESERVED_DISK_BYTES = MIB
+RESTART_DELAY_SECONDS = 0.02  # doubles while a replica refuses to start, as in production
+MAX_RESTART_DELAY_SECONDS = 0.64
 UNIX_TIME_AT_START = 1_800_000_000
 REDUCER_ROLES = (f"{REDUCER_ROLE_PREFIX}0", ARCHIVER_ROLE)
 
@@ -55,6 +59,7 @@ class ClusterOptions:
     request_timeout_seconds: float = 1.0
     max_reducer_delay_seconds: float = 0.1
     retention_seconds: float = 30 * 86_400.0
+    has_short_delays: bool = True
 
 
 @dataclass
@@ -95,6 +100,16 @@ class Cluster:
         self.machines.append(machine)
         return machine
 
+    def add_node(self) -> "Machine":
+        """Start a node with a new name."""
+        machine = self.add_machine(f"n{len({m.node_name for m in self.machines})}")
+        self.record_event("added", machine.host)
+        machine.start()
+        return machine
+
+    def list_online_machines(self) -> list["Machine"]:
+        return [machine for machine in self.nodes.values() if not machine.is_offline]
+
     def reinstate_machine(self, machine: "Machine") -> None:
         """Give the node's name to `machine` as an operator would: first stop all its processes."""
         self.record_event("reinstated", machine.host)
@@ -115,6 +130,17 @@ class Cluster:
     def has_old_process(self) -> bool:
         """Whether the replica of a replaced machine still runs."""
         return any(m.replica_loop and self.nodes.get(m.node_name) is not m for m in self.machines)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run `coroutine` on the controller's loop. An exception fails the simulation at once."""
+
+        def report_failure(task: asyncio.Task[None]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                self.scheduler.failures.append(error)
+
+        task = self.controller.create_task(coroutine)
+        task.add_done_callback(report_failure)
+        return task
 
     def notify(self, event: str, process_name: str) -> None:
         if trigger := self.triggers.pop(event, None):
@@ -167,6 +193,8 @@ class Machine:
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
+        self.is_offline = False  # nothing starts its processes
+        self._restart_delay_seconds = RESTART_DELAY_SECONDS
         self.clock_offset_seconds = cluster.rng.uniform(-0.2, 0.2)
         self._cluster = cluster
         self._stop = asyncio.Event()
@@ -197,6 +225,8 @@ class Machine:
             self.start_processes()
 
     def start_processes(self) -> None:
+        if self.is_offline:
+            return
         if self.replica_loop is None:
             self._cluster.record_event("start", self.host)
             loop = self.replica_loop = self._create_loop(self.replica_name)
@@ -257,11 +287,15 @@ class Machine:
         machines = self._cluster.machines
         return [m for m in machines if m.node_name == self.node_name and m is not self]
 
+    def is_listening(self) -> bool:
+        server = self._cluster.network.servers.get(self.replica_name)
+        return server is not None and server.loop is self.replica_loop and server.is_listening
+
     def get_status(self) -> ReplicaStatus | None:
         """Return what the replica would tell an operator, or None if it is not serving."""
-        server = self._cluster.network.servers.get(self.replica_name)
-        if server is None or server.loop is not self.replica_loop or not server.is_listening:
+        if not self.is_listening():
             return None
+        server = self._cluster.network.servers[self.replica_name]
         if GetStatus not in server.handlers:  # it is recovering the metadata store
             return None
         asyncio._set_running_loop(server.loop)  # the handler may read its process's clock
@@ -335,6 +369,8 @@ class Machine:
 
         @asynccontextmanager
         async def serve(handlers: Handlers) -> AsyncIterator[None]:
+            if GetStatus in handlers:
+                self._restart_delay_seconds = RESTART_DELAY_SECONDS
             server = cluster.network.servers[loop.name] = Server(
                 cluster.network, loop, handlers, context.peer_namespace
             )
@@ -375,8 +411,12 @@ class Machine:
             if _has_error(error, NodeRestartError | ConfigurationError):
                 self.kill_ingress()
                 self.kill_reducer()
-            if error:
-                self._cluster.controller.call_later(0.02, self.start)
+            if _has_error(error, ConfigurationError):
+                delay_seconds = self._restart_delay_seconds
+                self._restart_delay_seconds = min(2 * delay_seconds, MAX_RESTART_DELAY_SECONDS)
+                self._cluster.controller.call_later(delay_seconds, self.start)
+            elif error:
+                self._cluster.controller.call_later(RESTART_DELAY_SECONDS, self.start)
 
     def _reinstate_if_current(self) -> None:
         """The start of a copy is refused while its original answers."""
@@ -397,7 +437,7 @@ class Machine:
         )
 
 
-def _has_error(error: BaseException | None, error_type: UnionType) -> bool:
+def _has_error(error: BaseException | None, error_type: type | UnionType) -> bool:
     if isinstance(error, ExceptionGroup):
         return any(_has_error(cause, error_type) for cause in error.exceptions)
     return isinstance(error, error_type)

@@ -1,5 +1,7 @@
 """The fault model for data loss: which damage a seed may do, and which refusals it excuses."""
 
+from collections.abc import Collection
+
 import msgspec
 
 from forkline.batch_sets import BatchSet, add_batch, subtract_batches
@@ -21,11 +23,15 @@ class DamageBudget:
 
     Damage lasts until the replica itself reports that it is settled. An old process that keeps
     running beside its replacement is no damage.
+
+    A seed that replaces the store counts all its damage, since a recovered store can have forgotten
+    a repair. There, only an empty disk or a checkpoint of the restored store is proof.
     """
 
     def __init__(self, cluster: Cluster) -> None:
         self.allows_majority = False
-        self.is_cumulative = False  # a recovered store can have forgotten a repair
+        self.is_cumulative = False
+        self.has_only_empty_disks = True  # every damage so far has left an empty disk
         self._cluster = cluster
         # By node name: the flipped files. Such a node stays damaged until it has replaced them.
         self._damaged_nodes: dict[str, list[tuple[str, File]]] = {}
@@ -51,6 +57,33 @@ class DamageBudget:
         if not is_provable:
             self._unprovable_names.add(name)
         return True
+
+    def list_damaged_names(self) -> list[str]:
+        return list(self._damaged_nodes)
+
+    def exceeds_minority(self) -> bool:
+        return len(self._damaged_nodes) > self._cluster.options.replication_factor // 2
+
+    def try_swap(self, machine: Machine, volume: Volume) -> bool:
+        """Like `try_damage`, for putting `volume` in the place of the machine's disk."""
+        cluster, name = self._cluster, machine.node_name
+        if not self.is_cumulative:
+            is_provable = is_provable_swap(cluster, name, volume)
+        elif not volume.files:
+            is_provable = self.is_empty_disk_provable()
+        else:
+            is_provable = cluster.metadata.was_replaced and _has_lost_log(cluster, machine, volume)
+        if is_allowed := self.try_damage(machine, is_provable=is_provable):
+            self.has_only_empty_disks &= not volume.files
+        return is_allowed
+
+    def is_empty_disk_provable(self) -> bool:
+        """A restored store that no node has refused yet needs the disks that prove it stale."""
+        cluster, metadata = self._cluster, self._cluster.metadata
+        if not self.is_cumulative:
+            return True
+        has_other_disk = len(cluster.nodes.keys() - self._damaged_nodes.keys()) > 1
+        return has_other_disk and not (metadata.was_replaced and metadata.is_in_order())
 
     def may_hide_damage(self, machine: Machine) -> bool:
         """Whether a copy of the machine's disk could carry damage that this budget forgets."""
@@ -84,19 +117,24 @@ def is_provable_swap(cluster: Cluster, node_name: str, volume: Volume) -> bool:
     )
 
 
-def has_lost_majority(cluster: Cluster, stream: Stream) -> bool:
-    """Whether a majority runs on other volumes than those that last held the stream."""
+def has_lost_majority(cluster: Cluster, stream: Stream, lost_names: Collection[str]) -> bool:
+    """Whether a majority is in `lost_names`, or on other volumes than last held the stream."""
     machines = {name: cluster.nodes.get(name) for name in stream.replicas}
     lost_count = sum(
-        machine is None or machine.may_be_corrupt or _has_lost_copy(cluster, name, stream)
+        name in lost_names
+        or machine is None
+        or machine.may_be_corrupt
+        or _has_lost_copy(cluster, name, stream)
         for name, machine in machines.items()
     )
     return lost_count >= stream.majority
 
 
 def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
-    """Whether the replicas' volumes hold neither an archive nor all batches of a final stream."""
+    """Whether no replica is left, or they lack the archive and a batch of a final stream."""
     machines = [cluster.nodes[name] for name in stream.replicas if name in cluster.nodes]
+    if not stream.is_final:
+        return not machines
     volumes = [machine.file_system.files for machine in machines]
     if any(
         _is_archive(files.get(ArchiveStore(None).get_path(stream.stream_id))) for files in volumes
@@ -110,6 +148,19 @@ def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
                 if entry.stream_id == stream.stream_id:
                     add_batch(batches, entry.origin, entry.sequence)
     return stream.manifest is None or bool(subtract_batches(stream.manifest, batches))
+
+
+def _has_lost_log(cluster: Cluster, machine: Machine, volume: Volume) -> bool:
+    """Whether `volume` lacks only log files of the machine's disk, which the store lists."""
+    files = machine.file_system.take_snapshot()
+    entry = cluster.metadata.entries.get(CHECKPOINTS_PREFIX + machine.node_name)
+    if entry is None or any(
+        volume.files.get(path) != files[path] for path in files if not path.startswith("log/")
+    ):
+        return False
+    checkpoint = decode_value(entry.value, Checkpoint)
+    is_intact = _reaches_checkpoint(machine.file_system.export_volume(), checkpoint)
+    return is_intact and not _reaches_checkpoint(volume, checkpoint)
 
 
 def _is_archive(file: File | None) -> bool:

@@ -45,6 +45,7 @@ class FileSystem:
     def __init__(self, name: str, rng: random.Random) -> None:
         self.name = self.label = self.inode = name
         self.files: dict[str, File] = {}
+        self.displaced_contents: set[bytes] = set()  # of the files that faults have taken away
         self.free_bytes = CAPACITY_BYTES
         self.latency_seconds = 0.001
         # The exception that a later mutation raises, after `fault_countdown` others.
@@ -82,6 +83,8 @@ class FileSystem:
         return {path: file.durable for path, file in self._durable_files.items()}
 
     def restore_snapshot(self, snapshot: dict[str, bytes]) -> None:
+        self.displaced_contents.update(self.take_snapshot().values())
+        self.displaced_contents.difference_update(snapshot.values())
         self._durable_files = {path: File(content, content) for path, content in snapshot.items()}
         self.files = dict(self._durable_files)
         self._unsynced_links.clear()
@@ -96,6 +99,7 @@ class FileSystem:
     def flip_bit(self, path: str) -> None:
         """Flip one bit of a nonzero byte, so that page padding does not absorb most flips."""
         file = self.files[path]
+        self.displaced_contents.add(file.durable)
         content = bytearray(file.durable)
         for _ in range(200):
             offset = self._rng.randrange(len(content))
@@ -179,7 +183,8 @@ class SimulatedDisk:
 
     def write(self, path: str, offset: int, buffers: Sequence[bytes]) -> None:
         data = b"".join(buffers)
-        if len(data) > self._file_system.free_bytes:
+        stored_size = len(self._file_system.files.get(path, File()).cached)
+        if offset + len(data) - max(offset, stored_size) > self._file_system.free_bytes:
             raise InjectedDiskError(errno.ENOSPC, f"no space for {path}")
         if path not in self._file_system.files:
             self._file_system.link({path: File()})

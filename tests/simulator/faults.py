@@ -8,11 +8,12 @@ from collections.abc import Awaitable, Callable, Iterable
 
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.service.cluster import ClusterService
-from tests.simulator.cluster import RESERVED_DISK_BYTES, Cluster, Machine
+from tests.simulator.cluster import MAX_NODE_COUNT, RESERVED_DISK_BYTES, Cluster, Machine
 from tests.simulator.damage import DamageBudget, is_provable_swap
 from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
+from tests.simulator.pending import is_enabled
 from tests.simulator.workload import Workload
 
 
@@ -29,7 +30,7 @@ class FaultInjector:
         self._controller = cluster.controller
         self.budget = DamageBudget(cluster)
         self.budget.allows_majority = self._rng.random() < 0.4
-        self._is_active = True
+        self.is_active = True
         self._label_numbers = itertools.count()
         self._reversals: list[Callable[[], None]] = []  # each brings back a volume or a machine
         self._snapshots: dict[str, list[dict[str, bytes]]] = {}  # by host
@@ -40,7 +41,7 @@ class FaultInjector:
         while self._reversals and self._rng.random() < 0.8:
             self._reversals.pop()()
         cluster.record_event("heal")
-        self._is_active = False
+        self.is_active = False
         cluster.triggers.clear()
         network.loss_probability = network.straggler_probability = 0
         network.duplicate_probability = cluster.metadata.ambiguity_probability = 0
@@ -121,6 +122,13 @@ class FaultInjector:
             del files[self._rng.choice(paths)]
             self._restore_disk(machine, files)
 
+    def remove_log(self, machine: Machine) -> None:
+        files = machine.file_system.take_snapshot()
+        if not self.budget.may_hide_damage(machine):
+            self._restore_disk(
+                machine, {k: v for k, v in files.items() if not k.startswith("log/")}
+            )
+
     def revert_damage(self, _: Machine) -> None:
         """Bring back a volume or a machine that an earlier fault has displaced."""
         if self._reversals:
@@ -168,6 +176,10 @@ class FaultInjector:
         self._rng.shuffle(sides)
         self.block(*sides, self.draw_duration())
 
+    def add_node(self, _: Machine) -> None:
+        if len(self._cluster.nodes) < MAX_NODE_COUNT:
+            self._cluster.add_node()
+
     def drain_node(self, machine: Machine) -> None:
         is_draining = self._rng.random() < 0.8
         self._operate(lambda service: service.set_draining(machine.node_name, is_draining))
@@ -175,7 +187,8 @@ class FaultInjector:
     def remove_node(self, machine: Machine) -> None:
         """Destroy a machine permanently. The operator repeats the removal after the faults end."""
         has_spare = len(self._cluster.nodes) > self._cluster.options.replication_factor
-        if has_spare and self.budget.try_damage(machine):
+        is_provable = is_enabled("removal") and self.budget.is_empty_disk_provable()
+        if has_spare and self.budget.try_damage(machine, is_provable=is_provable):
             self._cluster.record_event("destroyed", machine.host)
             machine.lose_power()
             machine.file_system.restore_snapshot({})
@@ -187,7 +200,7 @@ class FaultInjector:
         self._operate(ClusterService.start_scrub)
 
     def inject(self, fault: Callable[[Machine], None], machine: Machine) -> None:
-        if self._is_active:
+        if self.is_active:
             self._cluster.record_event(fault.__name__, machine.host)
             fault(machine)
 
@@ -225,8 +238,7 @@ class FaultInjector:
 
     def _swap_volume(self, machine: Machine, volume: Volume, event: str) -> None:
         is_reversible = not self.budget.may_hide_damage(machine)
-        is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
-        if not self.budget.try_damage(machine, is_provable=is_provable):
+        if machine.is_offline or not self.budget.try_swap(machine, volume):
             return
         self._cluster.record_event(event, machine.host)
         self._rng.choice((machine.lose_power, machine.kill_node))()
@@ -239,7 +251,8 @@ class FaultInjector:
 
     def _start_successor(self, machine: Machine, volume: Volume, *, is_provable: bool) -> None:
         is_reversible = not self.budget.may_hide_damage(machine)
-        if not self.budget.try_damage(machine, is_provable=is_provable):
+        is_provable &= not self.budget.is_cumulative
+        if machine.is_offline or not self.budget.try_damage(machine, is_provable=is_provable):
             return
         self._cluster.record_event("cloned" if volume.files else "replaced", machine.host)
         if not machine.kernel.commit_memory.get_epoch():  # it could take the name back, once
@@ -258,6 +271,7 @@ class FaultInjector:
         current = self._cluster.nodes.get(machine.node_name)
         volume = machine.file_system.export_volume()
         is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
+        is_provable &= not self.budget.is_cumulative
         if current and self.budget.try_damage(current, is_provable=is_provable):
             self._cluster.reinstate_machine(machine)
 
@@ -273,7 +287,7 @@ class FaultInjector:
         message_kind: str | None = None,
         hold_probability: float = 0.5,
     ) -> None:
-        if not self._is_active:
+        if not self.is_active:
             return
         is_holding = self._rng.random() < hold_probability
         blockage = Blockage(frozenset(sources), frozenset(targets), is_holding, message_kind)

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.model import Node, Stream, decode_value
@@ -11,9 +11,11 @@ from forkline.service.cluster import ClusterService
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
-from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.cluster import MAX_NODE_COUNT, Cluster, Machine
+from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.damage import has_lost_majority, is_destroyed
 from tests.simulator.disk import get_directory
+from tests.simulator.pending import is_enabled
 from tests.simulator.reducers import count_records, create_record, decode_archive
 
 PROGRESS_TIMEOUT_SECONDS = 30.0
@@ -29,14 +31,61 @@ async def wait_until_resolved(find_problem: Callable[[], str | None]) -> None:
         await asyncio.sleep(0.1)
 
 
+async def wait_for_starts(cluster: Cluster) -> None:
+    """Every replica that is starting must exit or answer its peers, whatever the store holds."""
+    loops = {machine: machine.replica_loop for machine in cluster.nodes.values()}
+
+    def find_unfinished_start() -> str | None:
+        for machine, loop in loops.items():
+            if loop and loop.is_alive and not machine.is_listening():
+                return f"the start of {machine.host} does not end"
+        return None
+
+    await wait_until_resolved(find_unfinished_start)
+
+
+async def stop_machines(machines: list[Machine]) -> None:
+    """Stop the machines cleanly, and keep them offline."""
+    for machine in machines:
+        machine.is_offline = True
+        machine.stop_replica()
+    await wait_until_resolved(
+        lambda: next((f"{m.host} does not stop" for m in machines if m.replica_loop), None)
+    )
+    for machine in machines:
+        machine.lose_power()
+
+
+async def retire_node(cluster: Cluster, machine: Machine) -> None:
+    """Replace a running node by a new one, as docs/operations.md says."""
+    name = machine.node_name
+    if len(cluster.nodes) < MAX_NODE_COUNT:
+        successor = cluster.add_node()
+        await wait_until_resolved(lambda: None if successor.is_settled() else "a new node")
+    await wait_for_status(cluster)
+    await run_operation(cluster, ClusterService.set_draining, name, True)
+    await wait_until_resolved(
+        lambda: f"{name} keeps its archives" if machine.get_status().archive_count else None
+    )
+    await wait_for_status(cluster)
+    await stop_machines([machine])
+    machine.is_offline = False
+    del cluster.nodes[name]
+    cluster.record_event("retired", machine.host)
+    await complete_membership_changes(cluster, [name])
+
+
 async def complete_membership_changes(cluster: Cluster, removed_names: list[str]) -> None:
     """Remove the destroyed nodes, and end drains if too few members would be left."""
     replication_factor = cluster.options.replication_factor
     for _ in range(MAX_ATTEMPT_COUNT):
         members = [name for name in list_nodes(cluster, "member") if name in cluster.nodes]
         draining = [name for name in list_nodes(cluster, "draining") if name in cluster.nodes]
-        unremoved = [name for name in removed_names if name not in list_nodes(cluster, "removed")]
-        if len(members) < replication_factor:
+        registered = list_nodes(cluster, "member") + list_nodes(cluster, "draining")
+        unremoved = [name for name in removed_names if name in registered]
+        if len(members) < replication_factor and not draining:  # a new node is still starting
+            await asyncio.sleep(0.5)
+        elif len(members) < replication_factor:
             await run_operation(cluster, ClusterService.set_draining, draining[0], False)
         elif unremoved:
             await run_operation(cluster, ClusterService.remove_node, unremoved[0])
@@ -45,10 +94,36 @@ async def complete_membership_changes(cluster: Cluster, removed_names: list[str]
     require(False, f"no progress: cannot remove {unremoved}")
 
 
-async def give_up_lost_data(cluster: Cluster, clients: list[RunClient]) -> None:
+async def check_status(cluster: Cluster, client: RunClient) -> None:
+    """`forkline cluster status` must not pass both before and after a run is unavailable."""
+    machine = choose_machine(cluster)
+    for _ in range(2):
+        if await ClusterClient(cluster).get_status(machine) != "ok":
+            return
+        if await client.export_records(machine) != "unavailable":
+            return
+    outcome = await ClusterClient(cluster).get_status(machine)
+    require(outcome != "ok", f"the status passes while {client.run_id} is unavailable")
+
+
+async def wait_for_status(cluster: Cluster) -> None:
+    deadline = cluster.scheduler.now + PROGRESS_TIMEOUT_SECONDS
+    while await ClusterClient(cluster).get_status(choose_machine(cluster)) != "ok":
+        require(cluster.scheduler.now < deadline, "no progress: the status does not pass")
+        await asyncio.sleep(0.3)
+
+
+def choose_machine(cluster: Cluster) -> Machine:
+    return cluster.rng.choice(list(cluster.nodes.values()))
+
+
+async def give_up_lost_data(
+    cluster: Cluster, clients: list[RunClient], lost_names: Collection[str] = ()
+) -> None:
     """Act as the operator until cancelled, but only where damage to a majority is still there."""
     # Otherwise no refusal is excused. A stream that names an old epoch is damaged from its start.
-    while not any(map(cluster.event_counts.get, ("damaged_majority", "opened_in_old_epoch"))):
+    events = ("damaged_majority", "opened_in_old_epoch", "replaced_missing_disks")
+    while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
     # docs/operations.md requires this before a loss is accepted.
     for machine in cluster.machines:
@@ -57,12 +132,14 @@ async def give_up_lost_data(cluster: Cluster, clients: list[RunClient]) -> None:
     while True:
         await asyncio.sleep(0.3)
         for client in clients:
-            run, machine = client.checker.stored, cluster.rng.choice(list(cluster.nodes.values()))
+            run, machine = client.checker.stored, choose_machine(cluster)
             streams = run.streams if run and not run.is_deleted else ()
-            if any(s.is_final and is_destroyed(cluster, s) for s in streams):
+            if any(is_destroyed(cluster, stream) for stream in streams):
+                await check_status(cluster, client)
                 cluster.record_event("destroyed_run", client.run_id)
                 await client.delete_run(machine)
-            elif any(not s.is_final and has_lost_majority(cluster, s) for s in streams):
+            elif any(not s.is_final and has_lost_majority(cluster, s, lost_names) for s in streams):
+                await check_status(cluster, client)
                 await client.accept_loss(machine)
 
 
@@ -77,12 +154,12 @@ async def scrub_flipped_disks(cluster: Cluster) -> None:
 async def finish_run(cluster: Cluster, client: RunClient) -> None:
     """Create and seal the run if the workload did not."""
     checker = client.checker
-    await _repeat_request(cluster, client, client.create_run)
+    await _repeat_request(cluster, client.run_id, client.create_run)
     if client.config.auto_seal:
         await wait_until_resolved(lambda: "auto_seal" if checker.is_due_for_seal() else None)
     record = create_record(client.run_id, 2**32)
-    await _repeat_request(cluster, client, lambda machine: client.submit(machine, [record]))
-    await _repeat_request(cluster, client, lambda machine: client.seal(machine, True))
+    await _repeat_request(cluster, client.run_id, lambda machine: client.submit(machine, [record]))
+    await _repeat_request(cluster, client.run_id, lambda machine: client.seal(machine, True))
 
 
 async def read_run(cluster: Cluster, client: RunClient) -> None:
@@ -96,10 +173,19 @@ async def read_run(cluster: Cluster, client: RunClient) -> None:
         ),
     ):
         was_deleted = client.checker.stored.is_deleted
-        outcome = await _repeat_request(cluster, client, request)
+        outcome = await _repeat_request(cluster, client.run_id, request)
         # A delete may overlap the request. The checker refuses a 410 for a run that is not deleted.
         expected_outcomes = ("run_deleted",) if was_deleted else ("ok", "run_deleted")
         require(outcome in expected_outcomes, f"final outcome {outcome}")
+
+
+async def read_cluster(cluster: Cluster, clients: list[RunClient]) -> None:
+    """Once all work is done, every run is readable, the status passes and a backup succeeds."""
+    await wait_until_resolved(lambda: find_unfinished_work(cluster))
+    await asyncio.gather(*(read_run(cluster, client) for client in clients))
+    await wait_for_status(cluster)
+    if is_enabled("list"):
+        await _repeat_request(cluster, "a backup", ClusterClient(cluster).write_backup)
 
 
 def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str | None:
@@ -159,15 +245,15 @@ def _read_digest(archive: bytes) -> str:
 
 
 async def _repeat_request(
-    cluster: Cluster, client: RunClient, request: Callable[[Machine], asyncio.Future[str]]
+    cluster: Cluster, subject: str, request: Callable[[Machine], asyncio.Future[str]]
 ) -> str:
     for _ in range(MAX_ATTEMPT_COUNT):
-        outcome = await request(cluster.rng.choice(list(cluster.nodes.values())))
+        outcome = await request(choose_machine(cluster))
         if outcome not in RETRYABLE_OUTCOMES:
             break
         await asyncio.sleep(0.2)
     is_expected = outcome in ("ok", "run_sealed", "run_deleted")
-    require(is_expected, f"no progress: a request for {client.run_id} ends with {outcome}")
+    require(is_expected, f"no progress: a request for {subject} ends with {outcome}")
     return outcome
 
 
@@ -178,7 +264,7 @@ async def run_operation(
     await wait_until_resolved(
         lambda: None if all(m.ingress for m in cluster.nodes.values()) else "an ingress is down"
     )
-    ingress = cluster.rng.choice(list(cluster.nodes.values())).ingress
+    ingress = choose_machine(cluster).ingress
     task = ingress.loop.create_task(operation(ingress.cluster, *arguments))
     while not task.done():
         await asyncio.sleep(0.02)

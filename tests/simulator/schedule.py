@@ -8,6 +8,7 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector, list_process_names
 from tests.simulator.metadata import METADATA_NAME
+from tests.simulator.pending import is_enabled
 from tests.simulator.store_faults import StoreFaults
 from tests.simulator.workload import Workload
 
@@ -31,7 +32,7 @@ class FaultSchedule:
         self._cluster = cluster
         self._workload = workload
         self._faults = faults
-        self._store_faults = StoreFaults(cluster, faults)
+        self._store_faults = StoreFaults(cluster, workload, faults)
         self._rng = cluster.rng
         self._call_later = cluster.controller.call_later
 
@@ -49,7 +50,8 @@ class FaultSchedule:
         ]
         enabled_faults += self._store_faults.choose_faults()
         if self._faults.budget.allows_majority:
-            enabled_faults.append(rng.choice((self.damage_majority, self.replace_majority)))
+            majority_faults = (self.damage_majority, self.replace_majority, self.remove_majority)
+            enabled_faults.append(rng.choice(majority_faults[: 2 + is_enabled("removal")]))
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
@@ -68,7 +70,7 @@ class FaultSchedule:
 
     def wipe_during_append(self, _: Machine) -> None:
         """Lose the first copy of a batch, and then deliver the copy that completes a quorum."""
-        client, (first, last, *others) = self._choose_group()
+        client, (first, last, *others) = self._workload.choose_group()
         writer = self._rng.choice([last, *others])
         self._faults.block([writer.ingress_name], [last.replica_name], 0.3, "Append", 1)
         self._block_appends(writer, others[: len(others) // 2 + 1])
@@ -81,7 +83,7 @@ class FaultSchedule:
 
     def cut_power_after_acknowledgement(self, _: Machine) -> None:
         """Cut all power as soon as a batch is acknowledged, while the disks are slow."""
-        client, group = self._choose_group()
+        client, group = self._workload.choose_group()
         for machine in group:
             self._faults.slow_disk(machine)
         submission = self._workload.submit_records(client, self._workload.choose_machine())
@@ -91,7 +93,7 @@ class FaultSchedule:
 
     def damage_after_acknowledgement(self, _: Machine) -> None:
         """Acknowledge a batch on a bare majority, and damage one of its holders at once."""
-        client, group = self._choose_group()
+        client, group = self._workload.choose_group()
         faults, writer = self._faults, self._workload.choose_machine()
         self._block_appends(writer, group[len(group) // 2 + 1 :])
         fault = self._rng.choice((faults.roll_back_stopped, faults.roll_back_disk, faults.flip_bit))
@@ -104,7 +106,7 @@ class FaultSchedule:
 
     def abandon_append(self, _: Machine) -> None:
         """Leave a batch on one replica, and read with and then without that replica."""
-        client, (holder, *others) = self._choose_group()
+        client, (holder, *others) = self._workload.choose_group()
         writer = self._workload.choose_machine()
         self._block_appends(writer, others)
         self._workload.submit_records(client, writer)
@@ -113,7 +115,7 @@ class FaultSchedule:
 
     def restart_after_fence(self, _: Machine) -> None:
         """Restart a fenced replica, while a minority and a writer have missed the seal."""
-        client, (restarted, *others) = self._choose_group()
+        client, (restarted, *others) = self._workload.choose_group()
         writer = self._workload.choose_machine()
         uninformed, informed = others[: len(others) // 2], others[len(others) // 2 :]
 
@@ -131,7 +133,7 @@ class FaultSchedule:
 
     def race_seals_unevenly(self, _: Machine) -> None:
         """Seal while a batch is on one replica, so that the sealers choose different sets."""
-        client, (_, *others) = self._choose_group()
+        client, (_, *others) = self._workload.choose_group()
         writer = self._workload.choose_machine()
         self._block_appends(writer, others)
         self._workload.submit_records(client, writer)
@@ -139,19 +141,27 @@ class FaultSchedule:
 
     def replace_behind_partition(self, _: Machine) -> None:
         """Replace a machine that is running, and that still reaches some of its peers."""
-        _, (replaced, *others) = self._choose_group()
+        _, (replaced, *others) = self._workload.choose_group()
         self._replace_and_split([replaced], others[: len(others) // 2])
 
     def replace_majority(self, _: Machine) -> None:
         """Replace a majority whose old processes still reach each other."""
-        client, group = self._choose_group()
+        client, group = self._workload.choose_group()
         self._replace_and_split(group[: len(group) // 2 + 1], [])
         self._call_later(0.2, self._workload.submit_records, client, group[0])
         self._call_later(0.3, lambda: client.get_result(self._cluster.machines[-1]))
 
+    def remove_majority(self, _: Machine) -> None:
+        """Destroy and remove a majority of a run's nodes, or all. Add nodes if too few remain."""
+        _, group = self._workload.choose_group()
+        for machine in group[: self._rng.randint(len(group) // 2 + 1, len(group))]:
+            if len(self._cluster.nodes) <= self._cluster.options.replication_factor:
+                self._faults.add_node(machine)
+            self._faults.inject_later(0.3, self._faults.remove_node, machine)
+
     def damage_majority(self, _: Machine) -> None:
         """Acknowledge a batch on a bare majority, damage all its holders, and perhaps undo that."""
-        client, group = self._choose_group()
+        client, group = self._workload.choose_group()
         faults, writer = self._faults, self._workload.choose_machine()
         holders, others = group[: len(group) // 2 + 1], group[len(group) // 2 + 1 :]
         kinds = (faults.wipe_disk, faults.roll_back_disk, faults.roll_back_stopped)
@@ -187,7 +197,7 @@ class FaultSchedule:
             *(f.wipe_disk, f.roll_back_disk, f.roll_back_stopped, f.flip_bit, f.replace_machine),
             *(f.remove_segment, f.clone_machine, f.revert_damage),
             *(f.block_links, f.split_network, f.block_metadata),
-            *(f.drain_node, f.remove_node, f.start_scrub),
+            *(f.add_node, f.drain_node, f.remove_node, f.start_scrub),
         ]
 
     def _list_composite_faults(self) -> list[Fault]:
@@ -197,15 +207,6 @@ class FaultSchedule:
             *(self.restart_after_fence, self.replace_behind_partition),
             *(self.damage_majority, self.replace_majority),
         ]
-
-    def _choose_group(self) -> tuple[RunClient, list[Machine]]:
-        """Return a run, and in random order the machines of its newest stream."""
-        client, nodes = self._workload.choose_client(), self._cluster.nodes
-        run = client.checker.stored
-        names = run.streams[-1].replicas if run else ()
-        if len(names) < 3 or not nodes.keys() >= set(names):
-            names = tuple(nodes)
-        return client, [nodes[name] for name in self._rng.sample(names, len(names))]
 
     def _block_appends(self, writer: Machine, targets: list[Machine]) -> None:
         target_names = [machine.replica_name for machine in targets]

@@ -6,6 +6,7 @@ import gc
 import logging
 import random
 from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import replace
 from unittest import mock
 
 from forkline.reduce import client, local_storage
@@ -26,51 +27,64 @@ from forkline.storage import batch_store, log
 from tests.simulator import progress
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
+from tests.simulator.missing_nodes import MissingNodesOperator
+from tests.simulator.pending import is_enabled
 from tests.simulator.schedule import FaultSchedule
-from tests.simulator.store_faults import recover_store
+from tests.simulator.store_faults import EMPTY_IMAGE, recover_store
 from tests.simulator.workload import Workload
 
 Scenario = Callable[[Cluster], Awaitable[None]]
 
-# Production waits, shortened so that a run's whole life fits into a few simulated seconds.
-SHORT_DELAYS = {
+# Sizes and delays of background work, reduced so that a run's whole life fits into seconds.
+REDUCED_CONSTANTS = {
     (archiver, "BUILD_TURN_SECONDS"): 0.3,
-    (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
     (client, "ARCHIVE_TIMEOUT_SECONDS"): 1.0,
-    (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
-    (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
-    (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
-    (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
-    (confirmation, "CONTACT_INTERVAL_SECONDS"): 0,  # a simulated restore takes no time
-    (confirmation, "OPTIONAL_REPLY_SECONDS"): 0.2,
-    (confirmation, "RECALL_DELAY_SECONDS"): 0.1,
-    (confirmation, "RECALL_TIMEOUT_SECONDS"): 0.5,
-    (metadata_recovery, "JOIN_SECONDS"): 0.2,
     (metadata_recovery, "MAX_TRANSACTION_RUNS"): 2,
     (metadata_recovery, "PAGE_SIZE"): 2,
-    (metadata_recovery, "POLL_INTERVAL_SECONDS"): 0.03,
-    (metadata_recovery, "PROBE_TIMEOUT_SECONDS"): 0.1,
-    (witness_service, "COPY_TIMEOUT_SECONDS"): 0.2,
     (log, "SPARE_LIFETIME_SECONDS"): 1.0,
     (maintenance, "LATE_STREAM_SECONDS"): 0.2,
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,
     (maintenance, "METADATA_COMPACTION_SECONDS"): 0.5,
+}
+# The protocol's timeouts and intervals. A share of the seeds keeps production's values.
+SHORT_DELAYS = {
+    (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
+    (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
+    (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
+    (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
+    (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
+    (confirmation, "OPTIONAL_REPLY_SECONDS"): 0.2,
+    (confirmation, "RECALL_DELAY_SECONDS"): 0.1,
+    (confirmation, "RECALL_TIMEOUT_SECONDS"): 0.5,
+    (metadata_recovery, "JOIN_SECONDS"): 0.2,
+    (metadata_recovery, "POLL_INTERVAL_SECONDS"): 0.03,
+    (metadata_recovery, "PROBE_TIMEOUT_SECONDS"): 0.1,
+    (witness_service, "COPY_TIMEOUT_SECONDS"): 0.2,
     (maintenance, "TURN_SECONDS"): 0.2,
     (repair, "SURVEY_TIMEOUT_SECONDS"): 0.3,
     (replica, "FETCH_TIMEOUT_SECONDS"): 0.4,
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
     (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
 }
-CLUSTER_SHAPES = ((3, 3), (3, 3), (3, 3), (4, 3), (5, 3), (5, 5), (5, 5), (6, 5))
+if not is_enabled("homes"):
+    REDUCED_CONSTANTS[confirmation, "CONTACT_INTERVAL_SECONDS"] = 0
+PRODUCTION_DELAY_PROBABILITY = 0.15
+RETIREMENT_PROBABILITY = 0.06
+# The weight of each node count and replication factor.
+CLUSTER_SHAPES = {(3, 3): 12, (4, 3): 4, (5, 3): 3, (5, 5): 6, (6, 5): 3}
+if is_enabled("homes"):
+    CLUSTER_SHAPES |= {(6, 3): 2, (7, 3): 2, (9, 3): 3, (8, 5): 1, (11, 5): 1, (12, 3): 1}
 
 
 def run_seed(seed: int, *, is_verbose: bool = False) -> Cluster:
     """Simulate one random cluster, workload and fault schedule. Raises if a check fails."""
     rng = random.Random(seed)
-    node_count, replication_factor = rng.choice(CLUSTER_SHAPES)
-    options = ClusterOptions(node_count, replication_factor, rng.choice((200, 1000, 4000, 10**6)))
+    [shape] = rng.choices(list(CLUSTER_SHAPES), list(CLUSTER_SHAPES.values()))
+    options = ClusterOptions(*shape, rng.choice((200, 1000, 4000, 10**6)))
+    if rng.random() < PRODUCTION_DELAY_PROBABILITY:
+        options = replace(options, request_timeout_seconds=10, has_short_delays=False)
     # Small sizes make transfers take several requests, as large runs do.
     constants = {
         (archiver, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
@@ -101,7 +115,8 @@ def run_scenario(
 
     cluster = Cluster(options, rng, is_verbose=is_verbose)
     with (
-        _patch_constants({**SHORT_DELAYS, (runs, "pack_batch"): b"".join}),
+        _patch_constants({**REDUCED_CONSTANTS, (runs, "pack_batch"): b"".join}),
+        _patch_constants(SHORT_DELAYS if options.has_short_delays else {}),
         _defer_garbage_collection(),
         contextlib.nullcontext() if is_verbose else _disable_logging(),
     ):
@@ -121,18 +136,38 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
     faults = FaultInjector(cluster, workload)
-    injection = asyncio.create_task(FaultSchedule(cluster, workload, faults).run())
+    injection = cluster.start_task(FaultSchedule(cluster, workload, faults).run())
     await workload.run()
     injection.cancel()
     faults.heal()
-    if not await recover_store(cluster):
-        return  # refusing is right
+    damaged_names = faults.budget.list_damaged_names() if faults.budget.is_cumulative else []
+    operator, clients = MissingNodesOperator(cluster, workload, damaged_names), workload.clients
+    await operator.recover_cluster()
     await progress.complete_membership_changes(cluster, faults.removed_names)
-    cluster.controller.create_task(progress.give_up_lost_data(cluster, workload.clients))
-    await asyncio.gather(*(progress.finish_run(cluster, client) for client in workload.clients))
+    cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
+    await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
+    await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
     await progress.scrub_flipped_disks(cluster)
-    await progress.wait_until_resolved(lambda: progress.find_unfinished_work(cluster))
-    await asyncio.gather(*(progress.read_run(cluster, client) for client in workload.clients))
+    await progress.read_cluster(cluster, clients)
+    if cluster.rng.random() < RETIREMENT_PROBABILITY:
+        await _retire_nodes(cluster)
+        await progress.read_cluster(cluster, clients)
+    operator.check_only_copies()
+
+
+async def _retire_nodes(cluster: Cluster) -> None:
+    """Replace up to a whole group of nodes, one at a time. Then perhaps lose the store."""
+    rng, machines = cluster.rng, list(cluster.nodes.values())
+    for machine in cluster.machines:
+        if machine not in machines:
+            machine.lose_power()
+    for machine in rng.sample(machines, rng.randint(1, cluster.options.replication_factor)):
+        await progress.retire_node(cluster, machine)
+    if rng.random() < 0.5:
+        cluster.replace_store(EMPTY_IMAGE)
+        await recover_store(cluster)
+        removed_names = sorted({m.node_name for m in cluster.machines} - cluster.nodes.keys())
+        await progress.complete_membership_changes(cluster, removed_names)
 
 
 @contextlib.contextmanager

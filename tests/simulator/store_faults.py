@@ -1,35 +1,50 @@
 """Faults of the metadata store's data and of the clocks, and the operator's response."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Collection
 
 import msgspec
 from msgspec.structs import replace
 
+from forkline.replication import metadata_recovery
 from forkline.replication.witness_store import HEADER_KEY, WITNESS_FILE_NAME, WitnessHeader
 from tests.simulator import progress
+from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
-from tests.simulator.metadata import StoreImage
+from tests.simulator.metadata import METADATA_NAME, StoreImage
+from tests.simulator.pending import is_enabled
+from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
+EMPTY_IMAGE = StoreImage({}, 1)
+QUIET_SECONDS = 3.5  # longer than any delayed request, and then a poll
 
 
 class StoreFaults:
-    def __init__(self, cluster: Cluster, faults: FaultInjector) -> None:
+    def __init__(self, cluster: Cluster, workload: Workload, faults: FaultInjector) -> None:
         self._cluster = cluster
+        self._workload = workload
         self._faults = faults
         self._rng = cluster.rng
+        self._task: asyncio.Task[None] | None = None
         self._images = [cluster.metadata.take_image()]
 
     def choose_faults(self) -> list[Callable[[Machine], None]]:
         """Return the faults that this seed enables. Call it before any disk is damaged."""
         faults = [self.shift_clock] * (self._rng.random() < 0.1)
         budget = self._faults.budget
-        # With a majority of the disks lost as well, a recovery needs `allow_missing_nodes`.
-        if not budget.allows_majority and self._rng.random() < 0.4:
+        if (is_enabled("damage") or not budget.allows_majority) and self._rng.random() < 0.4:
             budget.is_cumulative = True
-            faults += self._rng.choices((self.restore_store, self.empty_store), (3, 1), k=2)
+            weights = {
+                self.restore_store: 3,
+                self.empty_store: 1,
+                self.restore_after_creation: 2 * is_enabled("homes"),
+                self.replace_store_without_majority: 2 * is_enabled("missing"),
+                self.replace_store_during_start: is_enabled("start"),
+                self.replace_store_and_damage_majority: 8 * budget.allows_majority,
+            }
+            faults += self._rng.choices(list(weights), list(weights.values()), k=2)
         return faults
 
     def take_image(self) -> None:
@@ -38,10 +53,70 @@ class StoreFaults:
 
     def restore_store(self, _: Machine) -> None:
         image = self._rng.choice((self._images[-1], self._rng.choice(self._images)))
-        self._replace_store(image)
+        self._replace_and_respond(image)
 
     def empty_store(self, _: Machine) -> None:
-        self._replace_store(StoreImage({}, 1))
+        self._replace_and_respond(EMPTY_IMAGE)
+
+    def restore_after_creation(self, _: Machine) -> None:
+        """Return to just before a job, perhaps while its nodes are down, and repeat the job."""
+
+        async def restore_and_repeat() -> None:
+            image, client = self._cluster.metadata.take_image(), self._workload.add_client()
+            await self._workload.repeat_job(client)
+            if not self._try_replace_store(image):
+                return
+            holders = list_holders(self._cluster, client.run_id)
+            if self._rng.random() < 0.6 and len(holders) < len(self._cluster.nodes):
+                self._take_offline(holders)
+            for _ in range(2):
+                if self._faults.is_active:
+                    await self._workload.repeat_job(client)
+
+        self._start_task(restore_and_repeat)
+
+    def replace_store_without_majority(self, _: Machine) -> None:
+        """Lose the store while the majority that has a run's newest changes stays down."""
+
+        async def change_and_replace() -> None:
+            client, majority, others = self._choose_majority()
+            image = self._rng.choice((EMPTY_IMAGE, self._cluster.metadata.take_image()))
+            self._take_offline(others)
+            await self._workload.repeat_job(client)
+            await asyncio.sleep(self._rng.choice((0, 0.1, 0.8)))
+            self._bring_online(others)
+            if self._try_replace_store(image):
+                self._take_offline(majority)
+
+        self._start_task(change_and_replace)
+
+    def replace_store_and_damage_majority(self, _: Machine) -> None:
+        """Lose the store, and the disks or logs of the majority that has acknowledged a batch."""
+
+        async def submit_and_replace() -> None:
+            rng, faults = self._rng, self._faults
+            client, majority, others = self._choose_majority()
+            self._take_offline(others)
+            await self._workload.submit_records(client, rng.choice(majority))
+            await asyncio.sleep(rng.choice((0.05, 0.4)))
+            image = rng.choice((EMPTY_IMAGE, *[self._cluster.metadata.take_image()] * 2))
+            await client.pin_run(rng.choice(majority))  # makes the image stale
+            self._bring_online(others)
+            if self._try_replace_store(image):
+                kinds = (faults.remove_log, faults.remove_log, faults.remove_segment)
+                for machine in majority:
+                    faults.inject(rng.choice(kinds) if image.entries else faults.wipe_disk, machine)
+                self._restart_some_to_recover()
+
+        self._start_task(submit_and_replace)
+
+    def replace_store_during_start(self, machine: Machine) -> None:
+        """Delay a start's first commit until the store is stale or under recovery."""
+        self._faults.restart_replica(machine)
+        duration_seconds = 0.1 + self._faults.draw_duration()
+        self._faults.block([machine.replica_name], [METADATA_NAME], duration_seconds, "commit")
+        fault = self._rng.choice((self.restore_store, self.empty_store))
+        self._faults.inject_later(0.2, fault, machine)
 
     def shift_clock(self, machine: Machine) -> None:
         """Set one wall clock, or the one that all machines share, far ahead or behind."""
@@ -49,28 +124,83 @@ class StoreFaults:
         for target in self._rng.choice(([machine], self._cluster.machines)):
             target.clock_offset_seconds = offset_seconds
 
-    def _replace_store(self, image: StoreImage) -> None:
-        cluster, rng = self._cluster, self._rng
-        if not are_copies_complete(cluster):
-            return
+    def _try_replace_store(self, image: StoreImage) -> bool:
+        cluster, budget = self._cluster, self._faults.budget
+        if not (self._faults.is_active and are_copies_complete(cluster)):
+            return False
         if cluster.metadata.was_replaced and not is_store_accepted(cluster):
-            return
-        original = cluster.metadata.take_image()
-        if rng.random() < 0.5:  # other writers make the revision catch up
-            image = image._replace(revision=original.revision + rng.randint(0, 20))
+            return False
+        if budget.exceeds_minority() and (image.entries or not budget.has_only_empty_disks):
+            return False  # nothing might be left that proves the damage, or the restore
+        if self._rng.random() < 0.5:  # other writers make the revision catch up
+            image = image._replace(revision=cluster.metadata.revision + self._rng.randint(0, 20))
         cluster.replace_store(image)
+        return True
+
+    def _replace_and_respond(self, image: StoreImage) -> None:
+        cluster, rng = self._cluster, self._rng
+        original = cluster.metadata.take_image()
+        if not self._try_replace_store(image):
+            return
         if rng.random() < 0.3:
             self._faults.cut_all_power(cluster.machines[0])
 
         def put_store_back(_: Machine) -> None:
-            if not any(machine.settings.recover_metadata for machine in cluster.machines):
+            is_recovering = any(machine.settings.recover_metadata for machine in cluster.machines)
+            if not (is_recovering or self._faults.budget.exceeds_minority()):
                 cluster.replace_store(original)
 
         if rng.random() < 0.2:
             self._faults.inject_later(0.6, put_store_back, cluster.machines[0])
         else:
-            for machine in rng.sample(cluster.machines, rng.randint(1, len(cluster.machines))):
-                self._faults.inject_later(0.6, restart_to_recover, machine)
+            self._restart_some_to_recover()
+
+    def _restart_some_to_recover(self) -> None:
+        machines = self._cluster.machines
+        for machine in self._rng.sample(machines, self._rng.randint(1, len(machines))):
+            self._faults.inject_later(0.6, restart_to_recover, machine)
+
+    def _choose_majority(self) -> tuple[RunClient, list[Machine], list[Machine]]:
+        """Return a run, a bare majority of its machines, and a minority."""
+        client, group = self._workload.choose_group()
+        replica_count = self._cluster.options.replication_factor
+        return (
+            client,
+            group[: replica_count // 2 + 1],
+            group[replica_count // 2 + 1 : replica_count],
+        )
+
+    def _take_offline(self, machines: list[Machine]) -> None:
+        """Keep `machines` down, also after the faults end. Some other machine stays online."""
+        if self._faults.is_active and set(self._cluster.list_online_machines()) - set(machines):
+            for machine in machines:
+                self._cluster.record_event("offline", machine.host)
+                machine.is_offline = True
+                self._rng.choice((machine.lose_power, machine.kill_node))()
+
+    def _bring_online(self, machines: list[Machine]) -> None:
+        if self._faults.is_active:
+            bring_online(machines)
+
+    def _start_task(self, run_fault: Callable[[], Awaitable[None]]) -> None:
+        """Run one fault of several steps at a time."""
+        if self._task is None or self._task.done():
+            self._task = self._cluster.start_task(run_fault())
+
+
+def bring_online(machines: list[Machine]) -> None:
+    for machine in machines:
+        machine.is_offline = False
+        machine.start()
+
+
+def list_holders(cluster: Cluster, run_id: str) -> list[Machine]:
+    """Return the machines whose disks name the run."""
+    return [
+        machine
+        for machine in cluster.nodes.values()
+        if any(run_id.encode() in file.cached for file in machine.file_system.files.values())
+    ]
 
 
 def restart_to_recover(machine: Machine) -> None:
@@ -91,33 +221,38 @@ def are_copies_complete(cluster: Cluster) -> bool:
 
 
 def is_store_accepted(cluster: Cluster) -> bool:
-    statuses = [machine.get_status() for machine in cluster.nodes.values()]
+    statuses = [machine.get_status() for machine in cluster.list_online_machines()]
     return cluster.metadata.is_in_order() and all(
         status and status.has_metadata_copy and not status.metadata_error for status in statuses
     )
 
 
-async def recover_store(cluster: Cluster) -> bool:
+async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -> bool:
     """Act as an operator who restarts the nodes with the option if any of them asks for it.
 
-    Returns False if two histories conflict and the disk that would decide is lost.
+    Returns False if the recovery rightly refuses: the nodes in `damaged_names` and those that are
+    offline can be a majority, or two histories conflict and the disk that would decide is lost.
     """
-    if cluster.metadata.was_replaced:
-        await asyncio.sleep(3.5)  # longer than any delayed request, and then a poll
-        if not is_store_accepted(cluster):
-            for machine in cluster.nodes.values():
-                restart_to_recover(machine)
-        counts = cluster.event_counts
-        has_lost_disk = any(counts[name] for name in ("wiped", "rolled_back", "replaced"))
+    if not cluster.metadata.was_replaced:
+        return True
+    await asyncio.sleep(QUIET_SECONDS)
+    if is_enabled("start"):
+        await progress.wait_for_starts(cluster)
+    if not is_store_accepted(cluster):
+        for machine in cluster.list_online_machines():
+            restart_to_recover(machine)
+    missing_names = {*damaged_names, *(m.node_name for m in cluster.machines if m.is_offline)}
+    may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
+    deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
 
-        def is_undecidable() -> bool:
-            return has_lost_disk and counts["undecidable_recovery"] > 0
+    def is_refused() -> bool:
+        if missing_names and cluster.event_counts["undecidable_recovery"]:
+            return True
+        return may_lack_majority and cluster.scheduler.now > deadline
 
-        await progress.wait_until_resolved(
-            lambda: None if is_store_accepted(cluster) or is_undecidable() else "no recovery"
-        )
-        if is_undecidable():
-            return False
-        for machine in cluster.nodes.values():
-            machine.start()
-    return True
+    await progress.wait_until_resolved(
+        lambda: None if is_store_accepted(cluster) or is_refused() else "no recovery"
+    )
+    for machine in cluster.nodes.values():
+        machine.start()
+    return is_store_accepted(cluster)

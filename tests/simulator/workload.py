@@ -3,15 +3,20 @@
 import asyncio
 import functools
 
-from forkline.schema import RunConfig
+from forkline.schema import RunConfig, RunFilter
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.cluster_client import ClusterClient
+from tests.simulator.pending import is_enabled
 from tests.simulator.reducers import create_record
+
+MAX_RUN_COUNT = 6
 
 
 class Workload:
     def __init__(self, cluster: Cluster, duration_seconds: float) -> None:
         self.clients: list[RunClient] = []
+        self.cluster_client = ClusterClient(cluster)
         self._cluster = cluster
         self._rng = rng = cluster.rng
         self._duration_seconds = duration_seconds
@@ -23,10 +28,14 @@ class Workload:
     async def run(self) -> None:
         """Start requests for `duration_seconds`. Some are still running when this returns."""
         rng, controller = self._rng, self._cluster.controller
-        ends_at = controller.time() + self._duration_seconds
         self._start_run()
         for _ in range(rng.choice((0, 0, 1, 2))):
             controller.call_later(0.7 * self._duration_seconds * rng.random(), self._start_run)
+        await self.send_requests(self._duration_seconds)
+
+    async def send_requests(self, duration_seconds: float) -> None:
+        rng, controller = self._rng, self._cluster.controller
+        ends_at = controller.time() + duration_seconds
         while controller.time() < ends_at:
             is_idle = all(client.checker.known.is_sealed for client in self.clients)
             if is_idle and len(self.clients) < 3 and rng.random() < 0.2:
@@ -49,6 +58,15 @@ class Workload:
         ]
         return self._rng.choice(open_clients or self.clients)
 
+    def choose_group(self, client: RunClient | None = None) -> tuple[RunClient, list[Machine]]:
+        """Return a run, and in random order the machines of its newest stream."""
+        client, nodes = client or self.choose_client(), self._cluster.nodes
+        run = client.checker.stored
+        names = run.streams[-1].replicas if run else ()
+        if len(names) < 3 or not nodes.keys() >= set(names):
+            names = tuple(nodes)
+        return client, [nodes[name] for name in self._rng.sample(names, len(names))]
+
     def send_request(self, client: RunClient, machine: Machine) -> None:
         rng = self._rng
         if not client.checker.known.is_created and rng.random() < 0.7:
@@ -65,8 +83,29 @@ class Workload:
             client.get_run: 0.5,
             client.create_run: 0.2,
             client.pin_run: 0.2,
+            self.list_runs: 0.5 * is_enabled("list"),
+            self.cluster_client.write_backup: 0.15 * is_enabled("list"),
+            self.cluster_client.get_status: 0.1,
         }
         rng.choices(list(requests), list(requests.values()))[0](machine)
+
+    def list_runs(self, machine: Machine) -> asyncio.Future[str]:
+        rng = self._rng
+        state = rng.choice((None, None, None, "open", "sealed", "deleted"))
+        run_filter = RunFilter(state=state, order=rng.choice(("id", "newest")))
+        return self.cluster_client.list_runs(machine, run_filter, rng.choice((1, 100)))
+
+    async def repeat_job(self, client: RunClient) -> None:
+        """Act as a job that is started again: look for its run, create it, submit and seal."""
+        machine, rng = self.choose_machine(), self._rng
+        if rng.random() < 0.5:
+            client.get_run(machine)
+        if rng.random() < 0.5 and is_enabled("list"):
+            rng.choice((self.list_runs, self.cluster_client.write_backup))(machine)
+        if await client.create_run(machine) == "ok":
+            await self.submit_records(client, machine)
+            if rng.random() < 0.6:
+                await client.seal(machine, allow_incomplete=True)
 
     def submit_records(self, client: RunClient, machine: Machine) -> asyncio.Future[str]:
         """Submit new records, re-executions of workers and retries of earlier records."""
@@ -83,14 +122,21 @@ class Workload:
                 sent_records.append(records[-1])
         return client.submit(machine, records)
 
-    def _start_run(self) -> None:
-        rng, controller = self._rng, self._cluster.controller
+    def add_client(self) -> RunClient:
+        """Return the client of a run that no request has named yet, or any if there are many."""
+        rng = self._rng
+        if len(self.clients) >= MAX_RUN_COUNT:
+            return self.choose_client()
         expected_workers = rng.choice((None, None, rng.randint(2, 10), rng.randint(10, 40)))
         auto_seal = expected_workers is not None and rng.random() < 0.5
         config = RunConfig(expected_workers=expected_workers, auto_seal=auto_seal)
         client = RunClient(self._cluster, f"run{len(self.clients)}", config)
         self.clients.append(client)
         self._sent_records[client.run_id] = []
+        return client
+
+    def _start_run(self) -> None:
+        rng, controller, client = self._rng, self._cluster.controller, self.add_client()
         client.create_run(self.choose_machine())
         for _ in range(rng.choice((0, 1, 1, 2))):
             controller.call_later(

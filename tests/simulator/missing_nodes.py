@@ -1,0 +1,124 @@
+"""The operator of a lost store whose nodes are down or damaged, and the return of their disks."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from tests.simulator import progress
+from tests.simulator.checker import require_subset
+from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.disk import Volume
+from tests.simulator.store_faults import (
+    bring_online,
+    is_store_accepted,
+    recover_store,
+    restart_to_recover,
+)
+from tests.simulator.workload import Workload
+
+
+class MissingNodesOperator:
+    """Uses `--allow-missing-nodes` only after a recovery has rightly refused."""
+
+    def __init__(self, cluster: Cluster, workload: Workload, damaged_names: list[str]) -> None:
+        self.damaged_names = set(damaged_names)  # since the seed began
+        self._cluster = cluster
+        self._workload = workload
+        self._rng = cluster.rng
+        # By run ID: the acknowledged records that disks held when nodes were given up.
+        self._archived_records: dict[str, set[bytes]] = {}
+        self._logged_records: dict[str, set[bytes]] = {}
+
+    async def recover_cluster(self) -> None:
+        """Recover the store, serve without the machines that are offline, and let them return."""
+        cluster, rng = self._cluster, self._rng
+        offline_machines = [machine for machine in cluster.nodes.values() if machine.is_offline]
+        if offline_machines and cluster.metadata.was_replaced and rng.random() < 0.8:
+            has_given_up = await self._recover_store()
+            if rng.random() < 0.7:
+                await self._repeat_jobs()
+            if has_given_up and rng.random() < 0.4:
+                await self._serve_from_empty_disks(offline_machines)
+        for machine in rng.sample(offline_machines, len(offline_machines)):
+            bring_online([machine])
+            await self._workload.send_requests(rng.choice((0, 0, 0.3)))
+        await self._recover_store()
+
+    def check_only_copies(self) -> None:
+        """Giving up nodes permits no deletion. Accepting a run's loss gives up its logs."""
+        contents = [
+            content
+            for file_system in (machine.file_system for machine in self._cluster.machines)
+            for content in (*file_system.take_snapshot().values(), *file_system.displaced_contents)
+        ]
+        for run_id, records in self._archived_records.items():
+            checker = self._cluster.checker.runs[run_id]
+            if not checker.may_lose_logs:
+                records = records | self._logged_records[run_id]
+            if not checker.may_be_deleted:
+                kept = _find_records(records, contents)
+                require_subset(records, kept, f"the only copy of records of {run_id} was deleted")
+
+    async def _recover_store(self) -> bool:
+        """Returns whether nodes were given up."""
+        cluster = self._cluster
+        if await recover_store(cluster, self.damaged_names):
+            return False
+        cluster.record_event("allow_missing_nodes")
+        self._note_copies()
+        for checker in cluster.checker.runs.values():
+            checker.may_have_loss = True
+        machines = cluster.list_online_machines()
+        for machine in machines:
+            machine.settings = replace(machine.settings, allow_missing_nodes=True)
+            restart_to_recover(machine)
+        await progress.wait_until_resolved(
+            lambda: None if is_store_accepted(cluster) else "no recovery with allow_missing_nodes"
+        )
+        for checker in cluster.checker.runs.values():
+            checker.abandon_lost_facts()
+        for machine in machines:
+            machine.settings = replace(machine.settings, allow_missing_nodes=False)
+            machine.start()
+        return True
+
+    def _note_copies(self) -> None:
+        archives, logs = [], []
+        for machine in self._cluster.nodes.values():
+            machine.file_system.displaced_contents.clear()
+            files = machine.file_system.take_snapshot() if not machine.may_be_corrupt else {}
+            archives += [content for path, content in files.items() if path.endswith(".archive")]
+            if machine.is_offline:
+                logs += [content for path, content in files.items() if path.endswith(".segment")]
+        for run_id, checker in self._cluster.checker.runs.items():
+            records = {*checker.known.records, *checker.known.late_records}
+            self._archived_records[run_id] = _find_records(records, archives)
+            self._logged_records[run_id] = _find_records(records, logs)
+
+    async def _repeat_jobs(self) -> None:
+        await asyncio.gather(*map(self._workload.repeat_job, self._workload.clients))
+
+    async def _serve_from_empty_disks(self, machines: list[Machine]) -> None:
+        """Replace the disks and accept the losses. Then stop the nodes, and put the disks back."""
+        cluster = self._cluster
+        cluster.record_event("replaced_missing_disks")
+        volumes = [machine.file_system.export_volume() for machine in machines]
+        for machine in machines:
+            self.damaged_names.add(machine.node_name)
+            machine.lose_power()
+            label = f"replacement {machine.host}"
+            machine.file_system.mount_volume(Volume({}, label, label))
+        bring_online(machines)
+        await asyncio.sleep(1)
+        machine = self._workload.choose_machine()
+        await asyncio.gather(*(client.accept_loss(machine) for client in self._workload.clients))
+        await asyncio.sleep(1)
+        await self._repeat_jobs()
+        await progress.stop_machines(machines)
+        for machine, volume in zip(machines, volumes, strict=True):
+            machine.file_system.mount_volume(volume)
+
+
+def _find_records(records: set[bytes], contents: list[bytes]) -> set[bytes]:
+    """Every simulated file holds its records uncompressed."""
+    return {record for record in records if any(record in content for content in contents)}
