@@ -152,10 +152,7 @@ def test_command_has_help_and_documentation(run_command, command):
 
 
 def test_exit_codes_are_documented():
-    assert [int(code) for code in re.findall(r"^\| (\d+) \|", read_manual(), re.M)] == [
-        *ExitCode,
-        130,
-    ]
+    assert [int(code) for code in re.findall(r"^\| (\d+) \|", read_manual(), re.M)] == [*ExitCode]
 
 
 def read_manual():

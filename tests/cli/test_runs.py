@@ -127,7 +127,6 @@ def test_amendment_of_an_incomplete_run_stays_incomplete(run_on_cluster, client,
 def test_compare_reads_runs_and_files(run_on_cluster, write_records, client, run_id):
     baseline = generate_records(30, seed=2)
     create_sealed_run(client, run_id, RECORDS)
-    write_records(baseline, run_id)  # A file that is named after the run must not replace it.
     assert "no such file" in run_on_cluster("compare", run_id, "x.jsonl", exit_code=2).stderr
     comparison = run_on_cluster("compare", run_id, write_records(baseline), "--json").parse_json()
     assert comparison["a"] == msgspec.to_builtins(client.get_result(run_id))

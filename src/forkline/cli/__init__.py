@@ -1,8 +1,16 @@
 """The commands `forkline` and `forkline-submit`."""
 
+from forkline.cli.reporting import run_command
+
 
 def main(arguments: list[str] | None = None) -> None:
-    """Run `forkline`. Typer is imported only now, because an install of the client lacks it."""
-    from forkline.cli import app
+    """Run `forkline`."""
 
-    app.main(arguments)
+    def load_and_run_app() -> None:
+        # Typer is imported only now, because an install of the client lacks it. A failed import
+        # must not exit with Python's code 1 either.
+        from forkline.cli.app import run_app
+
+        run_app(arguments)
+
+    run_command(load_and_run_app)

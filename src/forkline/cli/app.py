@@ -20,8 +20,8 @@ from forkline.cli import (
     tokens,
     transfer,
 )
+from forkline.cli.exit_codes import ExitCode
 from forkline.cli.options import expand_option_groups, join_range_arguments
-from forkline.cli.reporting import run_command
 
 
 def _build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer:
@@ -104,11 +104,20 @@ def _declare_global_options(
     pass
 
 
-def main(arguments: list[str] | None = None) -> None:
-    """Run the command line and exit."""
-    run_command(
-        lambda: app(
+def run_app(arguments: list[str] | None = None) -> None:
+    """Run the command line and exit. Only a `typer.Exit` of a command exits with a gate's code."""
+    try:
+        app(
             join_range_arguments(sys.argv[1:] if arguments is None else arguments),
             prog_name="forkline",
         )
-    )
+    except SystemExit as request:
+        cause = request.__context__
+        if isinstance(cause, typer.Exit) or request.code in (0, ExitCode.INVALID_INPUT):
+            raise
+        # Typer exits with 1 after a broken pipe, an `EOFError` or an interrupted prompt.
+        if isinstance(cause, BrokenPipeError):
+            raise cause from None
+        if isinstance(cause, typer.Abort) and isinstance(cause.__context__, KeyboardInterrupt):
+            raise cause.__context__ from None
+        raise RuntimeError(f"a library requested the exit code {request.code!r}") from request

@@ -15,6 +15,8 @@ class ExitCode(IntEnum):
     UNAVAILABLE = 6
     SUPERSEDED = 69  # of `forkline node`; deploy/forkline.service does not restart after it
     UNEXPECTED = 70  # not Python's 1, which a CI job would read as a failed check
+    INTERRUPTED = 130
+    BROKEN_PIPE = 141  # as a shell reports SIGPIPE
 
 
 _CODES_BY_ERROR: list[tuple[tuple[type[Exception], ...], ExitCode]] = [

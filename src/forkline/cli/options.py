@@ -64,7 +64,7 @@ Files = Annotated[
     list[Path],
     typer.Argument(
         metavar="FILE",
-        help="Record files, eval logs, score tables or directories of logs; - for stdin.",
+        help="Record files, eval logs, score tables or directories of them; - for stdin.",
     ),
 ]
 Confidence = Annotated[
@@ -274,6 +274,14 @@ class ImportSelection:
     tag_columns: Annotated[
         list[str] | None, _build_column_option("--tag-column", "a tag of the test. Repeatable.")
     ] = None
+    repeat_columns: Annotated[
+        list[str] | None,
+        _build_column_option("--repeat-column", "may differ between a test's repeats. Repeatable."),
+    ] = None
+    no_summary_rows: Annotated[
+        bool,
+        typer.Option("--no-summary-rows", help="Tables: a row that resembles a total is a test."),
+    ] = False
 
     def build_options(self, arguments: dict[str, Any], allow_incomplete: bool) -> "ImportOptions":
         """Return the options of an import whose records will be pooled with `arguments`."""

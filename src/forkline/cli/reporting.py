@@ -1,8 +1,10 @@
 """Runs a command, and translates its errors into messages and exit codes. Does not load Typer."""
 
 import atexit
+import contextlib
 import gc
 import io
+import os
 import sys
 from collections.abc import Callable
 
@@ -24,7 +26,30 @@ def run_command(command: Callable[[], object]) -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # for a locale that is not UTF-8
     try:
+        _report_errors(command)
+    except SystemExit:
+        raise
+    except KeyboardInterrupt:
+        sys.exit(ExitCode.INTERRUPTED)
+    except BrokenPipeError:
+        # Otherwise the interpreter's final flush fails too, and replaces the exit code.
+        null_descriptor = os.open(os.devnull, os.O_WRONLY)
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(AttributeError, OSError):
+                os.dup2(null_descriptor, stream.fileno())
+        sys.exit(ExitCode.BROKEN_PIPE)
+    except BaseException:  # A panic in a Rust extension is no `Exception`.
+        try:
+            sys.excepthook(*sys.exc_info())
+        finally:
+            sys.exit(ExitCode.UNEXPECTED)
+
+
+def _report_errors(command: Callable[[], object]) -> None:
+    try:
         command()
+    except BrokenPipeError:
+        raise
     except (ForklineError, OSError) as error:
         print_notice(_describe_error(error), "error")
         for note in getattr(error, "__notes__", ()):
@@ -35,9 +60,6 @@ def run_command(command: Callable[[], object]) -> None:
     except SupersededError as error:
         print_notice(str(error), "error")
         sys.exit(ExitCode.SUPERSEDED)
-    except Exception:
-        sys.excepthook(*sys.exc_info())
-        sys.exit(ExitCode.UNEXPECTED)
 
 
 def _describe_error(error: Exception) -> str:

@@ -53,8 +53,7 @@ GAP_LABEL = "incomplete_import"
 def is_file_argument(argument: str) -> bool:
     """Return whether an argument that may be a run ID or a file certainly names a file.
 
-    A file or directory that is merely named after a run does not replace it. A run ID cannot hold
-    a slash, so ./NAME selects a file of any name.
+    A run ID cannot hold a slash, so ./NAME selects a file of any name.
     """
     is_record_file = argument.lower().endswith(FILE_SUFFIXES) and Path(argument).is_file()
     return is_record_file or not re.fullmatch(RUN_ID_PATTERN, argument)
@@ -330,7 +329,7 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
 def _find_run(client: Client, name: str) -> RunInfo | None:
     """Return the run `name`, or None if there is no such run but a file of that name."""
     try:
-        return client.get_run(name)
+        run = client.get_run(name)
     except (RunNotFoundError, UnreachableError) as error:
         if Path(name).exists():
             if isinstance(error, UnreachableError):
@@ -339,6 +338,13 @@ def _find_run(client: Client, name: str) -> RunInfo | None:
         if name.lower().endswith(FILE_SUFFIXES):
             raise InvalidRequestError(f"{name}: no such file, and as a run: {error}") from None
         raise
+    if Path(name).exists():
+        kind = "directory" if Path(name).is_dir() else "file"
+        raise InvalidRequestError(
+            f"{name!r} is both a run and a {kind}; pass ./{name} for the {kind}, or change the "
+            "working directory for the run"
+        )
+    return run
 
 
 @contextlib.contextmanager

@@ -34,6 +34,8 @@ class ImportOptions:
     worker_column: str | None = None
     lineage_columns: Sequence[str] = ()
     tag_columns: Sequence[str] = ()
+    repeat_columns: Sequence[str] = ()  # in which the repeats of a test may differ
+    no_summary_rows: bool = False  # a row that resembles a total is a test
     cluster_by: str | None = None  # a tag that the records must keep
     where: Mapping[str, str] = field(default_factory=dict)  # tags to keep; selects a table's rows
 
