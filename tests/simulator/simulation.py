@@ -48,6 +48,11 @@ REDUCED_CONSTANTS = {
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,
     (maintenance, "METADATA_COMPACTION_SECONDS"): 0.5,
 }
+# Simulated records and documents have formats of their own.
+CODEC_STUBS = {
+    (runs, "pack_batch"): b"".join,
+    (runs, "complete_explanation"): lambda body, *_: body,
+}
 # The protocol's timeouts and intervals. A share of the seeds keeps production's values.
 SHORT_DELAYS = {
     (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
@@ -115,7 +120,7 @@ def run_scenario(
 
     cluster = Cluster(options, rng, is_verbose=is_verbose)
     with (
-        _patch_constants({**REDUCED_CONSTANTS, (runs, "pack_batch"): b"".join}),
+        _patch_constants(REDUCED_CONSTANTS | CODEC_STUBS),
         _patch_constants(SHORT_DELAYS if options.has_short_delays else {}),
         _defer_garbage_collection(),
         contextlib.nullcontext() if is_verbose else _disable_logging(),

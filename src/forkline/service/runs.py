@@ -19,7 +19,7 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
-from forkline.results import Explanation, Result
+from forkline.results import Explanation, PoolingOptions, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
@@ -139,16 +139,7 @@ class RunService:
             async with self._select_records(run_id) as (run, selection):
                 options = resolve_pooling_options([run.config], overrides)
                 body = await self._reducers.compute_explanation(selection, _get_state(run), options)
-            explanation = msgspec.json.decode(body, type=Explanation)
-            sealed = None
-            if run.result and options == run.config.get_pooling_options():
-                sealed = msgspec.json.decode(run.result, type=Result)
-            explanation = msgspec.structs.replace(
-                explanation,
-                sealed_result=None if sealed == explanation.result else sealed,
-                reference_intervals=compute_reference_intervals(sealed or explanation.result),
-            )
-            return msgspec.json.encode(explanation)
+            return complete_explanation(body, run, options)
 
         return await self._retry(explain_run)
 
@@ -249,6 +240,20 @@ class RunService:
         raw_ids = await self._reducers.list_record_ids(selection)
         record_ids = msgspec.json.encode(raw_ids.hex(" ", RECORD_ID_SIZE).split())
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
+
+
+def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:
+    """Add the reference intervals, and the sealed result if `body` has another."""
+    explanation = msgspec.json.decode(body, type=Explanation)
+    sealed = None
+    if run.result and options == run.config.get_pooling_options():
+        sealed = msgspec.json.decode(run.result, type=Result)
+    explanation = msgspec.structs.replace(
+        explanation,
+        sealed_result=None if sealed == explanation.result else sealed,
+        reference_intervals=compute_reference_intervals(sealed or explanation.result),
+    )
+    return msgspec.json.encode(explanation)
 
 
 def _get_state(run: Run) -> ResultState:
