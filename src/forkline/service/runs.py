@@ -19,11 +19,12 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
-from forkline.results import Explanation, PoolingOptions, Result
+from forkline.results import Explanation, Result
 from forkline.rpc.liveness import IsolatedError
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
+    PoolingOptions,
     RunConfig,
     RunFilter,
     RunInfo,
