@@ -25,6 +25,7 @@ from forkline.replication import (
 from forkline.replication.archiver import Archiver
 from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.disk_history import Trust
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import ListBatches, Listing, QuorumReply
 from forkline.replication.quorum import Epochs
 from forkline.replication.reducers import Selection
@@ -209,12 +210,15 @@ def _record_without_notice(log, position):
 
 
 @register_bug
-def recycle_before_checkpoint() -> Patch:
+@contextmanager
+def recycle_before_checkpoint() -> Iterator[None]:
     async def release_segment(original, log, segment):
         await original(log, segment)
         await log.recycle_segments([segment])
 
-    return wrap_method(Log, "release_segment", release_segment)
+    # A script can delay only the store's checkpoint, and the local one would follow at once.
+    with wrap_method(Log, "release_segment", release_segment), forget_checkpoint_revision():
+        yield
 
 
 @register_bug
@@ -375,7 +379,7 @@ def reply_before_confirmation() -> Patch:
 
 @register_bug
 def forget_checkpoint_revision() -> Patch:
-    return mock.patch.object(witness.Witness, "record_revision", do_nothing)
+    return mock.patch.object(LocalCheckpoint, "write", do_nothing)
 
 
 @register_bug

@@ -32,6 +32,9 @@ class Generation(msgspec.Struct, frozen=True, kw_only=True):
     generation_id: bytes = b""  # random; tells apart two recoveries that chose the same number
     state: Literal["current", "stale", "recovering"] = "current"
     reason: str = ""  # why the store is stale
+    # The `number` of the last recovery that needed `allow_missing_nodes`. A disk of an earlier
+    # generation can hold confirmed values that the store lacks.
+    last_forced_number: int = 0
 
 
 class ShutdownMarker(msgspec.Struct, frozen=True):

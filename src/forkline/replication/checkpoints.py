@@ -13,8 +13,8 @@ from forkline.errors import UnavailableError
 from forkline.metadata.model import decode_value, encode_value
 from forkline.metadata.store import KeyValueStore
 from forkline.replication.disk_history import Checkpoint, DiskHistory
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.streams import StreamTable
-from forkline.replication.witness import Witness
 from forkline.storage.log import Log
 
 CHECKPOINTS_PREFIX = "forkline/checkpoints/"
@@ -55,9 +55,10 @@ def encode_writes(
 class Checkpointer:
     """Publishes the log's position and the streams that the replica has recovered.
 
-    Invariants: a segment leaves the disk only after a checkpoint without it is stored. A damaged
-    disk serves a stream only after its recovery is stored, so that no other disk of this node is
-    trusted with the stream afterwards. No write succeeds once a later epoch has begun.
+    Invariants: a segment leaves the disk only after a checkpoint without it is on the disk and in
+    the store. A damaged disk serves a stream only after its recovery is stored, so that no other
+    disk of this node is trusted with the stream afterwards. No write succeeds once a later epoch
+    has begun.
     """
 
     def __init__(
@@ -66,9 +67,9 @@ class Checkpointer:
         log: Log,
         streams: StreamTable,
         checkpoint: Checkpoint,
-        witness: Witness,
+        local_checkpoint: LocalCheckpoint,
     ) -> None:
-        self._witness = witness
+        self._local_checkpoint = local_checkpoint
         self._context = context
         self._log = log
         self._streams = streams
@@ -97,14 +98,18 @@ class Checkpointer:
         released_segments = self._log.released_segments.copy()
         history = self._streams.plan_history()
         positions = list(self._log.positions.values())
-        checkpoint = replace(self._checkpoint, positions=positions, is_final=is_final)
+        numbers = [*self._log.positions, *(segment.number for segment in released_segments)]
+        checkpoint = self._checkpoint = replace(
+            self._checkpoint,
+            positions=positions,
+            last_segment_number=max([self._checkpoint.last_segment_number or 0, *numbers]),
+            is_final=is_final,
+        )
+        await self._local_checkpoint.write(checkpoint)
         await self._commit(encode_writes(self._context.settings.name, checkpoint, history))
         if history is not None:
             self._streams.adopt_history(history)
         if released_segments and not is_final:
-            # With an older checkpoint, a restored store would take this disk for a damaged one.
-            key = CHECKPOINTS_PREFIX + self._context.settings.name
-            await self._witness.record_revision(key, self._revision)
             await self._log.recycle_segments(released_segments)
 
     async def _commit(self, writes: dict[str, bytes]) -> None:

@@ -36,9 +36,11 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
 
     epoch: int
     directory_id: str
-    generation_id: bytes = b""  # of the store; another generation's positions are outdated
+    generation_id: bytes = b""  # of the store; another generation's history is outdated
     process: ProcessIdentity | None = None  # None: the epoch left only its `Node` entry
     positions: list[SegmentPosition] = []
+    # Segments up to this one that `positions` omits were released. None: written before 0.3.0.
+    last_segment_number: int | None = None
     is_final: bool = False  # the process has ended, and confirmed nothing beyond `positions`
     log_fingerprint: bytes | None = None  # what 0.1.0 stored in place of final `positions`
 
@@ -64,6 +66,12 @@ class DiskHistory(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_absent_disks(self) -> list[Checkpoint]:
         return [span.absent_disk for span in self.spans if span.absent_disk]
+
+    def map_absent_disks(self, change: Callable[[Checkpoint], Checkpoint]) -> "DiskHistory":
+        spans = [
+            replace(s, absent_disk=s.absent_disk and change(s.absent_disk)) for s in self.spans
+        ]
+        return replace(self, spans=spans)
 
 
 # Returns the most that the present disk is trusted with the epochs of a checkpoint, and the batches

@@ -6,6 +6,8 @@
 3. The responding node with the first name merges the copies of each run, if so few nodes are
    missing that every majority has a member among the others. It then makes the generation current.
 4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
+   If step 3 went on without a majority, such a copy may be confirmed. The node then adds it to the
+   store, or refuses to start if the run has taken another course since.
 
 Every step can be repeated, and is a compare-and-swap on the generation.
 """
@@ -42,6 +44,8 @@ from forkline.metadata.registry import (
     format_generation_key,
     get_revision,
 )
+from forkline.metadata.store import Entry
+from forkline.replication.forced_recovery import mark_lost_disks, merge_returning_copy
 from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import CopyPage, ListCopies, StaleMetadataError
 from forkline.replication.witness_store import Completeness, WitnessHeader, WitnessStore
@@ -59,7 +63,9 @@ JOIN_SECONDS = 5.0
 PAGE_SIZE = 500
 # etcd allows 128 operations and 1.5 MiB in a transaction, and a run takes up to two keys.
 MAX_TRANSACTION_RUNS = 60
+MAX_TRANSACTION_NODES = 120
 MAX_TRANSACTION_BYTES = 2**19
+MAX_NAMED_CONFLICTS = 5
 STORE_SOURCE = ""  # no node has this name
 
 logger = logging.getLogger(__name__)
@@ -102,6 +108,7 @@ class _Recovery:
         self._copies = witness.copies
         self._archives = archives
         self._serve = serve
+        self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
         registry, header = self._registry, self._copies.header
@@ -151,28 +158,49 @@ class _Recovery:
         store, header = self._registry.store, self._copies.header
         cluster, entry = await store.get(CLUSTER_ID_KEY), await store.get(GENERATION_KEY)
         found = decode_generation(entry)
-        writes: dict[str, bytes | None] = {}
         if cluster and cluster.value != header.cluster_id:
-            # A node with an empty disk founds a new cluster on an empty store.
-            if entry or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
-                raise ConfigurationError(
-                    f"the metadata store belongs to cluster {cluster.value.hex()}, and the data "
-                    f"directory to cluster {header.cluster_id.hex()}; check the metadata URLs"
-                )
-            writes = dict.fromkeys(e.key for e in (await store.list_prefix(NODES_PREFIX)).entries)
+            cluster = await self._erase_new_cluster(cluster, entry)
         elif found.number > header.generation.number and found.state != "stale":
             return  # another node was first
         generation = Generation(
             number=max(found.number, header.generation.number) + 1,
             generation_id=self._context.rng.randbytes(8),
             state="recovering",
+            last_forced_number=max(found.last_forced_number, header.generation.last_forced_number),
         )
-        writes[format_generation_key(generation)] = b""
         logger.warning("beginning recovery %d of the metadata store", generation.number)
         await store.commit(
             {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)},
-            {**writes, CLUSTER_ID_KEY: header.cluster_id, GENERATION_KEY: encode_value(generation)},
+            {
+                CLUSTER_ID_KEY: header.cluster_id,
+                GENERATION_KEY: encode_value(generation),
+                format_generation_key(generation): b"",
+            },
         )
+
+    async def _erase_new_cluster(self, cluster: Entry, generation: Entry | None) -> Entry:
+        """Delete the nodes of a cluster that an empty disk has founded on the emptied store.
+
+        Each transaction writes a random cluster ID, so that those nodes can commit nothing more.
+        Returns the last such entry.
+        """
+        store = self._registry.store
+        if generation or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
+            raise ConfigurationError(
+                f"the metadata store belongs to cluster {cluster.value.hex()}, and the data "
+                f"directory to cluster {self._copies.header.cluster_id.hex()}; check the metadata "
+                "URLs"
+            )
+        while entries := (
+            await store.list_prefix(NODES_PREFIX, limit=MAX_TRANSACTION_NODES)
+        ).entries:
+            cluster_id = self._context.rng.randbytes(16)
+            writes = {**dict.fromkeys(entry.key for entry in entries), CLUSTER_ID_KEY: cluster_id}
+            revision = await store.commit({CLUSTER_ID_KEY: cluster.revision}, writes)
+            if revision is None:
+                raise UnavailableError("another node has changed the metadata store's cluster ID")
+            cluster = Entry(CLUSTER_ID_KEY, cluster_id, revision)
+        return cluster
 
     async def _take_part(self) -> None:
         for node in self._copies.nodes.values():
@@ -236,12 +264,17 @@ class _Recovery:
             raise
 
     def _require_few_missing(self, count: int, replica_count: int, missing: set[str]) -> None:
-        if count > replica_count // 2 and not self._context.settings.allow_missing_nodes:
-            raise MissingWitnessError(
+        if count > replica_count // 2:
+            self._require_permission(
                 f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
                 f"which can be a majority of a run's {replica_count} replicas; start them on their "
                 "disks, or add --allow-missing-nodes to give up what only they hold"
             )
+
+    def _require_permission(self, problem: str) -> None:
+        if not self._context.settings.allow_missing_nodes:
+            raise MissingWitnessError(problem)
+        self._is_forced = True
 
     async def _rebuild_store(self, names: list[str], missing: set[str], removed: set[str]) -> None:
         sources: dict[str, AsyncIterator[Run]] = {
@@ -268,14 +301,17 @@ class _Recovery:
             if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
                 await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
         generation = replace(self._registry.generation, state="current")
+        if self._is_forced:
+            generation = replace(generation, last_forced_number=generation.number)
         await self._registry.commit({}, {GENERATION_KEY: encode_value(generation)})
         logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))
 
     def _choose_value(
         self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
     ) -> Run:
-        allows_loss = self._context.settings.allow_missing_nodes
-        run = choose_run(stored, copies, () if allows_loss else missing) if copies else stored
+        run = choose_run(stored, copies, missing) if copies else stored
+        if run is None and self._context.settings.allow_missing_nodes:
+            run, self._is_forced = choose_run(stored, copies, ()), True
         if run is None:
             run_id = next(iter(copies.values())).run_id
             raise MissingWitnessError(
@@ -287,6 +323,8 @@ class _Recovery:
             replicas = run.streams[0].replicas
             missing_count = len(missing) + len(removed.intersection(replicas))
             self._require_few_missing(missing_count, len(replicas), missing)
+            if self._is_forced:
+                run = mark_lost_disks(run, missing | removed)
         return run
 
     async def _fetch_page(self, name: str, after: str) -> list[Run]:
@@ -303,34 +341,71 @@ class _Recovery:
         """Make the disk agree with a recovered store, whose revisions are unrelated to its own."""
         if own_node := self._copies.nodes.get(self._node.name):
             await self._registry.merge_node(own_node)
-        if await self._copies.list_runs("", 1):
+        last_forced_number = self._registry.generation.last_forced_number
+        is_given_up = self._copies.header.generation.number < last_forced_number
+        conflicts: list[Run] = []
+        if await self._copies.list_runs("", 1) or (is_given_up and self._archives.sizes):
             own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
             sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
             async for values in _join_runs(sources):
                 stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
-                if own and stored is None:
-                    await self._restore_runs([(own, None)])
-                elif own and stored and not includes_run(stored, own):
-                    await self._discard_copy(own, stored)
+                if own and not includes_run(stored, own):
+                    if not await self._reconcile_copy(own, stored, is_given_up=is_given_up):
+                        conflicts.append(own)
+                elif is_given_up and stored and self._has_archive_of_open_stream(stored):
+                    conflicts.append(stored)  # the disk has lost its copy of the seal
+        if conflicts:
+            raise ConfigurationError(self._describe_conflicts(conflicts))
         header = replace(
             self._copies.header,
             generation=self._registry.generation,
             anchor=None,
             late_anchor=None,
-            key_revisions={},
         )
         await self._copies.write(header, nodes={})
 
-    async def _discard_copy(self, own: Run, stored: Run) -> None:
-        """The recovery has shown that no majority had `own`, so no client was told of it."""
-        logger.warning("replacing an unconfirmed value of run %s by the recovered one", own.run_id)
-        digests = {stream.stream_id: stream.record_set_digest for stream in stored.streams}
-        for stream in own.streams:
-            if stream.record_set_digest != digests.get(stream.stream_id):
-                await self._archives.remove(stream.stream_id)
+    async def _reconcile_copy(self, own: Run, stored: Run | None, *, is_given_up: bool) -> bool:
+        """Make the store and the disk agree on a run. Returns False if that could lose records."""
+        if stored is None:
+            await self._restore_runs([(own, None)])
+            return True
+        has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
+        if (is_given_up or has_other_seal) and not stored.is_deleted:
+            if (merged := merge_returning_copy(own, stored)) is None:
+                return False
+            if merged != stored:
+                logger.warning("adding this disk's value of run %s to the store", own.run_id)
+                if (stored := await self._registry.replace_run(merged, stored)) is None:
+                    raise UnavailableError(f"another node has changed run {own.run_id!r}")
+        else:  # no majority had `own`, so no client was told of it; or the run is deleted
+            logger.warning("replacing this disk's value of run %s by the store's", own.run_id)
+            digests = {stream.stream_id: stream.record_set_digest for stream in stored.streams}
+            for stream in own.streams:
+                if stream.record_set_digest != digests.get(stream.stream_id):
+                    await self._archives.remove(stream.stream_id)
         previous = (await self._copies.read_copies([own.run_id]))[own.run_id]
         change = (previous, self._witness.build_copy(stored, None))
         await self._copies.write(self._copies.header, [change])
+        return True
+
+    def _has_archive_of_open_stream(self, run: Run) -> bool:
+        streams = () if run.is_deleted else run.streams
+        return any(not s.is_final and self._archives.has_file(s.stream_id) for s in streams)
+
+    def _describe_conflicts(self, runs: list[Run]) -> str:
+        archives, named_runs = self._archives, runs[:MAX_NAMED_CONFLICTS]
+        paths = [
+            archives.disk.get_absolute_path(archives.get_path(stream.stream_id))
+            for run in named_runs
+            for stream in run.streams
+            if archives.has_file(stream.stream_id)
+        ]
+        return (
+            f"the cluster went on without this disk, which holds another state of {len(runs)} "
+            f"runs ({', '.join(run.run_id for run in named_runs)}) and may have the only copy of "
+            f"their records (archives: {', '.join(paths) or 'none'}). Keep this directory and "
+            "start the node on an empty one, or save those archives and delete those runs"
+        )
 
 
 async def _iterate_pages(read_page: Callable[[str], Awaitable[list[Run]]]) -> AsyncIterator[Run]:

@@ -6,12 +6,14 @@ import logging
 
 from msgspec.structs import replace
 
+from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, NodeRestartError
 from forkline.metadata.registry import set_membership_version
 from forkline.replication.checkpoints import (
     CHECKPOINTS_PREFIX,
+    Checkpointer,
     encode_writes,
     read_checkpoint,
     read_history,
@@ -24,6 +26,7 @@ from forkline.replication.disk_history import (
     derive_history,
 )
 from forkline.replication.hosts import Host
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import GetStatus
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
@@ -56,22 +59,27 @@ async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore,
 
 async def begin_epoch(
     context: NodeContext, host: Host, node: Node, store: BatchStore, archives: ArchiveStore
-) -> tuple[Replica, Checkpoint]:
-    """Register `node` under a new epoch. Returns the replica and the epoch's first checkpoint.
+) -> tuple[Replica, Checkpointer]:
+    """Register `node` under a new epoch, waiting for as long as the store is unavailable.
 
     Raises:
         SupersededError: another process has the node's name, and this one must leave it there.
+        NodeRestartError: the store's generation has changed, so no commit can succeed.
     """
-    start = _Start(context, host, node, store.log)
-    while (committed := await start.try_commit()) is None:
+    local_checkpoint = LocalCheckpoint(store.log.disk)
+    await local_checkpoint.load()
+    start = _Start(context, host, node, store.log, local_checkpoint)
+    while (committed := await retry_until_available(start.try_commit)) is None:
         pass
     checkpoint, history = committed
     host.commit_memory.set_epoch(checkpoint.epoch)
     store.log.begin_epoch(
         host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
     )
+    await local_checkpoint.write(checkpoint)
     streams = StreamTable(node.name, checkpoint.epoch, history, store)
-    return Replica(context, checkpoint.epoch, streams, store, archives), checkpoint
+    checkpointer = Checkpointer(context, store.log, streams, checkpoint, local_checkpoint)
+    return Replica(context, checkpoint.epoch, streams, store, archives), checkpointer
 
 
 async def mark_superseded(disk: Disk) -> None:
@@ -86,7 +94,16 @@ async def mark_superseded(disk: Disk) -> None:
 
 
 class _Start:
-    def __init__(self, context: NodeContext, host: Host, node: Node, log: Log) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        host: Host,
+        node: Node,
+        log: Log,
+        local_checkpoint: LocalCheckpoint,
+    ) -> None:
+        self._local_checkpoint = local_checkpoint
+        self._last_epoch = 0  # of the node, in the store
         self._context = context
         self._host = host
         self._node = node
@@ -96,26 +113,28 @@ class _Start:
     async def try_commit(self) -> tuple[Checkpoint, DiskHistory] | None:
         """Store the next epoch. Returns None if the store has changed meanwhile."""
         registry, name = self._context.registry, self._node.name
+        await self._require_same_generation()
         previous, node_revision = await registry.read_node(name)
         previous = previous or Node(name=name, url="")
-        last, checkpoint_revision = await read_checkpoint(registry.store, name)
-        generation_id = registry.generation.generation_id
-        if last and (last.epoch, last.generation_id) == (previous.epoch, generation_id):
-            history = await read_history(registry.store, name)
-        else:
-            history, last = derive_history(previous)
+        self._last_epoch = previous.epoch
+        stored, checkpoint_revision = await read_checkpoint(registry.store, name)
+        history, last = await self._load_history(previous, stored)
         if last.process and last.process.supervisor_id == self._process.supervisor_id:
             exact_positions = self._host.commit_memory.list_positions(last.epoch)
             last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
         elif last.process:
             await self._require_free_name(previous, last, history)
         history = advance_history(history, last, self._judge_disk)
+        trust, _ = self._judge_disk(last)
+        if trust > Trust.DAMAGED:
+            await self._local_checkpoint.claim_epoch(last.epoch + 1)
         checkpoint = Checkpoint(
             epoch=last.epoch + 1,
             directory_id=self._node.directory_id,
-            generation_id=generation_id,
+            generation_id=registry.generation.generation_id,
             process=self._process,
             positions=list(self._log.positions.values()),
+            last_segment_number=max(self._log.positions, default=0),
         )
         node = replace(
             self._node,
@@ -128,8 +147,34 @@ class _Start:
         writes = encode_writes(name, checkpoint, history)
         if not await registry.commit_node(node, node_revision, conditions, writes):
             return None
-        self._log_verdict(last)
+        self._log_verdict(last, trust)
         return checkpoint, history
+
+    async def _require_same_generation(self) -> None:
+        if await self._context.registry.has_generation_changed():
+            raise NodeRestartError("the metadata store changed during the start")
+
+    async def _load_history(
+        self, previous: Node, stored: Checkpoint | None
+    ) -> tuple[DiskHistory, Checkpoint]:
+        """Return the node's history and last checkpoint, with all that the store and disk prove."""
+        registry = self._context.registry
+        history = await read_history(registry.store, previous.name)
+        if stored and (stored.epoch, stored.directory_id) != (
+            previous.epoch,
+            previous.directory_id,
+        ):
+            stored = None
+        if stored and stored.generation_id == registry.generation.generation_id:
+            last = stored
+        else:
+            derived_history, last = derive_history(previous)
+            history = replace(derived_history, lost_batches=history.lost_batches)
+            # A disk of 0.2.0 cannot tell which segments it has freed since a restored checkpoint.
+            if stored and stored.last_segment_number is not None:
+                last = replace(last, positions=stored.positions)
+        update_positions = self._local_checkpoint.update_positions
+        return history.map_absent_disks(update_positions), update_positions(last)
 
     def _judge_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
         lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
@@ -140,6 +185,11 @@ class _Start:
         ):
             return Trust.DAMAGED, []
         process = checkpoint.process
+        # Without positions, only the epochs tell the disk from an earlier state of itself.
+        if not (process or checkpoint.positions or checkpoint.log_fingerprint) and (
+            self._local_checkpoint.has_missed_epoch(checkpoint.epoch, self._last_epoch)
+        ):
+            return Trust.DAMAGED, []
         if checkpoint.is_final:
             return Trust.INTACT, lost_entries
         if process and self._host.has_exited(process):
@@ -189,8 +239,7 @@ class _Start:
             return False
         return True
 
-    def _log_verdict(self, last: Checkpoint) -> None:
-        trust, _ = self._judge_disk(last)
+    def _log_verdict(self, last: Checkpoint, trust: Trust) -> None:
         if last.epoch == 0:
             logger.info("began epoch 1")
         elif trust > Trust.DAMAGED:

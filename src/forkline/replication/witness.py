@@ -60,7 +60,6 @@ class Witness:
         self._registry = context.registry
         self._name = context.settings.name
         self._pending_runs: list[Run] = []
-        self._pending_revisions: dict[str, int] = {}
         self._is_check_pending = False
         self.has_all_runs = False  # whether this process has compared every run with the disk
         self._epoch = 0
@@ -98,11 +97,6 @@ class Witness:
 
     def get_stored_epoch(self) -> int:
         return _get_epoch(self.copies.nodes, self._name)
-
-    async def record_revision(self, key: str, revision: int) -> None:
-        """From now on, refuse a store in which `key` is older than `revision`."""
-        self._pending_revisions[key] = revision
-        await self.check_store()
 
     async def check_store(self) -> None:
         """Compare the store with the disk now, and record the nodes' entries."""
@@ -179,11 +173,10 @@ class Witness:
 
     async def _commit_group(self, _: None) -> dict[str, Run]:
         runs, self._pending_runs = self._pending_runs, []
-        key_revisions, self._pending_revisions = self._pending_revisions, {}
         is_check, self._is_check_pending = self._is_check_pending or bool(self.refusal), False
         try:
             with self._defer_fatal_errors():
-                return await self._compare_and_write(runs, key_revisions, is_check)
+                return await self._compare_and_write(runs, is_check)
         except StaleMetadataError as error:
             if self.refusal is None:
                 logger.error("%s", error)
@@ -200,9 +193,7 @@ class Witness:
             self._fatal_error = error
             raise UnavailableError(f"{self._name} is restarting: {error}") from None
 
-    async def _compare_and_write(
-        self, runs: list[Run], key_revisions: dict[str, int], is_check: bool
-    ) -> dict[str, Run]:
+    async def _compare_and_write(self, runs: list[Run], is_check: bool) -> dict[str, Run]:
         """Return the latest value of each of `runs`."""
         stored = await self.copies.read_copies(dict.fromkeys(run.run_id for run in runs))
         latest = {run_id: copy.run for run_id, copy in stored.items()}
@@ -219,7 +210,7 @@ class Witness:
             nodes = await self._compare_store() if is_check else None
             if not is_check:
                 await self._require_anchors()
-            await self._write(changes, latest.values(), nodes, key_revisions)
+            await self._write(changes, latest.values(), nodes)
         for run_id, copy in copies.items():
             self.copies.cache_copy(run_id, copy)
         return latest
@@ -229,7 +220,6 @@ class Witness:
         changes: list[tuple[RunCopy | None, RunCopy | None]],
         runs: Iterable[Run],
         nodes: dict[str, Node] | None,
-        key_revisions: dict[str, int],
     ) -> None:
         stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
         changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
@@ -244,7 +234,6 @@ class Witness:
             stored,
             anchor=anchor,
             late_anchor=late_anchor,
-            key_revisions=stored.key_revisions | key_revisions,
             completeness="complete" if self.has_all_runs else stored.completeness,
         )
         nodes = None if nodes == self.copies.nodes else nodes
@@ -271,16 +260,11 @@ class Witness:
             if not _includes_anchor(current, anchor):
                 await self._refuse_run(current, anchor)
 
-    async def _require_revisions(self) -> None:
-        for key, revision in self.copies.header.key_revisions.items():
-            if (found := get_revision(await self._registry.store.get(key))) < revision:
-                await self._refuse(f"{key} has revision {found}, expected {revision}", {key: found})
-
     async def _compare_store(self) -> dict[str, Node]:
         """Raise unless the store includes everything on the disk. Returns its nodes."""
         listing = asyncio.ensure_future(self._registry.store.list_prefix(NODES_PREFIX))
         # Concurrently, because confirmations wait for this.
-        checks = (self._require_generation(), self._require_anchors(), self._require_revisions())
+        checks = (self._require_generation(), self._require_anchors())
         for outcome in await asyncio.gather(*checks, listing, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome

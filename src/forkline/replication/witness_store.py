@@ -66,7 +66,6 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # The oldest copy of the last write, if it arrived after a newer one: it could be from another
     # history, such as a snapshot that was in use for a while.
     late_anchor: Run | None = None
-    key_revisions: dict[str, int] = {}  # writes of other keys on which the disk depends
     completeness: Completeness = "partial"
     # This disk's newest own epoch when its last start began. While it has no later one, that start
     # explains a higher epoch in the store.

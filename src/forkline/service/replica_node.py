@@ -55,11 +55,8 @@ async def run_replica_node(
     opening = open_witness(context, node, witness_table, archives, serve)
     if (witness := await wait_unless_stopped(opening, stop)) is None:
         return
-    replica, checkpoint = await retry_until_available(
-        lambda: begin_epoch(context, host, node, store, archives)
-    )
-    await witness.adopt_epoch(checkpoint.epoch)
-    checkpointer = Checkpointer(context, log, replica.streams, checkpoint, witness)
+    replica, checkpointer = await begin_epoch(context, host, node, store, archives)
+    await witness.adopt_epoch(replica.epoch)
     try:
         async with asyncio.TaskGroup() as group:
             writer = group.create_task(log.run_writer())

@@ -1,0 +1,66 @@
+"""Runs that a recovery of the store rebuilt without a majority of their disks. No I/O."""
+
+from collections.abc import Set
+from itertools import zip_longest
+
+from msgspec.structs import replace
+
+from forkline.metadata.history import list_facts
+from forkline.metadata.model import Run, Stream
+
+
+def mark_lost_disks(run: Run, missing_names: Set[str]) -> Run:
+    """Make each unfinished stream whose majority is in `missing_names` report those nodes.
+
+    They may have closed the stream and freed its batches, which no checkpoint would show.
+    """
+    marked = run
+    for stream in () if run.is_deleted else run.streams:
+        lost_names = [name for name in stream.replicas if name in missing_names]
+        if not stream.is_final and len(lost_names) >= stream.majority:
+            # Epoch 0 precedes every disk, so a damaged one still waits for `accept-loss`.
+            losses = dict.fromkeys(lost_names, 0) | stream.accepted_losses
+            marked = marked.replace_stream(stream.stream_id, accepted_losses=losses)
+    return run if marked == run else replace(marked, version=run.version + 1)
+
+
+def merge_returning_copy(own: Run, stored: Run) -> Run | None:
+    """Return `stored` with the facts of a disk that the recovery went on without.
+
+    Returns None if the two contradict each other: the ID was created again, or a stream that `own`
+    shows closed was closed differently, or was continued on other disks.
+    """
+    streams = []
+    for own_stream, stored_stream in zip_longest(own.streams, stored.streams):
+        if own_stream and stored_stream:
+            if (stream := _merge_streams(own_stream, stored_stream)) is None:
+                return None
+            streams.append(stream)
+        else:
+            streams.append(own_stream or stored_stream)
+    labelled = max(stored, own, key=lambda run: run.label_version)
+    base = max(stored, own, key=lambda run: (run.is_deleted, run.streams[0].is_final))
+    merged = replace(
+        base,
+        streams=tuple(streams),
+        version=stored.version,
+        earlier_revisions=stored.earlier_revisions,
+        pin_version=max(stored.pin_version, own.pin_version),
+        edited_labels=None if base.is_deleted else labelled.edited_labels,
+        label_version=labelled.label_version,
+    )
+    return merged if list_facts(merged) >= list_facts(own) | list_facts(stored) else None
+
+
+def _merge_streams(own: Stream, stored: Stream) -> Stream | None:
+    if own.is_final and not stored.is_final:
+        is_continued = any(
+            epoch > own.accepted_losses.get(name, 0)
+            for name, epoch in stored.accepted_losses.items()
+        )
+        return None if is_continued else own
+    return (
+        replace(stored, state="fenced")
+        if (own.state, stored.state) == ("fenced", "open")
+        else stored
+    )

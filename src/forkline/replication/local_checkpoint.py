@@ -1,0 +1,107 @@
+"""A node's last checkpoint on its own disk, which outlasts a loss of the metadata store."""
+
+import errno
+import functools
+import logging
+import struct
+
+import msgspec
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from forkline.metadata.model import decode_value, encode_value
+from forkline.replication.disk_history import Checkpoint
+from forkline.storage.disk import Disk
+
+SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
+BLOCK_BYTES = 4096
+_HEADER = struct.Struct("<QI")  # the checksum and the size of the value
+
+logger = logging.getLogger(__name__)
+
+
+class _Slot(msgspec.Struct, frozen=True):
+    sequence: int
+    checkpoint: Checkpoint
+    # The disk may have begun the epochs up to this one, but has not served in any of them.
+    claimed_epoch: int
+
+
+class LocalCheckpoint:
+    """Two files that are overwritten in turn, so a write needs no free space and tears only one.
+
+    Invariants: the log holds every position of the newer intact slot. A disk that has a slot
+    claims each epoch before it is committed, and writes a checkpoint of it before it serves.
+    """
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk = disk
+        self._slot: _Slot | None = None
+
+    async def load(self) -> None:
+        slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
+        self._slot = max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
+
+    async def write(self, checkpoint: Checkpoint) -> None:
+        await self._write_slot(checkpoint, checkpoint.epoch)
+
+    async def claim_epoch(self, epoch: int) -> None:
+        if self._slot and self._slot.claimed_epoch < epoch:
+            await self._write_slot(self._slot.checkpoint, epoch)
+
+    def has_missed_epoch(self, epoch: int, last_epoch: int) -> bool:
+        """Whether the disk provably did not run `epoch`, or has run another since.
+
+        `last_epoch` is the node's newest epoch in the metadata store, which can have lost one.
+        """
+        slot = self._slot
+        return slot is not None and not (
+            min(slot.checkpoint.epoch, last_epoch) <= epoch <= slot.claimed_epoch
+        )
+
+    def update_positions(self, stored: Checkpoint) -> Checkpoint:
+        """Return `stored` with the disk's positions, and without the segments that it has freed."""
+        if self._slot is None:
+            return stored
+        own = self._slot.checkpoint
+        is_same_epoch = own.epoch <= stored.epoch <= self._slot.claimed_epoch
+        if not is_same_epoch or own.directory_id != stored.directory_id:
+            return stored
+        salts = {position.salt for position in own.positions}
+        last_number = own.last_segment_number or 0
+        kept = [p for p in stored.positions if p.salt in salts or p.number > last_number]
+        return replace(stored, positions=list(dict.fromkeys([*kept, *own.positions])))
+
+    async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
+        sequence = self._slot.sequence + 1 if self._slot else 0
+        self._slot = _Slot(sequence, checkpoint, claimed_epoch)
+        value = encode_value(self._slot)
+        content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
+        content += bytes(-len(content) % BLOCK_BYTES)
+        await self._disk.run(functools.partial(self._write_file, SLOT_PATHS[sequence % 2], content))
+
+    def _write_file(self, path: str, content: bytes) -> None:
+        is_new = not self._disk.read_ranges(path, [(0, 1)])[0]
+        try:
+            self._disk.write(path, 0, [content])
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+            # The file had to grow, or the file system copies on write. Freeing segments must go
+            # on, and an older slot would list them. The store's checkpoint then stands alone.
+            logger.warning("the disk has no space for its copy of the checkpoint: %s", error)
+            for slot_path in SLOT_PATHS:
+                self._disk.remove(slot_path)
+            self._disk.sync(".")
+        else:
+            if is_new:
+                self._disk.sync(".")
+
+    def _read_slot(self, path: str) -> _Slot | None:
+        if not (size := self._disk.list_files(".").get(path, 0)):
+            return None
+        self._disk.sync(path)  # the previous process may have died before its fsync
+        [content] = self._disk.read_ranges(path, [(0, size)])
+        checksum, value_size = _HEADER.unpack_from(content.ljust(_HEADER.size))
+        value = content[_HEADER.size : _HEADER.size + value_size]
+        return decode_value(value, _Slot) if xxh3_64_intdigest(value) == checksum else None
