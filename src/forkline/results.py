@@ -5,7 +5,7 @@ from typing import Literal
 import msgspec
 
 METHOD_VERSION = "forkline/2"  # the method for runs in which some record has only a mean
-SCORE_METHOD_VERSION = "forkline-scores/1"  # the method for runs whose records all have scores
+SCORE_METHOD_VERSION = "forkline-scores/2"  # the method for runs whose records all have scores
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
 ResultWarning = Literal[
@@ -144,7 +144,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     repeated_pass_rates: tuple[RepeatedPassRate, ...] = ()  # of a pass/fail `metric`, by k
     floor_interval: Interval | None = None  # the distinct tests as independent observations
     cluster_count: int | None = None  # with `cluster_by`
-    tag_conflict_count: int = 0  # (test, tag name) pairs on whose value the records disagree
+    tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
 
 
 class VarianceShares(msgspec.Struct, frozen=True, kw_only=True):

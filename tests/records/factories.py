@@ -97,7 +97,7 @@ def make_full_size_fields(shape: str, rng: random.Random) -> dict[str, Any]:
     generate_score = {
         "pass-fail": lambda: rng.choice([0, 1, True, False, 1.0]),
         "graded": lambda: rng.random() * 10 ** rng.randrange(-3, 3),
-        "metrics": lambda: {"ok": rng.choices([0, 1], k=3), "cost": round(rng.random(), 4)},
+        "metrics": lambda: {"ok": rng.choices([0, 1, None], k=3), "cost": round(rng.random(), 4)},
     }.get(shape)
     if generate_score is None:
         values = [rng.random(), 1e-5, -7, 'line\n"é😀', None, [True, {"b": 1, "a": {}}]]
@@ -145,7 +145,7 @@ _unscored_fields = st.fixed_dictionaries(
         ),
     },
 )
-_scores = st.booleans() | st.integers(0, 1) | st.floats(-1e30, 1e30) | st.floats(0, 1)
+_scores = st.booleans() | st.integers(0, 1) | st.floats(-1e30, 1e30) | st.floats(0, 1) | st.none()
 _repeats = _scores | st.lists(_scores, min_size=1, max_size=4)
 _labels = st.sampled_from(["score", "cost", "é", 'a"\0'])
 

@@ -87,7 +87,6 @@ def build_names(count, value):
         ({"a": 1e31}, None, "scores['a']", "1e.31"),
         ({"a": 10**400}, None, "scores['a']", "float64"),
         ({"a": "C"}, None, "scores['a']", "got 'C'"),
-        ({"a": None}, None, "scores['a']", "got None"),
         ({"a": []}, None, "scores['a']", "non-empty"),
         ({"a": {}}, None, "scores['a']", "non-empty"),
         ({"a": [1, [0]]}, None, "scores['a'][1]", "a number"),

@@ -66,7 +66,7 @@ def test_other_kinds_are_added_to_the_test_cases():
     [
         ({}, {}, "scores must be non-empty"),
         ({"a": []}, {}, r"scores\['a'\] must be non-empty"),
-        ({"a": None}, {}, r"scores\['a'\] must be a number"),
+        ({"a": "1"}, {}, r"scores\['a'\] must be a number"),
         ({1: 0.5}, {}, "key of scores"),
         ({"a": 1}, {"evidence": ["b"]}, "evidence must be"),
         ({"a": 2}, {"score_range": (0, 1)}, r"scores\['a'\] must be within score_range"),

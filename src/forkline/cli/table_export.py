@@ -50,7 +50,8 @@ def _iterate_rows(lines: Iterable[bytes], tag_names: list[str]) -> Iterator[tupl
                 value if isinstance(value, dict) else {DEFAULT_METRIC: value}
             ).items():
                 for repeat, score in enumerate(item if isinstance(item, list) else [item]):
-                    yield *worker, test_id, metric, repeat, float(score), *tags
+                    cell = None if score is None else float(score)
+                    yield *worker, test_id, metric, repeat, cell, *tags
 
 
 def _guard_formula(cell: object) -> object:

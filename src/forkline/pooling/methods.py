@@ -3,6 +3,7 @@
 Records that all have scores are pooled by test (`per_test`), and any others as means (`method`).
 """
 
+import itertools
 from dataclasses import replace
 
 import msgspec
@@ -10,46 +11,57 @@ import msgspec
 from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.pooling import method
 from forkline.pooling.method.statistics import build_empty_result
+from forkline.pooling.per_test.missing_scores import measure_missing_scores
 from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
-from forkline.pooling.per_test.scored_run import pool_scores
+from forkline.pooling.per_test.scored_run import PooledRun, pool_scores
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
-from forkline.records.limits import MAX_METRICS_PER_RECORD
+from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.scores import select_default_metric
-from forkline.results import Comparison, Explanation, Result, ResultWarning
+from forkline.results import (
+    SCORE_METHOD_VERSION,
+    Comparison,
+    Explanation,
+    MissingScores,
+    Result,
+    ResultWarning,
+)
 from forkline.schema import PoolingOptions
 
 
 def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Result]:
     """Pool `columns` into a provisional result without a run ID or `expected_workers`.
 
-    No run's own options raise an error, so that every run can be sealed. If records lack `metric`,
-    the result has no estimate; see `check_metric`.
+    No run's own options raise an error, so that every run can be sealed. If the records have no
+    one metric to pool, the result has no estimate; see `check_metric`.
 
     Raises:
         InvalidRequestError: `where` selects no test, or `score_range` does not hold the scores.
     """
-    if _lacks_metric(columns, options):
+    metric = _choose_metric(options, columns)
+    if problem := _find_metric_problem(columns, options, metric):
         result = build_empty_result(columns)
         if _is_scored(columns):
-            default_options = msgspec.structs.replace(options, metric=None)
-            default = yield from compute_result(columns, default_options)
-            result = msgspec.structs.replace(result, method=default.method, metrics=default.metrics)
+            result = msgspec.structs.replace(result, method=SCORE_METHOD_VERSION)
+            for name in itertools.islice(columns.metrics.by_name, 1):
+                other = yield from pool_scores(columns, options, name)
+                result = msgspec.structs.replace(result, metrics=other.result.metrics)
         return msgspec.structs.replace(
             result,
-            metric=options.metric,
-            warnings=("missing_metric",),
+            metric=metric if problem == "missing_metric" else None,
+            warnings=(problem,),
             unscored_record_count=columns.metrics.unscored_record_count,
         )
     if _is_scored(columns):
-        return (yield from pool_scores(columns, options, _choose_metric(options, columns))).result
+        return (yield from _pool_by_test(columns, options, metric)).result
     result = yield from method.compute_statistics(_get_means(columns, options), options)
-    return _label_means(result, columns, options)
+    return _label_means(result, columns, options, metric)
 
 
 def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Rounds[Explanation]:
     """Explain the result of `compute_result`. The caller fills in `most_shared_evidence`."""
-    if _lacks_metric(columns, options):
+    metric = _choose_metric(options, columns)
+    if _find_metric_problem(columns, options, metric):
         return Explanation(
             result=(yield from compute_result(columns, options)),
             variance_shares=None,
@@ -60,18 +72,19 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
             recommendations=[],
         )
     if _is_scored(columns):
-        pooled = yield from pool_scores(columns, options, _choose_metric(options, columns))
+        pooled = yield from _pool_by_test(columns, options, metric)
         return (yield from explain_scores(pooled))
     means = _get_means(columns, options)
     explanation = yield from method.compute_explanation(means, options)
-    result = _label_means(explanation.result, columns, options)
+    result = _label_means(explanation.result, columns, options, metric)
     return msgspec.structs.replace(explanation, result=result)
 
 
-def check_metric(result: Result, options: PoolingOptions) -> None:
-    """Raise `InvalidRequestError` if `result` has no estimate because records lack the metric."""
-    if "missing_metric" in result.warnings:
-        raise _build_metric_error(options, list(result.metrics), result.unscored_record_count)
+def check_metric(result: Result) -> None:
+    """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
+    if result.record_count and result.estimate is None:
+        names, unscored_count = list(result.metrics), result.unscored_record_count
+        raise _build_metric_error(result.warnings[0], result.metric, names, unscored_count)
 
 
 def needs_union(a: RecordColumns, b: RecordColumns) -> bool:
@@ -86,61 +99,107 @@ def compute_comparison(
 
     Raises:
         InvalidRecordError: A run has no records.
-        InvalidRequestError: As for `compute_result`, or a run lacks the metric.
+        InvalidRequestError: As for `compute_result`, or the runs have no one metric to compare.
     """
     for name, columns in (("records_a", a), ("records_b", b)):
         if not len(columns.estimates):
             raise InvalidRecordError(f"{name} must hold at least one record, got none")
-        if _lacks_metric(columns, options):
-            metrics = columns.metrics
-            raise _build_metric_error(options, [*metrics.by_name], metrics.unscored_record_count)
+    runs = [union] if union and needs_union(a, b) else [a, b]
+    metric = _choose_metric(options, *runs)
+    for columns in runs:
+        if problem := _find_metric_problem(columns, options, metric):
+            names, unscored_count = (
+                [*columns.metrics.by_name],
+                columns.metrics.unscored_record_count,
+            )
+            raise _build_metric_error(problem, metric, names, unscored_count)
     if not needs_union(a, b):
-        metric = _choose_metric(options, a, b)
-        pooled_a = yield from route_queries(0, pool_scores(a, options, metric))
-        pooled_b = yield from route_queries(1, pool_scores(b, options, metric))
+        pooled_a = yield from route_queries(0, _pool_by_test(a, options, metric))
+        pooled_b = yield from route_queries(1, _pool_by_test(b, options, metric))
         return (yield from compare_scores(pooled_a, pooled_b))
     assert union
     means = _get_means(a, options), _get_means(b, options), _get_means(union, options)
     comparison = yield from method.compute_mean_comparison(*means, options)
     return msgspec.structs.replace(
         comparison,
-        a=_label_means(comparison.a, a, options),
-        b=_label_means(comparison.b, b, options),
+        a=_label_means(comparison.a, a, options, metric),
+        b=_label_means(comparison.b, b, options, metric),
     )
 
 
 def _is_scored(columns: RecordColumns) -> bool:
-    return bool(columns.metrics.by_name) and not columns.metrics.unscored_record_count
-
-
-def _lacks_metric(columns: RecordColumns, options: PoolingOptions) -> bool:
-    """Pooling by test needs some record with the metric. Pooling means needs every scored one."""
-    metrics = columns.metrics
-    if options.metric is None or not metrics.by_name:
-        return False
-    if (column := metrics.by_name.get(options.metric)) is None:
-        return True
-    scored_count = len(columns.estimates) - metrics.unscored_record_count
-    return not _is_scored(columns) and len(column.positions) < scored_count
-
-
-def _build_metric_error(
-    options: PoolingOptions, metrics: list[str], unscored_record_count: int
-) -> InvalidRequestError:
-    requirement = f"one of {metrics[:MAX_METRICS_PER_RECORD]}"
-    if unscored_record_count:
-        requirement = "in every record that has scores, because some records have only a mean"
-    message = f"metric must be {requirement}, got {options.metric!r}"
-    return InvalidRequestError(message, field="metric")
+    return bool(len(columns.estimates)) and not columns.metrics.unscored_record_count
 
 
 def _choose_metric(options: PoolingOptions, *runs: RecordColumns) -> str:
-    names = [list(columns.metrics.by_name) for columns in runs]
-    if not (common := set(names[0]).intersection(*names)):
-        raise InvalidRequestError(
-            f"the runs must have a common metric, got {names[0]} and {names[1]}"
+    """Return `options.metric`, or else the default among the metrics that are about as common.
+
+    A few records with a further metric therefore cannot take the headline.
+    """
+    counts = [columns.metrics.attempted_test_counts for columns in runs]
+    if options.metric is not None or not counts[0]:
+        return options.metric or DEFAULT_METRIC
+    common = {name: min(run.get(name, 0) for run in counts) for name in counts[0]}
+    if not (largest_count := max(common.values())):
+        names = [sorted(run) for run in counts]
+        message = f"the runs must have a common metric, got {names[0]} and {names[1]}"
+        raise InvalidRequestError(message, field="metric")
+    return select_default_metric([name for name in common if 2 * common[name] > largest_count])
+
+
+def _is_ambiguous(columns: RecordColumns, options: PoolingOptions, metric: str) -> bool:
+    has_several = len(columns.metrics.attempted_test_counts) > 1
+    return has_several and options.metric is None and metric != DEFAULT_METRIC
+
+
+def _find_metric_problem(
+    columns: RecordColumns, options: PoolingOptions, metric: str
+) -> ResultWarning | None:
+    """Return why `metric` cannot be pooled, if it cannot.
+
+    Pooling by test needs some score in the metric. Pooling means needs one in every scored record,
+    and no doubt about the metric of the other records, whose means name none.
+    """
+    column = columns.metrics.by_name.get(metric)
+    if _is_scored(columns):
+        return None if column else "missing_metric"
+    if _is_ambiguous(columns, options, metric):
+        return "ambiguous_metric"
+    scored_count = len(columns.estimates) - columns.metrics.unscored_record_count
+    return "missing_metric" if (len(column.positions) if column else 0) < scored_count else None
+
+
+def _build_metric_error(
+    problem: ResultWarning, metric: str | None, names: list[str], unscored_record_count: int
+) -> InvalidRequestError:
+    if problem == "ambiguous_metric":
+        message = (
+            f"metric is required, because {unscored_record_count} records have only a mean and "
+            f"the others have several metrics"
         )
-    return options.metric or select_default_metric(common)
+    elif unscored_record_count:
+        message = (
+            f"metric must have a score in every record that has scores, because some records have "
+            f"only a mean, got {metric!r}"
+        )
+    elif names:
+        message = f"metric must be one of {names}, got {metric!r}"
+    else:
+        message = f"metric {metric!r} has no estimate, because every score is null"
+    return InvalidRequestError(message, field="metric")
+
+
+def _pool_by_test(
+    columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Rounds[PooledRun]:
+    pooled = yield from pool_scores(columns, options, metric)
+    result, sample = pooled.result, pooled.run.build_sample(metric)
+    missing = yield from measure_missing_scores(columns.metrics, sample, result.metrics[metric])
+    warnings: tuple[ResultWarning, ...] = result.warnings
+    if _is_ambiguous(columns, options, metric):
+        warnings += ("ambiguous_metric",)
+    result = msgspec.structs.replace(result, warnings=warnings, missing_scores=missing)
+    return replace(pooled, result=result)
 
 
 def _get_means(columns: RecordColumns, options: PoolingOptions) -> RecordColumns:
@@ -163,9 +222,16 @@ def _get_means(columns: RecordColumns, options: PoolingOptions) -> RecordColumns
     return replace(columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts)
 
 
-def _label_means(result: Result, columns: RecordColumns, options: PoolingOptions) -> Result:
+def _label_means(
+    result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
+) -> Result:
     warnings: tuple[ResultWarning, ...] = result.warnings
     if options.cluster_by is not None and result.record_count:
         warnings += ("missing_cluster_tag",)
-    unscored_count = columns.metrics.unscored_record_count
-    return msgspec.structs.replace(result, warnings=warnings, unscored_record_count=unscored_count)
+    missing_count = columns.metrics.count_missing_scores(metric)
+    return msgspec.structs.replace(
+        result,
+        warnings=warnings,
+        unscored_record_count=columns.metrics.unscored_record_count,
+        missing_scores=MissingScores(count=missing_count) if missing_count else None,
+    )

@@ -58,7 +58,8 @@ def pool(
         score_range: The lowest and highest possible score, or a mapping of those by metric.
         cluster_by: The tag whose tests are correlated, such as `repo`.
         branch_depth: The lineage depth whose subtrees are replicates; by default the first fork.
-        metric: The metric of the estimate; by default `score`, or else the first by name.
+        metric: The metric of the estimate; by default `score`, or else the first by name
+            of those that most tests have.
         where: The tag values of the tests to pool, such as `{"language": "go"}`.
 
     Raises:
@@ -84,7 +85,7 @@ def pool_stored(buffers: Iterable[Buffer], options: PoolingOptions = DEFAULT_OPT
     """Pool stored records or record buffers that Forkline has already validated."""
     reduction = LocalReduction(buffers, options)
     result = reduction.run_rounds(compute_result(reduction.columns, options))
-    check_metric(result, options)
+    check_metric(result)
     return result
 
 
@@ -95,7 +96,7 @@ def explain_stored(
     buffers = list(buffers)
     reduction = LocalReduction(buffers, options)
     explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
-    check_metric(explanation.result, options)
+    check_metric(explanation.result)
     candidates = [item for part in reduction.partitions for item in find_shared_evidence(*part)]
     most_shared = merge_shared_evidence(candidates, buffers)
     references = compute_reference_intervals(explanation.result)

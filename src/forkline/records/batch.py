@@ -16,7 +16,13 @@ from forkline.records.canonical import split_sections
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import Bytes, compile_kernel, copy_bytes, load_uint32, view_bytes
 from forkline.records.kernel_helpers import compile_inline_helper
-from forkline.records.layout import ALIGNMENT, KEY_SIZE, KEYS_OFFSET, SCORED_VERSION, VERSION_OFFSET
+from forkline.records.layout import (
+    ALIGNMENT,
+    KEY_SIZE,
+    KEYS_OFFSET,
+    UNSCORED_VERSION,
+    VERSION_OFFSET,
+)
 from forkline.records.structure import is_record_buffer
 
 # The format tag is b"FB", the version and the coding: 0, or the version of the block.
@@ -39,7 +45,7 @@ def _estimate_repeated_key_fraction(records: list[bytes]) -> float:
 
 def _has_scored_names(stored: bytes) -> bool:
     """Return whether a block would omit most keys of `stored`, even if no other record has them."""
-    if stored[VERSION_OFFSET] != SCORED_VERSION:
+    if stored[VERSION_OFFSET] == UNSCORED_VERSION:
         return False
     sections = split_sections(stored)
     return len(sections.names) > 2 * len(sections.masks)

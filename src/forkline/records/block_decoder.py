@@ -31,8 +31,8 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     PATH_SIZE_OFFSET,
-    SCORED_VERSION,
     TAIL_HEADER_SIZE,
+    UNSCORED_VERSION,
     VERSION_OFFSET,
 )
 from forkline.records.message_pack import NIL, read_string, skip_element, write_array_header
@@ -167,7 +167,7 @@ def _decode_record(
     masks_offset = KEYS_OFFSET + key_count * KEY_SIZE
     path_size = load_uint32(output, PATH_SIZE_OFFSET)
     tail_offset = masks_offset + key_count + path_size
-    is_scored = load_uint32(output, VERSION_OFFSET) == SCORED_VERSION
+    is_scored = load_uint32(output, VERSION_OFFSET) != UNSCORED_VERSION
     if is_scored:
         if version == 1 or position + TAIL_HEADER_SIZE > len(block):
             return _MALFORMED, 0, 0

@@ -18,6 +18,7 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     KIND_MASKS,
+    NULLABLE_VERSION,
     SCORED_VERSION,
     TAIL_HEADER,
     TEST_CASE_MASK,
@@ -50,7 +51,8 @@ class Sections(NamedTuple):
     names: bytes
     metadata: bytes
     tags: bytes = b""
-    scores: bytes = b""  # non-empty exactly in version 2
+    scores: bytes = b""  # empty exactly in version 1
+    has_null: bool = False
 
 
 def _decode_digests(ids: Collection[Any]) -> list[bytes] | None:
@@ -100,11 +102,12 @@ def join_sections(
     metadata: bytes,
     tags: bytes = b"",
     scores: bytes = b"",
+    has_null: bool = False,
 ) -> bytes:
     """Return the stored record that consists of these sections, with its record ID."""
     version, tail = UNSCORED_VERSION, names
     if scores:
-        version = SCORED_VERSION
+        version = NULLABLE_VERSION if has_null else SCORED_VERSION
         tail = b"".join((TAIL_HEADER.pack(len(names), len(tags)), names, tags, scores))
     header = CANONICAL_HEADER.pack(
         estimate, precision, sample_count, len(masks), len(path), len(tail), version
@@ -136,7 +139,7 @@ def split_sections(stored: bytes) -> Sections:
     names_offset = path_offset + path_size
     tags_offset = scores_offset = metadata_offset = names_offset + tail_size
     path = stored[path_offset:names_offset]
-    if version == SCORED_VERSION:
+    if version != UNSCORED_VERSION:
         names_size, tags_size = TAIL_HEADER.unpack_from(stored, names_offset)
         names_offset += TAIL_HEADER.size
         tags_offset = names_offset + names_size
@@ -152,6 +155,7 @@ def split_sections(stored: bytes) -> Sections:
         stored[metadata_offset : metadata_offset + metadata_size],
         stored[tags_offset:scores_offset],
         stored[scores_offset:metadata_offset],
+        version == NULLABLE_VERSION,
     )
 
 
@@ -191,6 +195,7 @@ def _encode_scored_fields(
         metadata,
         _encode_sorted(list(map(tags.get, keys))) if tags else b"",
         score_columns.encode_columns(columns, masks),
+        any(column.has_null for column in columns),
     )
     # An export repeats a metric's name for each test, and spells out a score of one bit.
     metrics_size = sum(len(name) * len(scores) for name, scores in table.scores_by_metric.items())
@@ -289,7 +294,7 @@ def decode_scores(sections: Sections) -> dict[str, Any]:
     scores_by_metric = {
         column.metric: {
             ids[index]: repeats[0] if len(repeats) == 1 else list(repeats)
-            for index, repeats in column.iterate_repeats()
+            for index, repeats in column.restore_nulls().iterate_repeats()
         }
         for column in score_columns.decode_columns(sections.scores, sections.masks)
     }

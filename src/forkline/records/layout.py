@@ -11,7 +11,7 @@
     64      4     evidence_count
     68      4     path_size
     72      4     tail_size
-    76      4     format version: 2 if the record has scores, else 1
+    76      4     format version: 1 without scores, 3 if a score is null, else 2
     80            evidence_count keys of 32 bytes, distinct, in ascending byte order
                   evidence_count kind masks of 1 byte
                   path: MessagePack array of strings, the lineage and then the worker ID
@@ -23,7 +23,7 @@
 The key of a SHA-256 ID is its digest. Any other ID is a name, and its key is a hash of its text.
 A record buffer is a concatenation of stored records.
 
-The tail of version 1 is a MessagePack array of the sorted names, if any. The tail of version 2:
+The tail of version 1 is a MessagePack array of the sorted names, if any. The later tail:
 
     4     names_size
     4     tags_size
@@ -39,13 +39,15 @@ A column holds one metric's scores in key order, with the repeats of a test case
     1     bits for each value: 1 if every value is 0 or 1, else 64
           the metric's name in UTF-8
           if repeat_count is 0: the number of scores of each key, 2 bytes each
-          values: float64, or bits from the least significant bit of each byte, padded with zeros
+          values: float64 with the quiet NaN for null, or bits from the least significant bit of
+          each byte, padded with zeros
 """
 
 import struct
 
 UNSCORED_VERSION = 1
 SCORED_VERSION = 2
+NULLABLE_VERSION = 3
 RECORD_ID_SIZE = 32
 KEY_SIZE = 32
 ALIGNMENT = 8

@@ -11,7 +11,7 @@ from forkline.records.raw_scores import RawScores, ScoreRange, convert_raw_score
 from forkline.records.score_columns import decode_columns
 
 Evidence: TypeAlias = Collection[str] | Mapping[str, Collection[str]]
-Repeats: TypeAlias = float | Collection[float]
+Repeats: TypeAlias = float | Collection[float | None] | None
 Scores: TypeAlias = Mapping[str, Repeats | Mapping[str, Repeats]]
 Tags: TypeAlias = Mapping[str, Mapping[str, str]]
 
@@ -28,7 +28,8 @@ class Record:
         lineage: The ancestors, from the root snapshot to the parent.
         metadata: A JSON object that is stored but is no part of the record ID or the result.
         scores: By test case ID: a number or bool, a list of repeats, or a mapping of those by
-            metric. With it, `estimate`, `precision`, `sample_count` and `evidence` are optional.
+            metric. None is the score of an attempt that errored. With `scores`, the fields
+            `estimate`, `precision`, `sample_count` and `evidence` are optional.
         tags: By test case ID: text values by name, such as `{"repo": "django"}`.
 
     Raises:

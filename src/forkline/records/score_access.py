@@ -24,10 +24,10 @@ from forkline.records.layout import (
     KEYS_OFFSET,
     PASS_FAIL_BITS,
     PATH_SIZE_OFFSET,
-    SCORED_VERSION,
     TAIL_HEADER_SIZE,
     TAIL_SIZE_OFFSET,
     TEST_CASE_MASK,
+    UNSCORED_VERSION,
     VERSION_OFFSET,
 )
 from forkline.records.message_pack import read_container, skip_element
@@ -43,7 +43,7 @@ def locate_tail(data: Bytes, record_offset: int) -> tuple[int, int, int, int]:
     path_size = load_uint32(data, record_offset + PATH_SIZE_OFFSET)
     start = record_offset + KEYS_OFFSET + key_count * (KEY_SIZE + 1) + path_size
     end = start + load_uint32(data, record_offset + TAIL_SIZE_OFFSET)
-    if load_uint32(data, record_offset + VERSION_OFFSET) != SCORED_VERSION:
+    if load_uint32(data, record_offset + VERSION_OFFSET) == UNSCORED_VERSION:
         return start, end, end, end
     tags_offset = start + TAIL_HEADER_SIZE + load_uint32(data, start)
     return start + TAIL_HEADER_SIZE, tags_offset, tags_offset + load_uint32(data, start + 4), end
@@ -75,7 +75,8 @@ def expand_column(
 ) -> None:
     """Write each key's number of scores to `counts`, and all the scores to `values`, in key order.
 
-    `counts` needs an element for each key of the record, and `values` one for each score.
+    `counts` needs an element for each key of the record, and `values` one for each score. A null
+    score is NaN.
     """
     key_count = load_uint32(data, record_offset + EVIDENCE_COUNT_OFFSET)
     name_offset, name_size, is_pass_fail, value_count, _ = read_column(data, offset, key_count)

@@ -3,8 +3,8 @@
 import math
 import struct
 from collections.abc import Iterator, Mapping, Sequence
-from itertools import chain, repeat
-from typing import NamedTuple
+from itertools import chain, filterfalse, repeat
+from typing import Any, NamedTuple
 
 from forkline.records import limits, validation
 from forkline.records.layout import COLUMN_HEADER, FLOAT_BITS, PASS_FAIL_BITS, TEST_CASE_MASK
@@ -14,11 +14,33 @@ _TO_DIGITS, _FROM_DIGITS = bytes.maketrans(b"\0\1", b"01"), bytes.maketrans(b"01
 
 
 class ScoreColumn(NamedTuple):
-    """One metric of one record. Key i has `counts[i]` consecutive elements of `values`."""
+    """One metric of one record. Key i has `counts[i]` consecutive elements of `values`.
+
+    A null score is NaN.
+    """
 
     metric: str
     counts: Sequence[int]
-    values: Sequence[float]
+    values: Sequence[Any]
+
+    @property
+    def has_null(self) -> bool:
+        return math.isnan(sum(self.values))
+
+    def restore_nulls(self) -> "ScoreColumn":
+        """Return the column with None for each null score."""
+        if not self.has_null:
+            return self
+        return self._replace(values=[None if math.isnan(value) else value for value in self.values])
+
+    def drop_nulls(self) -> "ScoreColumn":
+        """Return the column without its null scores. It can be empty."""
+        if not self.has_null:
+            return self
+        counts = [0] * len(self.counts)
+        for index, repeats in self.iterate_repeats():
+            counts[index] = len(repeats) - sum(map(math.isnan, repeats))
+        return ScoreColumn(self.metric, counts, list(filterfalse(math.isnan, self.values)))
 
     def iterate_repeats(self) -> Iterator[tuple[int, Sequence[float]]]:
         """Yield the index and the scores of each key that has any."""

@@ -117,7 +117,7 @@ def _is_column_within(data: Bytes, offset: int, key_count: int, policy: Bytes) -
     if not is_pass_fail:
         for position in range(end - 8 * value_count, end, 8):
             value = load_float(data, position)
-            is_within &= (lowest <= value) & (value <= highest)
+            is_within &= not ((value < lowest) | (value > highest))  # true for a null
     elif lowest > 0 or highest < 1:
         bits = data[end - (value_count + 7) // 8 :]
         for index in range(value_count):

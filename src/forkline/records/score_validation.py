@@ -1,5 +1,6 @@
 """Validation of `scores` and `tags`. Every error names the field, the test case and the value."""
 
+import math
 from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from itertools import chain
 from typing import Any, NamedTuple
@@ -24,6 +25,11 @@ def validate_score(field: str, score: Any) -> float:
     # `item` converts a NumPy scalar, without importing NumPy.
     value = score.item() if getattr(score, "ndim", None) == 0 else score
     return float(value) if isinstance(value, bool) else validation.validate_estimate(value, field)
+
+
+def _validate_attempt(field: str, score: Any) -> float:
+    """Return `validate_score`, or NaN for the null of an attempt that errored."""
+    return math.nan if score is None else validate_score(field, score)
 
 
 def _resolve_tests(field: str, values: object) -> dict[bytes, str | None]:
@@ -81,12 +87,12 @@ def _iterate_members(field: str, members: Mapping[Any, Any]) -> Iterator[tuple[s
 
 def _validate_repeats(field: str, value: Any) -> Sequence[float]:
     if not validation.is_list_like(value) or getattr(value, "ndim", None) == 0:
-        return (validate_score(field, value),)
+        return (_validate_attempt(field, value),)
     if not len(value):
         raise build_field_error(field, "non-empty", value)
     check_limit(field, len(value), limits.MAX_REPEATS, "repeats")
     return _convert_plain_scores(value) or [
-        validate_score(f"{field}[{index}]", score) for index, score in enumerate(value)
+        _validate_attempt(f"{field}[{index}]", score) for index, score in enumerate(value)
     ]
 
 
@@ -184,7 +190,10 @@ def build_range_error(field: str, bounds: tuple[float, float], value: float) -> 
 def check_column_in_range(column: ScoreColumn, score_range: object, ids: Sequence[str]) -> None:
     """Raise `InvalidRecordError` for the first score of `column` outside `score_range`."""
     bounds = get_metric_range(score_range, column.metric)
-    if bounds is None or bounds[0] <= min(column.values) <= max(column.values) <= bounds[1]:
+    if bounds is None:
+        return
+    column = column.drop_nulls()
+    if not column.values or bounds[0] <= min(column.values) <= max(column.values) <= bounds[1]:
         return
     suffix = "" if column.metric == DEFAULT_METRIC else f".{column.metric}"
     for index, repeats in column.iterate_repeats():

@@ -71,5 +71,7 @@ def summarize_columns(columns: list[ScoreColumn], score_range: object) -> tuple[
     """Summarize the default metric. Repeats are not independent samples, so they are averaged."""
     columns_by_metric = {column.metric: column for column in columns}
     metric = select_default_metric(columns_by_metric)
-    means = columns_by_metric[metric].compute_means()
+    means = columns_by_metric[metric].drop_nulls().compute_means()
+    if not means:
+        return 0.0, limits.MIN_PRECISION, 1  # Every score is null. No method pools these values.
     return summarize_scores(means, get_metric_range(score_range, metric))

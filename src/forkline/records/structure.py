@@ -9,8 +9,8 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     METADATA_SIZE_OFFSET,
+    NULLABLE_VERSION,
     PATH_SIZE_OFFSET,
-    SCORED_VERSION,
     STORED_SIZE_OFFSET,
     TAIL_HEADER_SIZE,
     TAIL_SIZE_OFFSET,
@@ -41,10 +41,10 @@ def read_record_sizes(data: Bytes, offset: int, available_size: int) -> tuple[in
     if size > available_size or size != (content_size + ALIGNMENT - 1) & -ALIGNMENT:
         return 0, 0
     version = load_uint32(data, offset + VERSION_OFFSET)
-    if evidence_count == 0 or not UNSCORED_VERSION <= version <= SCORED_VERSION:
+    if evidence_count == 0 or not UNSCORED_VERSION <= version <= NULLABLE_VERSION:
         return 0, 0
     if (
-        version == SCORED_VERSION
+        version != UNSCORED_VERSION
         and load_uint32(data, offset + TAIL_SIZE_OFFSET) <= TAIL_HEADER_SIZE
     ):
         return 0, 0

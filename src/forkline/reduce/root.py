@@ -98,7 +98,7 @@ class Root:
             explanation = await self._explanations.get(key, explain)
             result = explanation.result
         if options != run_options:  # the run's own metric may have yet to be reported
-            methods.check_metric(result, options)
+            methods.check_metric(result)
         result = await self._set_run_fields(result, selection, state)
         return msgspec.json.encode(replace(explanation, result=result) if explanation else result)
 

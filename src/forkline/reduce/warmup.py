@@ -21,7 +21,7 @@ def load_kernels() -> None:
         [
             {
                 "worker_id": str(worker),
-                "scores": {"a": score, "b": 1},
+                "scores": {"a": score, "b": 1, "c": None},
                 "tags": {"a": {"tag": "a"}},
                 "evidence": {"prompt": [str(worker % 2)]},
             }
@@ -29,5 +29,5 @@ def load_kernels() -> None:
         ]
         for score in (0, 1)
     ]
-    explain(runs[0])
+    explain(runs[0], cluster_by="tag")
     compare(runs[0], runs[1])

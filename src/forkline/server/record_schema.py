@@ -15,13 +15,13 @@ _Ids = Annotated[list[_Id], Meta(max_length=limits.MAX_IDS_PER_RECORD)]
 _Score = Annotated[float, Meta(ge=-limits.MAX_ESTIMATE_MAGNITUDE, le=limits.MAX_ESTIMATE_MAGNITUDE)]
 _Precision = Annotated[float, Meta(ge=limits.MIN_PRECISION, le=limits.MAX_PRECISION)]
 _SampleCount = Annotated[int, Meta(ge=1, le=limits.MAX_SAMPLE_COUNT)]
-_Repeats = Annotated[list[_Score | bool], Meta(min_length=1, max_length=limits.MAX_REPEATS)]
+_Repeats = Annotated[list[_Score | bool | None], Meta(min_length=1, max_length=limits.MAX_REPEATS)]
 _Metrics = Annotated[
-    dict[_Id, _Score | bool | _Repeats],
+    dict[_Id, _Score | bool | _Repeats | None],
     Meta(min_length=1, max_length=limits.MAX_METRICS_PER_RECORD),
 ]
 _Scores = Annotated[
-    dict[_Id, _Score | bool | _Repeats | _Metrics],
+    dict[_Id, _Score | bool | _Repeats | _Metrics | None],
     Meta(min_length=1, max_length=limits.MAX_IDS_PER_RECORD),
 ]
 _TagValue = Annotated[str, Meta(max_length=limits.MAX_ID_LENGTH)]

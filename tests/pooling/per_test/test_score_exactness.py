@@ -19,7 +19,7 @@ from tests.pooling.per_test.score_builders import draw_run
 
 # A change of any bit needs a new method version.
 EXPECTED_DIGESTS = {
-    "forkline-scores/1": "d932142b626f2be0e3368684207215ce2ea0b67d1592c66c0229ef0bbec8ba4b"
+    "forkline-scores/2": "ead1ed92f3da124ce1d06af17838336a6e2413b47b97409a53bd055dd288f0c7"
 }
 OPTIONS = [
     PoolingOptions(),

@@ -259,7 +259,10 @@ def test_tag_conflict_count_is_the_number_of_tags_with_several_values(seed):
             tags |= {"seed": item["worker_id"]} if len(test) == 3 else {}
             for name, value in tags.items():
                 values[test, name].add(value)
-    assert pool(records).tag_conflict_count == sum(len(found) > 1 for found in values.values())
+    for name in {name for _, name in values}:
+        expected = sum(len(found) > 1 for key, found in values.items() if key[1] == name)
+        assert pool(records, cluster_by=name).tag_conflict_count == expected
+    assert pool(records).tag_conflict_count == 0
 
 
 def test_documents_stay_bounded_with_many_metrics_and_tags():

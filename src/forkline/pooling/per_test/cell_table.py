@@ -83,25 +83,19 @@ class SelectedScores:
         self._lock = threading.Lock()
 
     @cached_property
-    def _positions(self) -> Array:
+    def positions(self) -> Array:
         """The record position of each segment."""
         positions: Array = self._row_positions[self.log.segments[:, ROW]]
         return positions
-
-    @cached_property
-    def _metric_subjects(self) -> dict[str, int]:
-        return self.log.find_metrics(self._positions >= 0)
 
     @cached_property
     def tags(self) -> TagTable:
         """The tags that the records give."""
         has_first_tags = np.zeros(self.key_count, np.bool_)
         is_tags = self.log.segments[:, SUBJECT] == TAGS
-        segments = np.flatnonzero(is_tags & (self._positions >= 0))
+        segments = np.flatnonzero(is_tags & (self.positions >= 0))
         kernels.mark_keys(self._log_arrays, segments, has_first_tags)
-        other_tags = self.log.other_tags
-        is_selected = self._row_positions[other_tags[:, 0]] >= 0
-        return TagTable(self.log, has_first_tags, other_tags[is_selected])
+        return TagTable(self.log, has_first_tags, self._row_positions)
 
     def get_table(self, metric: str, grouping: Grouping) -> CellTable:
         """Return the cells of `metric`, from a cache if they were used lately."""
@@ -130,22 +124,22 @@ class SelectedScores:
         kernels.label_context(self._log_arrays, order, query.worker_count, states, labels)
         answer = np.zeros((self._record_count, 2 * CONTEXT_GROUPS_PER_RECORD), np.int64)
         limits = np.array(query.test_counts, np.int64), query.max_test_worker_count
-        positions = self._positions[order[0]]
+        positions = self.positions[order[0]]
         kernels.rank_context(self._log_arrays, order[0], positions, labels, limits, answer)
         return answer
 
     def _sort_segments(self, is_subject: Array, grouping: Grouping) -> tuple[Array, Array, Array]:
         """Return the selected segments in the order of `grouping`, and their groups and workers."""
-        segments = np.flatnonzero(is_subject & (self._positions >= 0))
+        segments = np.flatnonzero(is_subject & (self.positions >= 0))
         ranks = np.empty(self._record_count, np.int64)
         ranks[grouping.positions] = np.arange(self._record_count)
         ranks, segments = np.divmod(
-            np.sort(ranks[self._positions[segments]] << 32 | segments), 1 << 32
+            np.sort(ranks[self.positions[segments]] << 32 | segments), 1 << 32
         )
         return segments, grouping.groups[ranks], grouping.workers[ranks]
 
     def _build_table(self, metric: str, grouping: Grouping) -> CellTable:
-        subject = self._metric_subjects[metric]
+        subject = self.log.find_subject(metric)
         order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         # Only the pages that the kernel writes become resident.

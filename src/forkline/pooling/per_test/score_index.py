@@ -3,6 +3,9 @@
 The index is an append-only log of segments. A segment is one record's list of keys for one
 subject: a metric, the tags, or the context (the IDs of one kind that are not tests). Consecutive
 segments of a record with equal key lists store the list once.
+
+A metric's segment omits null scores. If no metric has a score for every test of a record, one more
+segment, of a metric with an empty name and no scores, lists the tests.
 """
 
 from dataclasses import dataclass
@@ -35,8 +38,8 @@ from forkline.pooling.record_chunk import (
     WORD_OFFSET,
     RecordChunk,
 )
-from forkline.records.intrinsics import are_texts_equal, load_word
-from forkline.records.layout import ALL_KINDS_MASK, TEST_CASE_MASK
+from forkline.records.intrinsics import are_texts_equal, load_uint32, load_word
+from forkline.records.layout import ALL_KINDS_MASK, NULLABLE_VERSION, TEST_CASE_MASK, VERSION_OFFSET
 from forkline.records.message_pack import NIL, read_container, skip_element
 from forkline.records.score_access import expand_column, locate_elements, locate_tail, read_column
 
@@ -47,9 +50,10 @@ ROW, SUBJECT, KEYS_START, KEY_COUNT, TOTAL_COUNT, PASSES_START, MEANS_START, REP
     8
 )
 TAGS = CONTEXT = -1
-# Columns of `summaries`, which describe a metric's segment over all partitions. The last three
-# are of the tests' means.
-IS_PASS_FAIL, SCORE_COUNT, LOWEST, HIGHEST, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(7)
+# Columns of `summaries`, which describe a metric's segment over all partitions. Only the first two
+# count null scores, and the last three are of the tests' means.
+ATTEMPTED_TEST_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_COUNT, LOWEST, HIGHEST = range(6)
+MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(6, 9)
 # Columns of `key_facts`. NAME_START is 0 for an ID without a name. FIRST_TAGS is 0 or one more
 # than the text index of the first tags that arrived; a TAGS segment lists the keys that have those.
 KEY_HASH, NAME_START, FIRST_TAGS = range(3)
@@ -79,11 +83,10 @@ class ScoreLog:
         start, end = self.text_spans[index]
         return self.text_bytes[start:end].tobytes()
 
-    def find_metrics(self, is_selected: Array) -> dict[str, int]:
-        """Return the subject of each metric of the segments in `is_selected`, sorted by name."""
-        subjects = self.segments[:, SUBJECT][is_selected]
-        present = np.flatnonzero(np.bincount(subjects[subjects >= 0])).tolist()
-        return dict(sorted((self.get_text(subject).decode(), subject) for subject in present))
+    def find_subject(self, metric: str) -> int:
+        """Return the subject of the segments of `metric`, or a number that no segment has."""
+        name = np.frombuffer(metric.encode(), np.uint8)
+        return _find_text(self.text_bytes, self.text_spans, name)
 
 
 class ScoreIndex:
@@ -166,6 +169,23 @@ class ScoreIndex:
         return key_indexes
 
 
+@compile_inline
+def compare_texts(left: Any, right: Any) -> Any:
+    """Return a number with the sign of `left` - `right`. UTF-8 sorts like its code points."""
+    for index in range(min(len(left), len(right))):
+        if left[index] != right[index]:
+            return np.int64(left[index]) - np.int64(right[index])
+    return len(left) - len(right)
+
+
+@compile_kernel
+def _find_text(text_bytes: Any, spans: Any, text: Any) -> int:
+    for index in range(len(spans)):
+        if compare_texts(text_bytes[spans[index, 0] : spans[index, 1]], text) == 0:
+            return index
+    return len(spans)
+
+
 @compile_kernel
 def _measure_records(data: Any, records: Any, sizes: Any) -> int:
     """Bound the growth of each array. Return the most scores in a column, or 0 without any."""
@@ -176,10 +196,10 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> int:
             continue
         key_count = records[row, EVIDENCE_COUNT]
         tagged_count = key_count if tags_offset < offset else 0
-        sizes[_SEGMENTS] += 1 + min(key_count, ALL_KINDS_MASK // 2)
+        sizes[_SEGMENTS] += 2 + min(key_count, ALL_KINDS_MASK // 2)
         sizes[_KEYS] += key_count + tagged_count
         sizes[_OTHER_TAGS] += tagged_count
-        sizes[_TEXT_SPANS] += tagged_count
+        sizes[_TEXT_SPANS] += 1 + tagged_count
         sizes[_TEXT_BYTES] += offset - names_offset
         while offset < end:
             _, name_size, _, value_count, offset = read_column(data, offset, key_count)
@@ -236,6 +256,8 @@ def _append_records(
             log, data, (tags_offset, offset), keys, key_facts, row
         ):
             return False
+        has_null = load_uint32(data, record_offset + VERSION_OFFSET) == NULLABLE_VERSION
+        masks, first_segment = data[records[index, MASKS_OFFSET] :], lengths[_SEGMENTS]
         while offset < end:
             name_offset, name_size, is_pass_fail, _, next_offset = read_column(
                 data, offset, len(keys)
@@ -243,11 +265,60 @@ def _append_records(
             expand_column(data, record_offset, offset, counts, values)
             subject = _intern_text(log, data, name_offset, name_offset + name_size)
             summary = summaries[lengths[_SEGMENTS]]
-            summary[IS_PASS_FAIL] = is_pass_fail
+            _count_attempts(counts[: len(keys)], summary)
+            summary[IS_PASS_FAIL] = (
+                _drop_nulls(counts[: len(keys)], values) if has_null else is_pass_fail
+            )
             _append_scores(log, keys, counts, values, summary, row, subject)
             offset = next_offset
-        _append_context(log, keys, data[records[index, MASKS_OFFSET] :], fixed_mask, row)
+        _append_tests(log, data, keys, masks, summaries, first_segment, row)
+        _append_context(log, keys, masks, fixed_mask, row)
     return True
+
+
+@compile_inline
+def _count_attempts(counts: Any, summary: Any) -> None:
+    test_count = max_count = 0
+    for i in range(len(counts)):
+        test_count, max_count = test_count + (counts[i] > 0), max(max_count, counts[i])
+    summary[ATTEMPTED_TEST_COUNT], summary[MAX_REPEAT_COUNT] = test_count, max_count
+
+
+@compile_inline
+def _drop_nulls(counts: Any, values: Any) -> bool:
+    """Remove the null scores of an expanded column. Return whether the others are all 0 or 1."""
+    start = present_count = 0
+    is_pass_fail = True
+    for i in range(len(counts)):
+        repeats, first = values[start : start + counts[i]], present_count
+        for value in repeats:
+            if not np.isnan(value):
+                values[present_count] = value
+                present_count += 1
+                is_pass_fail &= value == 0 or value == 1
+        start, counts[i] = start + counts[i], present_count - first
+    return is_pass_fail
+
+
+@compile_inline
+def _append_tests(
+    log: Any, data: Any, keys: Any, masks: Any, summaries: Any, first_segment: Any, row: Any
+) -> None:
+    """List the tests of a record, unless one of its segments from `first_segment` on does."""
+    arrays, lengths = log[0], log[1]
+    key_count = test_count = 0
+    for i in range(len(keys)):
+        test_count += masks[i] & TEST_CASE_MASK
+    for segment in range(first_segment, lengths[_SEGMENTS]):
+        if arrays[_SEGMENTS][segment, TOTAL_COUNT] == test_count:
+            return
+    for i in range(len(keys)):
+        if masks[i] & TEST_CASE_MASK and keys[i] >= 0:
+            arrays[_KEYS][lengths[_KEYS] + key_count] = keys[i]
+            key_count += 1
+    for column in range(MEAN_SPREAD + 1):
+        summaries[lengths[_SEGMENTS], column] = 0
+    _append_segment(log, row, _intern_text(log, data, 0, 0), key_count, test_count)
 
 
 @compile_inline
@@ -394,10 +465,10 @@ def _append_scores(
 
 @compile_inline
 def _summarize_means(means: Any, summary: Any) -> None:
-    total, squares, lowest, highest = 0.0, 0.0, means[0], means[0]
+    total, squares, lowest, highest = 0.0, 0.0, np.inf, -np.inf
     for value in means:
         total, lowest, highest = total + value, min(lowest, value), max(highest, value)
-    mean = total / len(means)
+    mean = total / max(1, len(means))
     for value in means:
         squares += (value - mean) * (value - mean)
     summary[MEAN_SUM], summary[SQUARED_DEVIATIONS] = total, squares

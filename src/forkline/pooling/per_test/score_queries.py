@@ -205,7 +205,9 @@ class BranchPairsQuery(KeyedSumsQuery):
 @register_query_type
 @dataclass(frozen=True)
 class TagConflictsQuery(MergedQuery):
-    """The number of (test, tag name) pairs that have several values."""
+    """The number of (test, tag) pairs that have several values, among the tags with `names`."""
+
+    names: list[str]
 
     def merge_answers(self, answers: Sequence[int]) -> int:
         return sum(answers)

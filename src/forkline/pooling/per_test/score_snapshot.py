@@ -13,6 +13,7 @@ from forkline.pooling.key_table import TABLE_SEED, find_keys
 from forkline.pooling.per_test import score_kernels as kernels
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.cell_table import Cells, CellTable, SelectedScores
+from forkline.pooling.per_test.missing_scores import MissingScoresQuery, sum_missing_scores
 from forkline.pooling.per_test.score_queries import KeyedSums, Sample, get_fixed_point_scale
 from forkline.pooling.per_test.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
@@ -59,8 +60,14 @@ class ScoreSnapshot:
                 case queries.BranchPairsQuery():
                     return self._count_branch_pairs(query.sample)
                 case queries.TagConflictsQuery():
-                    has_variants = len(self.selection.log.other_tags) > 0
-                    return self.selection.tags.count_conflicts() if has_variants else 0
+                    columns = (self.selection.tags.get_column(name) for name in query.names)
+                    return sum(column.conflict_count for column in columns)
+                case MissingScoresQuery():
+                    scores, means = self.selection, self._get_table(query.sample).means
+                    is_matching = _filter_keys(scores, np.ones(len(means), np.bool_), query.sample)
+                    return sum_missing_scores(
+                        query, scores.log, scores.positions, means, is_matching
+                    )
                 case queries.SliceSizesQuery():
                     return self._count_slices(query.sample)
                 case queries.ChangedTestsQuery():
@@ -107,11 +114,11 @@ class ScoreSnapshot:
         table, other_grouping = self._get_table(sample), sample.other_grouping
         key = "base", other_grouping and other_grouping.digest, *sample.where.items()
         if key not in self._cache:
-            is_selected, values = _filter_keys(self.selection, table, sample), table.means
+            is_selected, values = _filter_keys(self.selection, table.is_held, sample), table.means
             if other_grouping:
                 assert self._other
                 other_table = self._get_other_table(sample)
-                is_other = _filter_keys(self._other, other_table, sample)
+                is_other = _filter_keys(self._other, other_table.is_held, sample)
                 is_selected = is_selected & self._join_column(is_other, False)
                 other_means = self._join_column(other_table.means, 0)
                 values = values - other_means
@@ -266,8 +273,7 @@ def _get_cache_key(sample: Sample) -> tuple[object, ...]:
     return other_digest, *tags, sample.sharing, sample.attempt_count
 
 
-def _filter_keys(scores: SelectedScores, table: CellTable, sample: Sample) -> Array:
-    is_selected = table.is_held
+def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> Array:
     for name, value in sample.where.items():
         is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
     return is_selected

@@ -102,7 +102,9 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         raise InvalidRequestError(
             f"where must match the tags of a test that has metric {metric!r}, got {options.where}"
         )
-    [conflict_count] = yield [queries.TagConflictsQuery()]
+    conflict_count = 0
+    if used_tags := sorted(filter(None, {*options.where, options.cluster_by})):
+        [conflict_count] = yield [queries.TagConflictsQuery(used_tags)]
     pass_rates = yield from _list_repeated_pass_rates(run, fit)
     floor, evidence, interval = scale.build_intervals(fit)
     totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)

@@ -153,6 +153,8 @@ def _read_score(text: Bytes, position: int, workspace: Workspace) -> tuple[int, 
     follower = peek_byte(text, position + 1)
     if character | 1 == _DIGIT_ZERO | 1 and _ENDS_NUMBER[follower]:
         return position + 1, float(character & 1)
+    if character == NULL & 0xFF:
+        return skip_literal(text, position, NULL), np.nan
     if character > _DIGIT_NINE:
         is_true = character == TRUE & 0xFF
         return skip_literal(text, position, TRUE if is_true else FALSE), 1.0 * is_true

@@ -60,6 +60,7 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     METADATA_SIZE_OFFSET,
+    NULLABLE_VERSION,
     PASS_FAIL_BITS,
     PATH_SIZE_OFFSET,
     PRECISION_OFFSET,
@@ -109,17 +110,27 @@ def sum_exactly(values: Any) -> float:
 
 @compile_helper
 def _derive_header(workspace: Workspace, key_count: int) -> None:
-    """Fill the absent values of `workspace.header` as `scores.summarize_columns` does."""
+    """Fill the absent values of `workspace.header` as `scores.summarize_columns` does.
+
+    It overwrites `workspace.column`.
+    """
     means, header = workspace.means, workspace.header
     count = start = 0
     for repeat_count in workspace.counts[:key_count]:
         if repeat_count == 1:
-            means[np.uint64(count)] = workspace.column[np.uint64(start)]
+            means[np.uint64(count)] = value = workspace.column[np.uint64(start)]
+            count += not math.isnan(value)
         elif repeat_count:
-            means[count] = (
-                sum_exactly(workspace.column[start : start + repeat_count]) / repeat_count
-            )
-        count, start = count + (repeat_count > 0), start + repeat_count
+            repeats, present_count = workspace.column[start : start + repeat_count], 0
+            for value in repeats:
+                repeats[present_count] = value
+                present_count += not math.isnan(value)
+            if present_count:
+                means[count] = sum_exactly(repeats[:present_count]) / present_count
+                count += 1
+        start += repeat_count
+    if count == 0:
+        return
     values = means[:count]
     lowest = highest = values[0]
     total = squared_deviations = 0.0
@@ -347,7 +358,11 @@ def _write_record(workspace: Workspace, text_size: int, output: Bytes) -> int:
     store_uint32(output, EVIDENCE_COUNT_OFFSET, key_count)
     store_uint32(output, PATH_SIZE_OFFSET, tail_offset - path_offset)
     store_uint32(output, TAIL_SIZE_OFFSET, offset - tail_offset)
-    store_uint32(output, VERSION_OFFSET, SCORED_VERSION if is_scored else UNSCORED_VERSION)
+    has_null = False
+    for index in range(score_count):
+        has_null |= math.isnan(workspace.values[np.uint64(index)])
+    version = NULLABLE_VERSION if has_null else SCORED_VERSION if is_scored else UNSCORED_VERSION
+    store_uint32(output, VERSION_OFFSET, version)
     return int(size)
 
 
