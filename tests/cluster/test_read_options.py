@@ -75,6 +75,21 @@ def test_reads_equal_offline_pooling(client, options):
     assert (comparison.b.state, comparison.b.is_incomplete) == ("provisional", True)
 
 
+@pytest.mark.parametrize("run_ids", ["a/comparison/b", "b/comparison/a"])
+def test_pages_of_changed_tests_make_up_the_whole_list(cluster, client, run_ids):
+    def request_page(**page):
+        query = "&".join(f"changed_test_{name}={value}" for name, value in page.items())
+        return send_request(cluster.nodes[0], "GET", f"/v1/runs/{run_ids}?{query}")
+
+    whole = request_page(limit=1000).json()
+    pages = [request_page(offset=offset, limit=7).json() for offset in range(0, 70, 7)]
+    for side in "a_higher", "b_higher":
+        assert 7 < len(whole[f"{side}_tests"]) == whole[f"{side}_count"] < 63
+        assert [test for page in pages for test in page[f"{side}_tests"]] == whole[f"{side}_tests"]
+    assert "changed_test_limit=1001" in request_page(limit=1001).json()["detail"]
+    assert "changed_test_offset=-1" in request_page(offset=-1).json()["detail"]
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -4,12 +4,14 @@ import json
 import re
 import shutil
 import signal
+from datetime import UTC, datetime
 from statistics import NormalDist
 
 import httpx
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from forkline.cli import main
 from forkline.tokens import create_token
 from tests.server.harness import make_record
 
@@ -35,7 +37,7 @@ def page():
     # Playwright runs an event loop in this thread, so it must not outlive the test.
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=executable, args=BROWSER_ARGUMENTS)
-        page = browser.new_page()
+        page = browser.new_page(timezone_id="Pacific/Kiritimati")  # UTC+14
         page.on("pageerror", problems.append)
         page.on(
             "console", lambda message: "Policy" in message.text and problems.append(message.text)
@@ -88,6 +90,9 @@ def test_run_is_followed_from_empty_to_sealed_and_users_text_stays_text(cluster,
     call_api(cluster, "POST", f"{run_id}/records", [make_shared_record(i) for i in range(90, 120)])
     expect(get_card(page, "Late records (30)")).to_contain_text(MARKUP)
     expect(get_card(page, "Most shared evidence")).to_contain_text("IDs in more than one record: 1")
+    expect(get_card(page, "Late records").locator("tbody tr")).to_have_count(20)
+    page.get_by_role("button", name="Show more").click()
+    expect(get_card(page, "Late records").locator("tbody tr")).to_have_count(30)
     expect(page.get_by_text("Sealed with 36 of 40 expected workers")).to_be_visible()
 
     honest_bounds, honest_pixels = read_plotted_interval(page, "honest")
@@ -169,7 +174,7 @@ def test_label_leads_to_its_trend_and_to_a_comparison(cluster, page, run_id, wid
     page.goto(cluster.urls[0])
     page.get_by_role("link", name=f"model={labels['model']}").first.click()
     expect(page.locator("td.name")).to_have_text([f"{run_id}-new", f"{run_id}-old"])
-    expect(page.locator("tbody strong")).to_have_text(["0.760", "0.800"])
+    expect(page.locator("tbody strong")).to_have_text(["0.7600", "0.8000"])
     assert_fits_the_screen(page)
 
     page.get_by_role("link", name="Plot the trend").click()
@@ -182,12 +187,14 @@ def test_label_leads_to_its_trend_and_to_a_comparison(cluster, page, run_id, wid
     expect(page.locator(".statistics")).to_contain_text("-0.040")
     expect(page.locator(".statistics")).to_contain_text("B is higher")
     expect(get_card(page, "Metrics")).to_contain_text("cost")
-    regressed = get_card(page, "Regressed: lower in A (16)").locator(".identifier")
-    assert len(set(regressed.all_inner_texts())) == 16
+    lower_tests = get_card(page, "Lower in A (16)").locator(".identifier")
+    assert len(set(lower_tests.all_inner_texts())) == 16
     assert_fits_the_screen(page)
     page.get_by_role("link", name=f"repo={MARKUP}1").click()
     expect(page.locator(".statistics")).to_contain_text("-0.080")
 
+    page.get_by_role("link", name="where: ").click()
+    expect(page.locator(".statistics")).to_contain_text("-0.040")
     page.get_by_role("link", name=f"{run_id}-new").click()
     expect(get_card(page, "Slices")).to_contain_text(f"repo={MARKUP}0")
     assert_fits_the_screen(page)
@@ -196,6 +203,212 @@ def test_label_leads_to_its_trend_and_to_a_comparison(cluster, page, run_id, wid
     assert 0 <= candidate["interval"]["lower"] - lower < 0.001
     assert 0 <= upper - candidate["interval"]["upper"] < 0.001
     expect(page.locator("main img")).to_have_count(0)
+
+
+def seal_run(cluster, run_id, records, **config):
+    call_api(cluster, "PUT", run_id, config)
+    assert "record_ids" in call_api(cluster, "POST", f"{run_id}/records", records)
+    return call_api(cluster, "POST", f"{run_id}/seal", {"allow_incomplete": True})
+
+
+def make_mean_record(estimate, test_indexes):
+    evidence = {"test_case": [f"t{index}" for index in test_indexes]}
+    fields = {"estimate": estimate, "precision": 4 * len(test_indexes), "evidence": evidence}
+    return {"worker_id": "mean", "sample_count": len(test_indexes), **fields}
+
+
+def make_scored_record(pass_count, cost, test_count=600):
+    scores = {
+        f"t{index}": {"resolved": index < pass_count, "cost": cost * (1 + index % 7)}
+        for index in range(test_count)
+    }
+    tags = {f"t{index}": {"half=": str(2 * index // test_count)} for index in range(test_count)}
+    return {"worker_id": "scored", "scores": scores, "tags": tags}
+
+
+@pytest.fixture
+def run_command(cluster, capsys):
+    """A function that returns the output of `forkline`, with intervals in the page's notation."""
+
+    def run(*arguments):
+        with pytest.raises(SystemExit):
+            main([*arguments, "--url", cluster.urls[0]])
+        return re.sub(r"\+?(-?[\d.]+) to \+?(-?[\d.]+)", r"[\1, \2]", capsys.readouterr().out)
+
+    return run
+
+
+def find_interval(output, row_name):
+    return re.search(rf"{row_name}.*?(\[.+?\])", output)[1]
+
+
+def open_comparison(cluster, page, run_id, query=""):
+    page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-a&b={run_id}-b{query}")
+    return page.locator(".statistics")
+
+
+@pytest.mark.parametrize("first_index", [0, 100, 400])
+def test_means_only_comparison_claims_no_pairing(cluster, page, run_id, run_command, first_index):
+    seal_run(cluster, f"{run_id}-a", make_mean_record(0.5, range(400)))
+    seal_run(cluster, f"{run_id}-b", make_mean_record(0.72, range(first_index, first_index + 400)))
+    summary = open_comparison(cluster, page, run_id)
+    expect(summary).to_contain_text("A minus B in reported means-0.22")
+    expect(summary).to_contain_text(f"B is higherFrom means, with {400 - first_index} shared tests")
+    output = run_command("compare", f"{run_id}-a", f"{run_id}-b")
+    expect(summary).to_contain_text(find_interval(output, "A - B"))
+    expect(page.locator("main")).not_to_contain_text(re.compile("Paired|Common|(Low|High)er in A"))
+    expect(page.locator(".warning")).to_have_count(1 if first_index else 0)
+    expect(page.get_by_role("alert")).to_be_hidden()
+
+
+def test_mixed_comparison_shows_the_warnings_of_each_run(cluster, page, run_id):
+    records = [make_scored_record(300, 1), make_mean_record(0.5, range(600))]
+    seal_run(cluster, f"{run_id}-a", records, metric="resolved", expected_workers=3)
+    labels = {"incomplete_import": MARKUP}
+    seal_run(cluster, f"{run_id}-b", make_scored_record(450, 1), labels=labels)
+    summary = open_comparison(cluster, page, run_id)
+    expect(summary).to_contain_text("A minus B in resolved-0.25")
+    expect(summary).to_contain_text("From means")
+    expect(page.locator(".warning")).to_contain_text(
+        [
+            f"A ({run_id}-a): Sealed with 2 of 3 expected workers",
+            f"A ({run_id}-a): Records without per-test scores: 1.",
+            f"B ({run_id}-b): Marked as partial: {MARKUP}",
+        ]
+    )
+    expect(page.get_by_role("heading", name="in A")).to_have_count(0)
+
+    open_comparison(cluster, page, run_id, "&where=repo=x")
+    expect(page.get_by_role("alert")).to_contain_text("where needs scores in every record")
+    expect(page.get_by_text("Comparing the runs")).to_be_hidden()
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}-b?metric=speed")
+    expect(page.get_by_role("alert")).to_contain_text("got 'speed'")
+    expect(page.get_by_text("Pooling the records")).to_be_hidden()
+    page.get_by_role("link", name="metric: speed").click()
+    expect(page.get_by_text("Estimate of cost")).to_be_visible()
+
+
+def test_several_metrics_are_named_and_none_is_called_better(cluster, page, run_id, run_command):
+    for name, pass_count, cost in ("c", 300, 1), ("b", 366, 1), ("a", 300, 1.5):
+        seal_run(cluster, f"{run_id}-{name}", make_scored_record(pass_count, cost))
+    page.goto(f"{cluster.urls[0]}/#/?prefix={run_id}")
+    expect(page.locator("td.metric")).to_have_text(["cost"] * 3)
+    summary = open_comparison(cluster, page, run_id)
+    expect(summary).to_contain_text("A minus B in cost+1.99")
+    expect(summary).to_contain_text("A is higherPaired on 600 tests")
+    expect(page.locator("main")).not_to_contain_text(re.compile("improved|regressed", re.I))
+
+    changed_tests = get_card(page, "Higher in A (600)").locator(".identifier")
+    expect(changed_tests).to_have_count(20)
+    page.get_by_role("button", name="Show more tests").click()
+    expect(changed_tests).to_have_count(500)
+    test_ids = changed_tests.all_inner_texts()
+    page.get_by_role("button", name="Next tests").click()
+    expect(changed_tests).to_have_count(100)
+    assert {*test_ids, *changed_tests.all_inner_texts()} == {f"t{index}" for index in range(600)}
+    expect(page.get_by_role("button", name="Next tests")).to_have_count(0)
+
+    page.get_by_role("link", name="resolved").click()
+    expect(summary).to_contain_text("A minus B in resolved-0.1100")
+    output = run_command("compare", f"{run_id}-a", f"{run_id}-b", "--metric", "resolved")
+    expect(summary).to_contain_text(find_interval(output, "A - B"))
+    for name, verdict in ("half==0", "No significant difference"), ("half==1", "B is higher"):
+        row = page.locator(".plot-row", has_text=name)
+        expect(row).to_contain_text(find_interval(output, name) + verdict)
+    page.get_by_role("link", name="half==1").click()
+    expect(summary).to_contain_text("A minus B in resolved-0.2200")
+    page.get_by_label("Candidate run").fill(f"{run_id}-c")
+    page.get_by_role("button", name="Compare").click()
+    expect(summary).to_contain_text(f"A: {run_id}-c")
+    expect(summary).to_contain_text("A minus B in resolved-0.2200")
+    page.get_by_role("link", name=f"{run_id}-b").click()
+    expect(summary).to_contain_text("Estimate of resolved0.2200")
+
+
+@pytest.mark.parametrize("has_scores", [True, False])
+def test_run_has_the_intervals_of_the_command_line(cluster, page, run_id, run_command, has_scores):
+    scores = {f"t{index}": index > 0 for index in range(50)}
+    records = [
+        {"worker_id": f"w{index}", "scores": scores} if has_scores else make_shared_record(index)
+        for index in range(6)
+    ]
+    seal_run(cluster, run_id, records)
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    output = run_command("runs", "show", run_id)
+    rows = {"honest": "Forkline", "distinct": "Distinct evidence", "naive": "Naive"}
+    for class_name, name in rows.items():
+        row = get_card(page, "95% intervals").locator(f".plot-row.{class_name}")
+        expect(row).to_contain_text(find_interval(output, name))
+    expect(page.locator(".statistics")).to_contain_text(find_interval(output, "Estimate"))
+
+
+def test_fields_and_unknown_warnings_of_a_result_are_shown(cluster, page, run_id):
+    """The node's replies are edited, because only a later release has an unknown warning."""
+    seal_run(cluster, run_id, make_scored_record(300, 1))
+    fields = {"warnings": ["constructor"], "missing_scores": {"count": 1234, "test_count": 5}}
+    explanation = call_api(cluster, "GET", f"{run_id}/explanation")
+    interval = {"lower": 1, "upper": 7, "confidence": 0.95}
+    explanation["sealed_result"] = (
+        explanation["result"] | fields | {"estimate": 2, "worker_effects_interval": interval}
+    )
+    runs = {"runs": [call_api(cluster, "GET", run_id) | fields], "next_cursor": None}
+    page.route("**/explanation", lambda route: route.fulfill(json=explanation))
+    page.route("**/v1/runs?*", lambda route: route.fulfill(json=runs))
+    page.goto(cluster.urls[0])
+    expect(page.locator(".badge")).to_have_text(["sealed", "missing scores", "constructor"])
+    page.get_by_role("link", name=run_id).click()
+    expect(page.locator(".warning")).to_contain_text(
+        ["Missing scores: 1,234. Tests without any score: 5.", "Warning: constructor"]
+    )
+    expect(page.locator(".statistics")).to_contain_text("Estimate of cost2.00")
+    expect(page.locator(".plot-row", has_text="With worker effects")).to_contain_text("[1.000, 7.0")
+    expect(page.get_by_text("An earlier release sealed the result above")).to_be_visible()
+
+
+def test_trend_keeps_its_filters_and_separates_metrics(cluster, page, run_id, run_command):
+    record = make_scored_record(5, 1, test_count=10)
+    runs = [("m1", "x", "resolved"), ("m2", "x", "resolved"), ("m1", "y", "resolved")]
+    runs += [("m1", "x", "cost"), ("m1", "x", "resolved")]
+    for index, (model, suite, metric) in enumerate(runs):
+        labels = {"model": model, "{suite=": suite}
+        labels |= {} if index else {"incomplete_import": "2 of 12 samples failed"}
+        seal_run(cluster, f"{run_id}-{index}", record, labels=labels, metric=metric)
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+    page.get_by_role("link", name="model=m1").first.click()
+    expect(page.locator("td.name")).to_have_count(4)
+    page.get_by_role("link", name="{suite==x").first.click()
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-{index}" for index in (4, 0, 3)])
+    expect(page.locator("main h2")).to_have_text(["Trend of resolved", "Trend of cost"])
+    expect(page.locator("tr", has=page.locator(".incomplete"))).to_contain_text(f"{run_id}-0")
+    expect(page.locator(".mark.incomplete")).to_contain_text(f"{run_id}-0")
+    link = page.get_by_role("link", name="Compare with previous")
+    expect(link).to_have_attribute("href", f"#/compare?a={run_id}-4&b={run_id}-0")
+    output = run_command("runs", "list", "--prefix", f"{run_id}-0")
+    assert "incomplete" in output.replace("incomplete_import", "")
+    assert "(resolved)" in output
+
+
+def test_dates_are_utc_days_in_any_time_zone(cluster, page, run_id):
+    midnight = datetime(2020, 3, 2, tzinfo=UTC).timestamp()
+    for index, offset in enumerate([-1, 0, 86_399, 86_400]):
+        call_api(cluster, "PUT", f"{run_id}-{index}")
+        url = f"{cluster.urls[0]}/v1/runs/{run_id}-{index}/restore"
+        httpx.post(url, json={"created_at": midnight + offset}, timeout=120).raise_for_status()
+    page.goto(f"{cluster.urls[0]}/#/?prefix={run_id}&from=2020-03-02&to=2020-03-02")
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-2", f"{run_id}-1"])
+    expect(page.locator("tbody tr").first).to_contain_text("2020-03-02 23:59 UTC")
+
+
+def test_every_missing_worker_can_be_listed(cluster, page, run_id):
+    roster = [f"w-{index}" for index in range(251)]
+    seal_run(cluster, run_id, make_record(), roster=roster)
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    card = get_card(page, "Missing workers (250)")
+    for count in 20, 200:
+        expect(card).to_contain_text(f"The first {count}.")
+        card.get_by_role("button", name="Show more").click()
+    expect(card.get_by_role("button")).to_have_count(0)
+    assert card.locator(".identifier").inner_text().split() == sorted(roster[1:])
 
 
 def test_light_branch_that_disagrees_is_plotted(cluster, page, run_id):

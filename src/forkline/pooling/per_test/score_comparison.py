@@ -35,10 +35,12 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
             [fit] = yield from _fit_differences(runs, [sample], confidence)
             if fit:
                 differences[metric] = _summarize_difference(scale, fit)
+    offset = a.run.options.changed_test_offset
+    limit = offset + a.run.options.changed_test_limit
     [sizes, higher_in_a, higher_in_b] = yield [
         SideQuery(0, queries.SliceSizesQuery(sample)),
-        SideQuery(0, queries.ChangedTestsQuery(sample)),
-        SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run))),
+        SideQuery(0, queries.ChangedTestsQuery(sample, limit)),
+        SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run), limit)),
     ]
     slice_count, slice_samples = select_slices(sample, sizes)
     slice_confidence = 1 - (1 - confidence) / max(1, len(slice_samples))
@@ -81,8 +83,8 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         ],
         a_higher_count=higher_in_a.count,
         b_higher_count=higher_in_b.count,
-        a_higher_tests=_list_changed_tests(higher_in_a, "a", "b"),
-        b_higher_tests=_list_changed_tests(higher_in_b, "b", "a"),
+        a_higher_tests=_list_changed_tests(higher_in_a, offset, "a", "b"),
+        b_higher_tests=_list_changed_tests(higher_in_b, offset, "b", "a"),
     )
 
 
@@ -182,8 +184,10 @@ def _get_margins(pooled: PooledRun) -> tuple[float, float, float]:
     return estimate, estimate - interval.lower, interval.upper - estimate
 
 
-def _list_changed_tests(changed: ChangedTests, higher: str, lower: str) -> list[ChangedTest]:
+def _list_changed_tests(
+    changed: ChangedTests, offset: int, higher: str, lower: str
+) -> list[ChangedTest]:
     return [
         ChangedTest(id=test_id, **{higher: higher_score, lower: lower_score})
-        for _, _, test_id, higher_score, lower_score in changed.largest
+        for _, _, test_id, higher_score, lower_score in changed.largest[offset:]
     ]

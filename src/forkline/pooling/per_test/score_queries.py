@@ -15,7 +15,6 @@ import numpy as np
 from forkline.pooling.arrays import Array
 from forkline.pooling.queries import Integers, MergedQuery, register_query_type
 
-MAX_CHANGED_TEST_COUNT = 20
 MAX_SLICED_TAG_COUNT = 64  # the first by name
 MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
 CONTEXT_GROUPS_PER_RECORD = 4
@@ -242,13 +241,14 @@ class ChangedTests:
 @register_query_type
 @dataclass(frozen=True)
 class ChangedTestsQuery(MergedQuery):
-    """Answered by `ChangedTests`."""
+    """Answered by `ChangedTests`, with at most `limit` rows."""
 
     sample: Sample
+    limit: int
 
     def merge_answers(self, answers: Sequence[ChangedTests]) -> ChangedTests:
         rows = sorted(tuple(row) for answer in answers for row in answer.largest)
-        return ChangedTests(sum(answer.count for answer in answers), rows[:MAX_CHANGED_TEST_COUNT])
+        return ChangedTests(sum(answer.count for answer in answers), rows[: self.limit])
 
 
 @register_query_type

@@ -71,7 +71,7 @@ class ScoreSnapshot:
                 case queries.SliceSizesQuery():
                     return self._count_slices(query.sample)
                 case queries.ChangedTestsQuery():
-                    return self._find_changed_tests(query.sample)
+                    return self._find_changed_tests(query.sample, query.limit)
                 case queries.ContextQuery():
                     return self.selection.rank_context(query)
         raise TypeError(f"query must be a query about scores, got {type(query).__name__}")
@@ -244,10 +244,10 @@ class ScoreSnapshot:
             sizes[name] = {column.values[code]: int(counts[code]) for code in codes}
         return sizes
 
-    def _find_changed_tests(self, sample: Sample) -> queries.ChangedTests:
+    def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:
         differences = self._get_base(sample)[1]
         tests = np.flatnonzero(self._select_tests(sample) & (differences > 0))
-        count, limit = len(tests), queries.MAX_CHANGED_TEST_COUNT
+        count = len(tests)
         if count > limit:
             tests = tests[differences[tests] >= np.sort(differences[tests])[-limit]]
         words = self.selection.log.key_words

@@ -43,6 +43,28 @@ export async function fetchJson(path, signal, timeoutMs = REQUEST_TIMEOUT_MS) {
   return (await fetchResponse(path, signal, timeoutMs)).json();
 }
 
+/**
+ * Returns a `fetchJson` for a reply that costs a reduce. It repeats the last reply or refusal until
+ * `path` or the `version` of the records changes.
+ */
+export function createReduceFetcher() {
+  let last = {};
+  return async (path, version, signal) => {
+    if (last.path !== path || last.version !== version) {
+      const reply = await fetchJson(path, signal, REDUCE_TIMEOUT_MS).catch((error) => {
+        if (error.status === 409 || error.status === 422) return error;
+        throw error;
+      });
+      last = { path, version, reply };
+    }
+    if (last.reply instanceof ApiError) throw last.reply;
+    return last.reply;
+  };
+}
+
+/** Returns a text that changes whenever the result of `run` can. */
+export const getRunVersion = (run) => `${run.state} ${run.received_count}`;
+
 export function rememberNodes(urls) {
   for (const url of urls) if (/^https?:\/\//.test(url)) nodeUrls.add(url);
 }

@@ -32,7 +32,7 @@ let polling = new AbortController();
 function createView() {
   try {
     const { section, name, parameters } = parseRoute();
-    if (section === "runs" && name) return createRunView(name, parameters);
+    if (section === "runs" && name) return createRunView(name, parameters, startPolling);
     const create = new Map([
       ["", createRunListView],
       ["runs", createRunListView],
@@ -91,7 +91,7 @@ async function startPolling(view) {
 
 function clearError() {
   errorBanner.hidden = true;
-  main.classList.remove("stale");
+  main.classList.remove("stale", "refused");
 }
 
 function showError(...content) {
@@ -116,6 +116,7 @@ function showRefusal({ status, message }) {
   const runId = status === 403 && getTokenRunId();
   showError(message, runId && [" ", createElement("a", { href: getRunLink(runId) }, "Open it")]);
   errorBanner.hidden = status === 401 && !getToken();
+  main.className = "refused";
   // Polling continues otherwise: a run may be opened before it is created, or a filter corrected.
   if ([401, 403, 410].includes(status)) {
     main.replaceChildren();

@@ -1,7 +1,8 @@
 // The difference between two runs, a minus b, as the cluster computes it.
 
-import { REDUCE_TIMEOUT_MS, fetchJson, getRunPath, rememberNodes } from "./api.js";
+import { createReduceFetcher, fetchJson, getRunPath, getRunVersion, rememberNodes } from "./api.js";
 import {
+  createActionButton,
   createCard,
   createColumns,
   createElement,
@@ -11,6 +12,7 @@ import {
   createStatistics,
   createTable,
   createWarning,
+  handleActions,
 } from "./dom.js";
 import {
   formatConfidence,
@@ -21,76 +23,99 @@ import {
   formatSignificant,
 } from "./format.js";
 import { renderIntervalPlot } from "./plots.js";
-import { formatQuery, getLink, getRunLink } from "./routes.js";
+import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
+import { renderLabels } from "./run_summary.js";
 import { createSelection } from "./scores.js";
+import { listWarnings } from "./warnings.js";
 
 const SUGGESTION_COUNT = 50;
-const VERDICTS = { a_higher: "A is higher", b_higher: "B is higher", inconclusive: "Inconclusive" };
-const VERDICT_CLASSES = { a_higher: "higher", b_higher: "lower", inconclusive: "" };
+const FIRST_TEST_PAGE = { offset: 0, limit: 20 };
+const TEST_PAGE_SIZE = 500;
+// No verdict says "better": only the reader knows whether a metric should be high or low.
+const VERDICTS = {
+  a_higher: "A is higher",
+  b_higher: "B is higher",
+  inconclusive: "No significant difference",
+};
 
 const formatDifference = ({ difference, interval }) =>
   formatSigned(formatEstimate({ estimate: difference, interval }));
 
+// Only a comparison of two runs with per-test scores has `all_tests`.
+const isPaired = ({ all_tests, test_counts }) => Boolean(all_tests) && test_counts.common > 0;
+const hasUnsharedTests = ({ test_counts }) => test_counts.only_a > 0 || test_counts.only_b > 0;
+
 /** Returns the reasons not to take the verdict as a decision. */
-function listWarnings({ a, b, test_counts: counts }) {
-  const describeRun = (result) => [
-    result.lost_disks?.length > 0 && `${result.run_id} may lack records that lost disks held.`,
-    result.state !== "sealed" && `${result.run_id} is still open, so this comparison can change.`,
-    result.state === "sealed" &&
-      result.is_incomplete &&
-      `${result.run_id} was sealed without all of its expected workers.`,
-  ];
-  const isPaired = counts?.common > 0;
+function listComparisonWarnings(runs, comparison) {
+  const describeRun = (name, run, result) =>
+    [
+      result.state !== "sealed" && "Still open, so this comparison can change.",
+      ...listWarnings(run, result),
+    ].map((text) => text && `${name} (${run.run_id}): ${text}`);
+  const counts = comparison.test_counts;
+  const basis = isPaired(comparison)
+    ? `The difference is over the ${formatCount(counts.common)} common tests.`
+    : "The difference is between means over different tests.";
   return [
-    ...describeRun(a),
-    ...describeRun(b),
-    counts && !isPaired && "The runs have no test in common, so they may measure different things.",
-    isPaired &&
-      counts.only_a + counts.only_b > 0 &&
-      `The difference is over the ${formatCount(counts.common)} common tests. ${formatCount(counts.only_a)} tests are only in A, and ${formatCount(counts.only_b)} only in B.`,
+    ...describeRun("A", runs[0], comparison.a),
+    ...describeRun("B", runs[1], comparison.b),
+    counts.common === 0 && "The runs have no test in common, so they may measure different things.",
+    counts.common > 0 &&
+      hasUnsharedTests(comparison) &&
+      `${basis} Tests only in A: ${formatCount(counts.only_a)}. Only in B: ${formatCount(counts.only_b)}.`,
+    comparison.worker_effects_interval &&
+      `Workers without a lineage disagree more than their tests explain. With worker effects the interval is ${formatInterval(comparison.worker_effects_interval)}, and gates use that one.`,
   ].filter(Boolean);
 }
 
-function renderSummary(comparison) {
-  const { interval, test_counts: counts } = comparison;
-  const describeRun = (name, result) => [
-    [`${name}: `, createElement("a", { href: getRunLink(result.run_id) }, result.run_id)],
+function describeBasis(comparison) {
+  const commonCount = formatCount(comparison.test_counts.common);
+  if (isPaired(comparison)) return `Paired on ${commonCount} tests`;
+  if (comparison.all_tests) return "From each run's own tests";
+  return `From means, with ${commonCount} shared tests`;
+}
+
+function renderSummary(runs, comparison, selection) {
+  const { a, b, interval } = comparison;
+  const describeRun = (name, run, result) => [
+    [
+      `${name}: `,
+      createElement("a", { href: getRunLink(run.run_id, selection.entries) }, run.run_id),
+    ],
     formatEstimate(result),
-    formatInterval(result.interval),
+    [formatInterval(result.interval), createElement("div", {}, renderLabels(run.labels))],
   ];
-  const basis = counts
-    ? `Paired on ${formatCount(counts.common)} tests`
-    : `From means, with ${formatCount(comparison.shared_evidence_count)} shared evidence IDs`;
   return createStatistics(
     [
-      "A minus B",
+      `A minus B in ${a.metric ?? selection.getMeansMetric(runs, [a, b])}`,
       formatDifference(comparison),
       `${formatConfidence(interval.confidence)} interval ${formatInterval(interval)}`,
     ],
-    ["Verdict", VERDICTS[comparison.verdict], basis],
-    describeRun("A", comparison.a),
-    describeRun("B", comparison.b),
+    ["Verdict", VERDICTS[comparison.verdict], describeBasis(comparison)],
+    describeRun("A", runs[0], a),
+    describeRun("B", runs[1], b),
   );
 }
 
 function createRow(label, { difference, interval, verdict, test_count }, className = "thin") {
-  const note = test_count === undefined ? "" : formatCount(test_count);
   return {
     label,
     estimate: difference,
     interval,
-    note,
-    className: `${className} ${VERDICT_CLASSES[verdict]}`,
+    notes: [VERDICTS[verdict], formatCount(test_count)],
+    className: `${className} ${verdict}`,
   };
 }
 
 function renderDifferences(comparison, selection) {
-  const { test_counts: counts, all_tests, slices = [], slice_count } = comparison;
-  const overall = { ...comparison, test_count: counts?.common };
-  const rows = [createRow(counts?.common ? "Common tests" : "Overall", overall, "honest")];
-  if (counts?.common && counts.only_a + counts.only_b > 0)
-    rows.push(createRow("All tests", all_tests));
-  rows.push(...slices.map((slice) => createRow(selection.createSliceLink(slice), slice)));
+  const { test_counts: counts, all_tests, slices, slice_count } = comparison;
+  const rows = isPaired(comparison)
+    ? [
+        createRow("Common tests", { ...comparison, test_count: counts.common }, "honest"),
+        hasUnsharedTests(comparison) && createRow("All tests", all_tests),
+        ...slices.map((slice) => createRow(selection.createSliceLink(slice), slice)),
+      ]
+    : [createRow("Overall", comparison, "honest")];
   const note = [
     "The runs' own intervals can overlap although their difference excludes 0.",
     slices.length > 0 && "The intervals of the slices hold simultaneously.",
@@ -100,7 +125,7 @@ function renderDifferences(comparison, selection) {
   return createCard(
     "Difference",
     note.filter(Boolean).join(" "),
-    renderIntervalPlot(rows, 0, ["A minus B", counts ? "Tests" : ""]),
+    renderIntervalPlot(rows.filter(Boolean), 0, ["A minus B", "Verdict", "Tests"]),
   );
 }
 
@@ -121,45 +146,58 @@ function renderMetrics({ metrics = {} }, selection) {
   );
 }
 
-function renderChangedTests(title, totalCount = 0, tests = []) {
+function renderChangedTests(title, totalCount, tests, { offset }) {
   const columns = [
     ["Test", (test) => createIdentifier(test.id)],
-    ["A", (test) => formatSignificant(test.a), "number"],
-    ["B", (test) => formatSignificant(test.b), "number"],
+    ["A", (test) => formatSignificant(test.a, 4), "number"],
+    ["B", (test) => formatSignificant(test.b, 4), "number"],
   ];
-  const note = totalCount > tests.length && `The ${tests.length} largest changes.`;
+  const range = `${formatCount(offset + 1)} to ${formatCount(offset + tests.length)}`;
+  const note = tests.length > 0 ? `${range}, the largest change first.` : "None on this page.";
   return createCard(
     `${title} (${formatCount(totalCount)})`,
-    note,
+    totalCount > tests.length && note,
     tests.length > 0 && createTable(columns, tests),
   );
 }
 
-function renderComparison(comparison, selection) {
+function renderTestPage(comparison, page) {
+  const { a_higher_count, a_higher_tests, b_higher_count, b_higher_tests } = comparison;
+  const hasMore = Math.max(a_higher_count, b_higher_count) > page.offset + page.limit;
+  const isFirstPage = page.limit < TEST_PAGE_SIZE;
+  const buttons = [
+    page.offset > 0 && createActionButton("previous", "Previous tests"),
+    hasMore && createActionButton("next", isFirstPage ? "Show more tests" : "Next tests"),
+  ];
   return [
-    listWarnings(comparison).map((text) => createWarning(text)),
-    renderSummary(comparison),
+    createColumns(
+      "tests",
+      renderChangedTests("Lower in A", b_higher_count, b_higher_tests, page),
+      renderChangedTests("Higher in A", a_higher_count, a_higher_tests, page),
+    ),
+    buttons.some(Boolean) &&
+      createElement("div", { class: "toolbar", "data-key": "pager" }, buttons),
+  ];
+}
+
+/** Returns the page of changed tests that follows `page` after a click on the button `action`. */
+function turnTestPage(page, action) {
+  const step = page.limit < TEST_PAGE_SIZE ? 0 : TEST_PAGE_SIZE;
+  return { offset: page.offset + (action === "next" ? step : -step), limit: TEST_PAGE_SIZE };
+}
+
+function renderComparison(runs, comparison, selection, testPage) {
+  return [
+    listComparisonWarnings(runs, comparison).map((text) => createWarning(text)),
+    renderSummary(runs, comparison, selection),
     renderDifferences(comparison, selection),
     renderMetrics(comparison, selection),
-    comparison.test_counts?.common > 0 &&
-      createColumns(
-        "tests",
-        renderChangedTests(
-          "Regressed: lower in A",
-          comparison.b_higher_count,
-          comparison.b_higher_tests,
-        ),
-        renderChangedTests(
-          "Improved: higher in A",
-          comparison.a_higher_count,
-          comparison.a_higher_tests,
-        ),
-      ),
+    isPaired(comparison) && renderTestPage(comparison, testPage),
     createNote(`Method ${comparison.a.method}`),
   ];
 }
 
-function createRunForm(a, b) {
+function createRunForm(a, b, selection) {
   const createInput = (name, label, value) =>
     createElement("input", {
       name,
@@ -171,10 +209,8 @@ function createRunForm(a, b) {
     });
   function submit(event) {
     event.preventDefault();
-    location.hash = getLink(
-      "compare",
-      [...new FormData(event.target)].map(([name, value]) => [name, value.trim()]),
-    );
+    const runIds = [...new FormData(event.target).values()].map((runId) => runId.trim());
+    location.hash = getComparisonLink(...runIds, selection.entries);
   }
   const inputs = [
     createInput("a", "Candidate run (A)", a),
@@ -188,16 +224,20 @@ function createRunForm(a, b) {
   );
 }
 
-export function createComparisonView(parameters) {
+export function createComparisonView(parameters, restartPolling) {
   const [a, b] = [parameters.get("a"), parameters.get("b")];
-  const selection = createSelection(parameters, (entries) =>
-    getLink("compare", [["a", a], ["b", b], ...entries]),
-  );
-  const region = createRegion((comparison) =>
-    comparison ? renderComparison(comparison, selection) : createNote("Comparing the runs…"),
+  const selection = createSelection(parameters, (entries) => getComparisonLink(a, b, entries));
+  const region = createRegion(
+    (runs, comparison, page) =>
+      comparison
+        ? renderComparison(runs, comparison, selection, page)
+        : createNote("Comparing the runs…"),
+    "response",
   );
   const suggestions = createElement("datalist", { id: "run-ids" });
-  let comparedVersion = null;
+  const fetchComparison = createReduceFetcher();
+  let requestedPage = FIRST_TEST_PAGE;
+  let shownPage = null;
 
   async function refresh(signal) {
     if (!(a && b)) {
@@ -211,12 +251,16 @@ export function createComparisonView(parameters) {
     }
     const runs = await Promise.all([a, b].map((runId) => fetchJson(getRunPath(runId), signal)));
     rememberNodes(runs.flatMap((run) => run.urls));
-    const version = runs.map((run) => `${run.state} ${run.received_count}`).join();
-    if (version === comparedVersion) return;
-    if (comparedVersion === null) region.update(null);
-    const path = `${getRunPath(a)}/comparison/${encodeURIComponent(b)}${formatQuery(selection.entries)}`;
-    region.update(await fetchJson(path, signal, REDUCE_TIMEOUT_MS));
-    comparedVersion = version;
+    if (!shownPage) region.update(runs, null);
+    const page = requestedPage;
+    const query = formatQuery([
+      ...selection.entries,
+      ["changed_test_offset", page.offset],
+      ["changed_test_limit", page.limit],
+    ]);
+    const path = `${getRunPath(a)}/comparison/${encodeURIComponent(b)}${query}`;
+    region.update(runs, await fetchComparison(path, runs.map(getRunVersion).join(), signal), page);
+    shownPage = page;
   }
 
   const heading = createElement("h1", {}, "Compare");
@@ -224,10 +268,15 @@ export function createComparisonView(parameters) {
     "div",
     { class: "region" },
     heading,
-    createRunForm(a, b),
+    createRunForm(a, b, selection),
     suggestions,
     selection.element,
     region.element,
   );
-  return { title: a && b ? `${a} against ${b}` : "Compare", element, refresh };
+  const view = { title: a && b ? `${a} against ${b}` : "Compare", element, refresh };
+  handleActions(element, (action) => {
+    requestedPage = turnTestPage(shownPage, action);
+    restartPolling(view);
+  });
+  return view;
 }

@@ -39,8 +39,20 @@ export function createWarning(...content) {
   return createElement("p", { class: "warning" }, content);
 }
 
-export function createBadge(state) {
-  return createElement("span", { class: `badge ${state}` }, state.replaceAll("_", " "));
+export function createBadge(state, title = null) {
+  return createElement("span", { class: `badge ${state}`, title }, state.replaceAll("_", " "));
+}
+
+/** Returns a button for a region. `handleActions` receives its `action`. */
+export function createActionButton(action, text) {
+  return createElement("button", { "data-action": action, "data-key": action }, text);
+}
+
+/** Calls `handleAction(action)` for each click on an action button within `element`. */
+export function handleActions(element, handleAction) {
+  element.addEventListener("click", ({ target }) => {
+    if (target.dataset.action) handleAction(target.dataset.action);
+  });
 }
 
 /** Returns an identifier. It wraps rather than being cut, so that two never look the same. */
@@ -128,9 +140,10 @@ function patchChildren(parent, model) {
 /**
  * Returns a container whose `update` changes only what differs from the last render, so that a poll
  * keeps the focus, the scroll positions and any selection. `render` must attach no listener.
+ * A region with the class "response" is hidden while the node refuses the view's request.
  */
-export function createRegion(render) {
-  const element = createElement("div", { class: "region" });
+export function createRegion(render, className = "") {
+  const element = createElement("div", { class: `region ${className}` });
   const update = (...data) => patchChildren(element, createElement("div", {}, render(...data)));
   return { element, update };
 }

@@ -22,8 +22,9 @@ import {
   formatSignificant,
   getResolution,
 } from "./format.js";
-import { computeCriticalValue, renderIntervalPlot } from "./plots.js";
+import { renderIntervalPlot } from "./plots.js";
 import { renderMetrics, renderPassRates, renderSlices } from "./scores.js";
+import { listWarnings } from "./warnings.js";
 
 const MAX_PLOTTED_BRANCHES = 30;
 const MAX_TABLE_ROWS = 8;
@@ -35,48 +36,18 @@ const VARIANCE_SOURCES = {
   fork_effects: "Fork effects",
 };
 
-const WARNINGS = {
-  unknown_spread: "All scores are equal, so the width is not measured. Declare a score_range.",
-  shared_private_difference:
-    "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
-  missing_cluster_tag: "Some tests lack the tag of cluster_by, and count as independent.",
-  missing_metric: "No record has this metric.",
-};
-
-function listWarnings(result) {
-  const missingCount = result.missing_worker_count ?? result.expected_workers - result.worker_count;
-  const [reported, expected] = [
-    result.expected_workers - missingCount,
-    result.expected_workers,
-  ].map(formatCount);
-  return [
-    result.state === "sealed" &&
-      result.is_incomplete &&
-      `Sealed with ${reported} of ${expected} expected workers. Missing workers can bias the estimate.`,
-    result.unscored_record_count > 0 &&
-      result.unscored_record_count < result.record_count &&
-      `${formatCount(result.unscored_record_count)} records have no per-test scores, so all are pooled as means.`,
-    result.lost_disks?.length > 0 &&
-      `An operator accepted the loss of the disks of ${result.lost_disks.join(", ")}. Acknowledged records may be missing.`,
-    result.tag_conflict_count > 0 &&
-      `The records disagree on ${formatCount(result.tag_conflict_count)} tags.`,
-    ...(result.warnings ?? []).map((name) => WARNINGS[name] ?? name),
-  ].filter(Boolean);
-}
-
-function renderSummary(result) {
+function renderSummary(result, metric) {
   const { interval, disagreement } = result;
   const factor = result.limiting_factor.replaceAll("_", " ");
-  const metric = Object.keys(result.metrics ?? {}).length > 1 ? ` of ${result.metric}` : "";
   return createStatistics(
     [
-      `${result.state === "sealed" ? "Estimate" : "Provisional estimate"}${metric}`,
+      `${result.state === "sealed" ? "Estimate" : "Provisional estimate"} of ${metric}`,
       formatEstimate(result),
       `${formatConfidence(interval.confidence)} interval ${formatInterval(interval)}`,
     ],
     [
       "Effective workers",
-      formatSignificant(result.effective_workers),
+      formatAtResolution(result.effective_workers, 0.1),
       `of ${formatCount(result.worker_count)} workers, ${formatCount(result.reexecuted_worker_count)} re-executed`,
     ],
     [
@@ -87,64 +58,49 @@ function renderSummary(result) {
     disagreement && [
       "Disagreement I²",
       formatPercent(disagreement.i_squared),
-      `Q ${formatSignificant(disagreement.q)}, expected ${formatSignificant(disagreement.expected_q)}`,
+      `Q ${formatSignificant(disagreement.q, 4)}, expected ${formatSignificant(disagreement.expected_q, 4)}`,
     ],
   );
 }
 
-function renderIntervals(result) {
-  const z = computeCriticalValue(result.interval.confidence);
-  const honestWidth = result.interval.upper - result.interval.lower;
+function renderIntervals(result, references) {
+  const { estimate, interval } = result;
   const createLabel = (name, description) => [name, createElement("small", {}, description)];
-  const createNormalRow = (className, label, estimate, standardError) => ({
+  const createWiderRow = (name, description, wider) =>
+    wider && { label: createLabel(name, description), estimate, interval: wider };
+  const createReferenceRow = (className, name, description, reference) => ({
+    ...reference,
     className,
-    label,
-    estimate,
-    interval: { lower: estimate - z * standardError, upper: estimate + z * standardError },
-    note: `${formatSignificant(Math.max(1, honestWidth / (2 * z * standardError)), 2)}×`,
+    label: createLabel(name, description),
+    notes: [reference.width_ratio ? `${formatSignificant(reference.width_ratio, 2)}×` : MISSING],
     radius: 1,
   });
-  const { estimate, interval, naive } = result;
-  const createWiderRow = (name, description, wider) => ({
-    label: createLabel(name, description),
-    estimate,
-    interval: wider,
-    note: "",
-  });
   const rows = [
-    {
-      className: "honest",
-      label: createLabel("Honest", "Use this one"),
-      estimate,
-      interval,
-      note: "",
-      radius: 4,
-    },
-    result.sequential_interval &&
-      createWiderRow("Repeated looks", "Valid for stopping early", result.sequential_interval),
-    result.sensitivity &&
-      createWiderRow(
-        "Sensitivity",
-        "With undeclared sharing that the data allow",
-        result.sensitivity.interval,
-      ),
-    createNormalRow(
+    { ...createWiderRow("Honest", "Use this one", interval), className: "honest", radius: 4 },
+    createWiderRow(
+      "Repeated looks",
+      "Only if workers report in random order",
+      result.sequential_interval,
+    ),
+    createWiderRow("With worker effects", "Gates use this one", result.worker_effects_interval),
+    createWiderRow(
+      "Sensitivity",
+      "With undeclared sharing that the data allow",
+      result.sensitivity?.interval,
+    ),
+    createReferenceRow(
       "distinct",
-      createLabel("Distinct evidence", "Each ID counted once"),
-      estimate,
-      result.distinct_evidence.standard_error,
+      "Distinct evidence",
+      "Each ID counted once",
+      references.distinct_evidence,
     ),
-    createNormalRow(
-      "naive",
-      createLabel("Naive", "Sharing ignored"),
-      naive.estimate,
-      naive.standard_error,
-    ),
-  ];
+    createReferenceRow("naive", "Naive", "Sharing ignored", references.naive),
+  ].filter(Boolean);
+  const resolution = Math.min(...rows.map((row) => getResolution(row.interval)));
   return createCard(
     `${formatConfidence(interval.confidence)} intervals`,
     null,
-    renderIntervalPlot(rows.filter(Boolean), estimate, ["Estimate", "Too narrow by"]),
+    renderIntervalPlot(rows, estimate, ["Estimate", "Too narrow by"], resolution),
   );
 }
 
@@ -202,7 +158,7 @@ function renderBranches({ branches, deviating_branches = [], branch_count, resul
     ),
     estimate: branch.estimate,
     interval: branch.interval,
-    note: formatPercent(branch.weight),
+    notes: [formatPercent(branch.weight)],
     radius: 2 + 3 * Math.sqrt(branch.weight / maxWeight),
   }));
   rows.push({
@@ -210,7 +166,6 @@ function renderBranches({ branches, deviating_branches = [], branch_count, resul
     label: "Pooled",
     estimate: result.estimate,
     interval: result.interval,
-    note: formatPercent(1),
     radius: 4,
   });
   const selection =
@@ -220,16 +175,20 @@ function renderBranches({ branches, deviating_branches = [], branch_count, resul
   return createCard(
     `Branches (${formatCount(branch_count)})`,
     `${selection}A branch's interval reflects its own declared evidence.`,
-    renderIntervalPlot(rows, result.estimate, ["Estimate", "Weight"]),
+    renderIntervalPlot(
+      rows,
+      result.estimate,
+      ["Estimate", "Weight"],
+      getResolution(result.interval),
+    ),
   );
 }
 
-function renderSharedEvidence({ most_shared_evidence, shared_evidence_count, result }) {
+function renderSharedEvidence({ most_shared_evidence, shared_evidence_count }) {
   const columns = [
     ["ID", (evidence) => createIdentifier(evidence.id)],
     ["Kind", (evidence) => evidence.kinds.join(", ") || MISSING],
     ["Records", (evidence) => formatCount(evidence.record_count), "number"],
-    ["Share", (evidence) => formatPercent(evidence.record_count / result.record_count), "number"],
   ];
   const shared = most_shared_evidence
     .filter((evidence) => evidence.record_count > 1)
@@ -248,7 +207,7 @@ function renderInfluentialRecords({ influential_records, result }) {
     ["Worker", (record) => createIdentifier(record.worker_id)],
     ["Estimate", (record) => formatAtResolution(record.estimate, resolution), "number"],
     ["Weight", (record) => formatPercent(record.weight), "number"],
-    ["Moves the result by", (record) => formatSignificant(record.influence, 2), "number"],
+    ["Moves the result by", (record) => formatSignificant(record.influence), "number"],
   ];
   return createCard(
     "Most influential records",
@@ -257,25 +216,13 @@ function renderInfluentialRecords({ influential_records, result }) {
   );
 }
 
-export function renderExplanation(explanation, selection) {
-  const { result } = explanation;
-  const warnings = listWarnings(result).map((text) => createWarning(text));
-  if (result.record_count === 0)
-    return createCard("No records yet", "The result appears with the first record.");
-  if (!result.interval)
-    return [warnings, createCard("No scores", "No test has this metric and these tags.")];
-  const facts = [
-    `${formatCount(result.record_count)} distinct records`,
-    `method ${result.method}`,
-    result.score_model && `${result.score_model.replace("_", "/")} scores`,
-    `record set ${result.record_set_digest}`,
-  ];
+function renderCauses(explanation, selection) {
+  const { result, sealed_result } = explanation;
   return [
-    warnings,
-    renderSummary(result),
-    renderIntervals(result),
-    renderMetrics(result, selection),
-    renderPassRates(result),
+    sealed_result &&
+      createNote(
+        `An earlier release sealed the result above. The rest is computed from the records by the current method, ${result.method}, whose interval is ${formatInterval(result.interval)}.`,
+      ),
     renderSlices(explanation, selection),
     createColumns(
       "variance",
@@ -288,6 +235,33 @@ export function renderExplanation(explanation, selection) {
       renderSharedEvidence(explanation),
       renderInfluentialRecords(explanation),
     ),
+  ];
+}
+
+export function renderExplanation(run, explanation, selection) {
+  const result = explanation.sealed_result ?? explanation.result;
+  const warnings = listWarnings(run, result).map((text) => createWarning(text));
+  if (result.record_count === 0)
+    return [warnings, createCard("No records yet", "The result appears with the first record.")];
+  if (!result.interval)
+    return [
+      warnings,
+      createCard("No scores", `No test has the metric ${result.metric}.`),
+      renderMetrics(result, selection, 1),
+    ];
+  const facts = [
+    `${formatCount(result.record_count)} distinct records`,
+    `method ${result.method}`,
+    result.score_model && `${result.score_model.replace("_", "/")} scores`,
+    `record set ${result.record_set_digest}`,
+  ];
+  return [
+    warnings,
+    renderSummary(result, result.metric ?? selection.getMeansMetric([run], [result])),
+    renderIntervals(result, explanation.reference_intervals),
+    renderMetrics(result, selection),
+    renderPassRates(result),
+    explanation.result.interval && renderCauses(explanation, selection),
     createNote(facts.filter(Boolean).join(" · ")),
   ];
 }

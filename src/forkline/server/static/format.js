@@ -33,9 +33,9 @@ export function formatAtResolution(value, resolution) {
   return value.toExponential(Math.min(16, Math.max(0, digitCount)));
 }
 
-/** Returns the resolution that shows two digits of the half-width of `interval`. */
+/** Returns the resolution that shows three digits of the half-width, as the command line does. */
 export function getResolution(interval) {
-  return (interval.upper - interval.lower || Math.abs(interval.upper) || 1) / 20;
+  return (interval.upper - interval.lower || Math.abs(interval.upper) || 1) / 200;
 }
 
 /** Formats `bound`, rounded away from its interval: down if `direction` is -1, and up if it is 1. */
@@ -65,7 +65,7 @@ export function formatBytes(size) {
   return `${formatSignificant(size / 1024 ** exponent)} ${unit}`;
 }
 
+/** Formats in UTC, the zone of the date filters and of the command line. */
 export function formatTime(unixSeconds) {
-  const options = { dateStyle: "medium", timeStyle: "short" };
-  return new Date(1000 * unixSeconds).toLocaleString(undefined, options);
+  return `${new Date(1000 * unixSeconds).toISOString().slice(0, 16).replace("T", " ")} UTC`;
 }

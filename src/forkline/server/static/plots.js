@@ -12,23 +12,6 @@ import { getRunLink } from "./routes.js";
 
 const TARGET_TICK_COUNT = 5;
 
-/** Returns the z for which a standard normal lies in [-z, z] with probability `confidence`. */
-export function computeCriticalValue(confidence) {
-  let [low, high] = [0, 9];
-  while (high - low > 1e-12) {
-    const z = (low + high) / 2;
-    // P(|Z| < z) = 2 pdf(z) (z + z^3 / 3 + z^5 / (3 * 5) + ...)
-    let sum = 0;
-    for (let term = z, divisor = 3; sum + term !== sum; divisor += 2) {
-      sum += term;
-      term *= (z * z) / divisor;
-    }
-    if (Math.sqrt(2 / Math.PI) * Math.exp((-z * z) / 2) * sum < confidence) low = z;
-    else high = z;
-  }
-  return low;
-}
-
 function createAxis(intervals) {
   const lower = Math.min(...intervals.map((interval) => interval.lower));
   const upper = Math.max(...intervals.map((interval) => interval.upper));
@@ -71,15 +54,15 @@ function renderMarks(row, axis, reference) {
 }
 
 /**
- * Returns a plot of `rows`, each {label, note, className, estimate, interval, radius}, with a
- * vertical line at `reference`. `headings` name the estimate and the note.
+ * Returns a plot of `rows`, each {label, notes, className, estimate, interval, radius}, with a
+ * vertical line at `reference`. `headings` name the estimate and the notes, of which there are at
+ * most two. Without `resolution`, each row has that of its own interval.
  */
-export function renderIntervalPlot(rows, reference, [estimateHeading, noteHeading]) {
+export function renderIntervalPlot(rows, reference, [heading, ...noteHeadings], resolution) {
   const axis = createAxis([
     ...rows.map((row) => row.interval),
     { lower: reference, upper: reference },
   ]);
-  const resolution = Math.min(...rows.map((row) => getResolution(row.interval)));
   const createRow = (className, label, marks, ...numbers) =>
     createElement(
       "div",
@@ -94,16 +77,16 @@ export function renderIntervalPlot(rows, reference, [estimateHeading, noteHeadin
   const ticks = createSvgElement("svg", {}, tickLabels);
   return createElement(
     "div",
-    { class: "plot" },
-    createRow("axis", "", ticks, estimateHeading, "Interval", noteHeading),
+    { class: noteHeadings.length > 1 ? "plot two-notes" : "plot" },
+    createRow("axis", "", ticks, heading, "Interval", ...noteHeadings),
     rows.map((row) =>
       createRow(
         row.className ?? "thin",
         row.label,
         renderMarks(row, axis, reference),
-        formatAtResolution(row.estimate, resolution),
+        formatAtResolution(row.estimate, resolution ?? getResolution(row.interval)),
         formatInterval(row.interval, resolution),
-        row.note,
+        ...(row.notes ?? []),
       ),
     ),
   );
@@ -128,7 +111,7 @@ export function renderTrendPlot(runs) {
       scores.getY(run.interval.lower),
       scores.getY(run.interval.upper),
     ];
-    const className = run.missing_worker_count > 0 ? "mark incomplete" : "mark";
+    const className = run.is_incomplete ? "mark incomplete" : "mark";
     return createSvgElement(
       "a",
       { class: className, href: getRunLink(run.run_id), "data-key": run.run_id },
@@ -136,6 +119,7 @@ export function renderTrendPlot(runs) {
         "title",
         {},
         `${run.run_id}: ${formatEstimate(run)} ${formatInterval(run.interval)}`,
+        run.is_incomplete && " (incomplete)",
       ),
       createSvgElement("line", { x1: x, x2: x, y1, y2 }),
       createSvgElement("circle", { cx: x, cy: scores.getY(run.estimate), r: 4 }),

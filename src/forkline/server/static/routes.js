@@ -14,6 +14,12 @@ export function formatQuery(entries) {
   return query && `?${query}`;
 }
 
+/** Returns a value of `label` or `where`. NAME=VALUE cannot express every name; JSON can. */
+export function formatAssignment(name, value) {
+  return /^\{|=/.test(name) ? JSON.stringify({ [name]: value }) : `${name}=${value}`;
+}
+
 export const getLink = (path, entries = []) => `#/${path}${formatQuery(entries)}`;
 export const getRunLink = (runId, entries) => getLink(`runs/${encodeURIComponent(runId)}`, entries);
-export const getComparisonLink = (a, b) => getLink("compare", Object.entries({ a, b }));
+export const getComparisonLink = (a, b, entries = []) =>
+  getLink("compare", [["a", a], ["b", b], ...entries]);

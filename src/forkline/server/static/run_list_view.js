@@ -1,45 +1,68 @@
 // The list of runs and the trend. Both show the runs that match the filters in the URL.
 
 import { fetchJson } from "./api.js";
-import { createCard, createElement, createNote, createRegion, createTable } from "./dom.js";
+import {
+  createCard,
+  createElement,
+  createIdentifier,
+  createNote,
+  createRegion,
+  createTable,
+} from "./dom.js";
 import { MISSING, formatEstimate, formatInterval, formatTime } from "./format.js";
 import { renderTrendPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getLink, getRunLink } from "./routes.js";
-import { renderLabels, renderProgress, renderStates } from "./run_summary.js";
+import {
+  UNNAMED_METRIC,
+  renderLabels,
+  renderProgress,
+  renderStates,
+  renderWarningBadges,
+} from "./run_summary.js";
 
 const PAGE_SIZE = 25;
 const TREND_SIZE = 200;
+const DAY_MS = 86400000;
 
-function renderScore(run) {
+const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
+
+function renderEstimate(run) {
   if (!run.interval) return MISSING;
   return [createElement("strong", {}, formatEstimate(run)), ` ${formatInterval(run.interval)}`];
 }
 
-function renderRuns(runs, section, renderComparisonLink) {
+/** Returns the link to the first page of `section` with `labels` and the other `parameters`. */
+function getFilterLink(section, parameters, labels) {
+  const others = [...parameters].filter(([name]) => !["label", "cursor"].includes(name));
+  return getLink(section, [...[...new Set(labels)].map((label) => ["label", label]), ...others]);
+}
+
+function renderRuns(runs, section, parameters, renderComparisonLink) {
+  const getLabelLink = (label) =>
+    getFilterLink(section, parameters, [...parameters.getAll("label"), label]);
   const columns = [
     ["Run", (run) => createElement("a", { href: getRunLink(run.run_id) }, run.run_id), "name"],
-    ["Sealed score", renderScore, "number"],
-    ["State", renderStates, "badges"],
+    ["Metric", (run) => (run.interval ? createIdentifier(getMetric(run)) : MISSING), "metric"],
+    ["Sealed estimate", renderEstimate, "number"],
+    ["State", (run) => [renderStates(run), renderWarningBadges(run)]],
     ["Workers", renderProgress, "number"],
-    ["Labels", (run) => renderLabels(run.labels, section)],
+    ["Labels", (run) => renderLabels(run.labels, getLabelLink)],
     ["Created", (run) => formatTime(run.created_at), "number"],
     ["", renderComparisonLink, "number"],
   ];
   return createTable(columns, runs, (run) => run.run_id);
 }
 
-/** Returns the start of the local day `dayOffset` days after `date`. The node refuses a bad one. */
-function getDayStart(date, dayOffset) {
-  const time = new Date(`${date}T00:00`);
-  time.setDate(time.getDate() + dayOffset);
-  return time.toJSON() ?? date;
+/** Returns the end of the UTC day `date`, or a malformed `date` itself, which the node refuses. */
+function getDayEnd(date) {
+  return new Date(Date.parse(`${date}T00:00Z`) + DAY_MS).toJSON() ?? date;
 }
 
 function fetchRuns(parameters, options, signal) {
   const query = formatQuery([
     ...[...parameters].filter(([name]) => ["label", "prefix"].includes(name)),
-    ["created_after", parameters.get("from") && getDayStart(parameters.get("from"), 0)],
-    ["created_before", parameters.get("to") && getDayStart(parameters.get("to"), 1)],
+    ["created_after", parameters.get("from")],
+    ["created_before", parameters.get("to") && getDayEnd(parameters.get("to"))],
     ["order", "newest"],
     ["cursor", parameters.getAll("cursor").at(-1)],
     ...Object.entries(options),
@@ -62,10 +85,7 @@ function createFilters(section, parameters, applyFilters) {
   }
   const createDate = (name, text) =>
     createElement("label", {}, text, createControl("input", name, { type: "date" }));
-  const getLabelLink = (labels) => {
-    const others = [...parameters].filter(([name]) => !["label", "cursor"].includes(name));
-    return getLink(section, [...labels.map((label) => ["label", label]), ...others]);
-  };
+  const getLabelLink = (labels) => getFilterLink(section, parameters, labels);
   const labels = parameters.getAll("label");
   const createRemoval = (label) => {
     const link = createElement("a", { class: "label", href: "#/" }, `${label} ×`);
@@ -78,8 +98,8 @@ function createFilters(section, parameters, applyFilters) {
     type: "search",
     placeholder: "Label: name=value",
     "aria-label": "Label",
-    pattern: ".*=.*",
-    title: "name=value",
+    pattern: ".*=.*|\\{.*",
+    title: "name=value, or a JSON object",
     change: () => {
       if (labelInput.value && labelInput.reportValidity())
         location.hash = getLabelLink([...labels, labelInput.value.trim()]);
@@ -100,8 +120,8 @@ function createFilters(section, parameters, applyFilters) {
     labels.map(createRemoval),
     createControl("input", "prefix", { ...prefix, maxlength: 200 }),
     section !== "trend" && createControl("select", "state", { "aria-label": "State" }, states),
-    createDate("from", "From"),
-    createDate("to", "To"),
+    createDate("from", "From (UTC)"),
+    createDate("to", "To (UTC)"),
   );
 }
 
@@ -123,10 +143,10 @@ function renderPageLinks(section, parameters, nextCursor) {
 }
 
 function createFilteredView(title, section, parameters, restartPolling, fetchPage, render) {
-  const region = createRegion((page) => [
-    render(page.runs),
-    renderPageLinks(section, parameters, page.next_cursor),
-  ]);
+  const region = createRegion(
+    (page) => [render(page.runs), renderPageLinks(section, parameters, page.next_cursor)],
+    "response",
+  );
   const filters = createFilters(section, parameters, () => restartPolling(view));
   const heading = createElement("h1", {}, title);
   const element = createElement("div", { class: "region" }, heading, filters, region.element);
@@ -147,7 +167,8 @@ export function createRunListView(parameters, restartPolling) {
     const hint = formatQuery(parameters)
       ? "No run matches."
       : "No runs yet. Create one with: forkline runs create RUN_ID";
-    const content = runs.length > 0 ? renderRuns(runs, "", renderComparisonLink) : createNote(hint);
+    const content =
+      runs.length > 0 ? renderRuns(runs, "", parameters, renderComparisonLink) : createNote(hint);
     return createElement("section", { class: "card" }, content);
   }
   return createFilteredView("Runs", "", parameters, restartPolling, fetchPage, render);
@@ -156,21 +177,31 @@ export function createRunListView(parameters, restartPolling) {
 export function createTrendView(parameters, restartPolling) {
   const fetchPage = (signal) =>
     fetchRuns(parameters, { limit: TREND_SIZE, state: "sealed" }, signal);
+  function renderTrend(metric, runs) {
+    // Without a filter, neighbours in time need have nothing in common.
+    const isFiltered = parameters.has("label") || parameters.get("prefix");
+    function renderComparisonLink(run) {
+      const previous = isFiltered && runs[runs.indexOf(run) + 1]?.run_id;
+      const href = getComparisonLink(run.run_id, previous);
+      return createElement("a", { href }, previous ? "Compare with previous" : "Compare");
+    }
+    const note = [
+      isFiltered
+        ? "Runs that share tests can differ although their intervals overlap. Compare them to decide."
+        : "These are all sealed runs. Choose labels to follow one model on one benchmark.",
+      runs.some((run) => run.is_incomplete) && " An incomplete run has a dashed line.",
+    ];
+    return createCard(
+      `Trend of ${metric}`,
+      note,
+      renderTrendPlot(runs),
+      renderRuns(runs, "trend", parameters, renderComparisonLink),
+    );
+  }
   function render(sealedRuns) {
     const runs = sealedRuns.filter((run) => run.interval);
     if (runs.length === 0) return createNote("No sealed run matches.");
-    function renderComparisonLink(run) {
-      const previous = runs[runs.indexOf(run) + 1];
-      const href = previous && getComparisonLink(run.run_id, previous.run_id);
-      return href && createElement("a", { href }, "Compare with previous");
-    }
-    const note = parameters.has("label")
-      ? "Runs that share tests can differ although their intervals overlap. Compare them to decide."
-      : "These are all sealed runs. Choose a label to follow one model or benchmark.";
-    return [
-      createCard("Scores by creation time", note, renderTrendPlot(runs)),
-      createCard("Runs", null, renderRuns(runs, "trend", renderComparisonLink)),
-    ];
+    return [...Map.groupBy(runs, getMetric)].map((entry) => renderTrend(...entry));
   }
   return createFilteredView("Trend", "trend", parameters, restartPolling, fetchPage, render);
 }

@@ -1,13 +1,23 @@
 // One run: its description, its explanation, and the workers that are missing or late.
 
-import { REDUCE_TIMEOUT_MS, fetchFirstLines, fetchJson, getRunPath, rememberNodes } from "./api.js";
 import {
+  REDUCE_TIMEOUT_MS,
+  createReduceFetcher,
+  fetchFirstLines,
+  fetchJson,
+  getRunPath,
+  getRunVersion,
+  rememberNodes,
+} from "./api.js";
+import {
+  createActionButton,
   createCard,
   createElement,
   createIdentifier,
   createNote,
   createRegion,
   createTable,
+  handleActions,
 } from "./dom.js";
 import { renderExplanation } from "./explanation.js";
 import { formatCount, formatSignificant, formatTime } from "./format.js";
@@ -15,7 +25,9 @@ import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
 import { renderLabels, renderProgress, renderStates } from "./run_summary.js";
 import { createSelection } from "./scores.js";
 
-const MAX_LISTED_WORKERS = 20;
+const INITIAL_LIST_LENGTH = 20;
+const LIST_GROWTH_FACTOR = 10;
+const MAX_LIST_LENGTH = 1e9;
 // A provisional explanation costs a reduce, so a tab waits this many times as long as the last took.
 const EXPLANATION_DELAY_FACTOR = 4;
 const MAX_EXPLANATION_DELAY_MS = 10000;
@@ -25,11 +37,11 @@ const LATE_RECORD_COLUMNS = [
   ["Worker", (record) => createIdentifier(record.worker_id)],
   ["Lineage", (record) => createIdentifier((record.lineage ?? []).join(" / "))],
   ["Estimate", (record) => formatSignificant(record.estimate, 4), "number"],
-  ["Standard error", (record) => formatSignificant(record.precision ** -0.5, 2), "number"],
+  ["Precision", (record) => formatSignificant(record.precision), "number"],
   ["Samples", (record) => formatCount(record.sample_count), "number"],
 ];
 
-function renderHeading(run) {
+function renderHeading(run, selection) {
   const facts = [
     [renderProgress(run), " workers"],
     `Created ${formatTime(run.created_at)}`,
@@ -40,7 +52,7 @@ function renderHeading(run) {
   ];
   const comparisonLink = createElement(
     "a",
-    { href: getComparisonLink(run.run_id), "data-key": "compare" },
+    { href: getComparisonLink(run.run_id, null, selection.entries), "data-key": "compare" },
     "Compare",
   );
   return createElement(
@@ -56,11 +68,26 @@ function renderHeading(run) {
   );
 }
 
+function renderMoreButton(action, shownCount, totalCount) {
+  if (shownCount >= totalCount) return null;
+  const note = createNote(`The first ${formatCount(shownCount)}.`);
+  return createElement(
+    "div",
+    { class: "toolbar pager" },
+    note,
+    createActionButton(action, "Show more"),
+  );
+}
+
 function renderWorkers(title, note, totalCount, workerIds) {
   if (totalCount === 0) return null;
-  const identifiers = workerIds.map((workerId) => [createIdentifier(workerId), ", "]).flat();
-  identifiers[identifiers.length - 1] = totalCount > workerIds.length ? ", …" : "";
-  return createCard(`${title} (${formatCount(totalCount)})`, note, identifiers);
+  return createCard(
+    `${title} (${formatCount(totalCount)})`,
+    note,
+    // One text node, because a roster can have a million IDs.
+    createElement("div", { class: "identifier id-list" }, workerIds.join("\n")),
+    renderMoreButton("workers", workerIds.length, totalCount),
+  );
 }
 
 function renderRoster(roster) {
@@ -81,49 +108,52 @@ function renderRoster(roster) {
 }
 
 function renderLateRecords(totalCount, records) {
-  const selection = totalCount > records.length ? ` These are ${records.length} of them.` : "";
   return createCard(
     `Late records (${formatCount(totalCount)})`,
-    `They arrived after the seal, and are stored outside the result.${selection} The command “forkline runs amend” makes a new run that includes them.`,
+    "They arrived after the seal, and are stored outside the result. The command “forkline runs amend” makes a new run that includes them.",
     createTable(LATE_RECORD_COLUMNS, records),
+    renderMoreButton("lateRecords", records.length, totalCount),
   );
 }
 
-export function createRunView(runId, parameters) {
+export function createRunView(runId, parameters, restartPolling) {
   const path = getRunPath(runId);
   const selection = createSelection(parameters, (entries) => getRunLink(runId, entries));
   const heading = createRegion(renderHeading);
-  const explanation = createRegion((data) =>
-    data ? renderExplanation(data, selection) : createNote("Pooling the records…"),
+  const explanation = createRegion(
+    (run, data) =>
+      data ? renderExplanation(run, data, selection) : createNote("Pooling the records…"),
+    "response",
   );
   const roster = createRegion(renderRoster);
   const lateRecords = createRegion(renderLateRecords);
-  let explainedVersion = null;
+  const [fetchExplanation, fetchRoster] = [createReduceFetcher(), createReduceFetcher()];
+  const limits = { workers: INITIAL_LIST_LENGTH, lateRecords: INITIAL_LIST_LENGTH };
+  let isExplained = false;
   let nextExplanationTime = 0;
   let nextLateRecordsTime = 0;
 
   async function refreshExplanation(run, signal) {
-    const version = `${run.state} ${run.received_count}`;
-    const isDue = run.state === "sealed" || performance.now() >= nextExplanationTime;
-    if (version === explainedVersion || !isDue) return;
-    if (explainedVersion === null) explanation.update(null);
-    const startTime = performance.now();
+    if (run.state !== "sealed" && performance.now() < nextExplanationTime) return;
+    if (!isExplained) explanation.update(run, null);
+    const [startTime, version] = [performance.now(), getRunVersion(run)];
     const query = formatQuery(selection.entries);
-    explanation.update(await fetchJson(`${path}/explanation${query}`, signal, REDUCE_TIMEOUT_MS));
+    explanation.update(run, await fetchExplanation(`${path}/explanation${query}`, version, signal));
+    isExplained = true;
     const delay = EXPLANATION_DELAY_FACTOR * (performance.now() - startTime);
     nextExplanationTime = performance.now() + Math.min(delay, MAX_EXPLANATION_DELAY_MS);
-    if (run.roster_digest)
-      roster.update(await fetchJson(`${path}/missing_workers?limit=${MAX_LISTED_WORKERS}`, signal));
-    explainedVersion = version;
+    if (!run.roster_digest) return;
+    const rosterPath = `${path}/missing_workers?limit=${limits.workers}`;
+    roster.update(await fetchRoster(rosterPath, version, signal));
   }
 
   async function refresh(signal) {
     const run = await fetchJson(path, signal);
     rememberNodes(run.urls);
-    heading.update(run);
+    heading.update(run, selection);
     await refreshExplanation(run, signal);
     if (run.has_late_records && performance.now() >= nextLateRecordsTime) {
-      const records = await fetchFirstLines(`${path}/late_records`, MAX_LISTED_WORKERS, signal);
+      const records = await fetchFirstLines(`${path}/late_records`, limits.lateRecords, signal);
       const { record_count } = await fetchJson(
         `${path}/late_records/count`,
         signal,
@@ -142,5 +172,11 @@ export function createRunView(runId, parameters) {
     selection.element,
     regions.slice(1),
   );
-  return { title: runId, element, refresh };
+  const view = { title: runId, element, refresh };
+  handleActions(element, (list) => {
+    limits[list] = Math.min(limits[list] * LIST_GROWTH_FACTOR, MAX_LIST_LENGTH);
+    nextExplanationTime = nextLateRecordsTime = 0;
+    restartPolling(view);
+  });
+  return view;
 }

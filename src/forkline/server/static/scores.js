@@ -3,6 +3,8 @@
 import { createCard, createElement, createIdentifier, createTable } from "./dom.js";
 import { formatCount, formatEstimate, formatInterval } from "./format.js";
 import { renderIntervalPlot } from "./plots.js";
+import { formatAssignment } from "./routes.js";
+import { UNNAMED_METRIC } from "./run_summary.js";
 
 /**
  * Returns the metric and the slice that `parameters` select: their query `entries`, an `element`
@@ -19,11 +21,19 @@ export function createSelection(parameters, getPageLink) {
   return {
     entries,
     element: entries.length > 0 && createElement("div", { class: "toolbar" }, "Only", removals),
+    /** Names what `results` of `runs` are of if they are pooled as means, and so name nothing. */
+    getMeansMetric(runs, results) {
+      // The node ignores a selected metric for records without scores.
+      const hasScores = results.some((item) => item.unscored_record_count !== item.record_count);
+      const declared = runs.find((run) => run.metric)?.metric;
+      return (hasScores && parameters.get("metric")) || declared || UNNAMED_METRIC;
+    },
     createMetricLink: (metric) =>
       createLink(metric, [...entries.filter(([name]) => name !== "metric"), ["metric", metric]]),
     createSliceLink({ tag, value }) {
-      const others = entries.filter(([, text]) => text !== `${tag}=${value}`);
-      return createLink(`${tag}=${value}`, [...others, ["where", `${tag}=${value}`]]);
+      const where = formatAssignment(tag, value);
+      const others = entries.filter(([name, text]) => name !== "where" || text !== where);
+      return createLink(`${tag}=${value}`, [...others, ["where", where]]);
     },
   };
 }
@@ -34,9 +44,9 @@ const SUMMARY_COLUMNS = [
   ["Tests", (summary) => formatCount(summary.test_count), "number"],
 ];
 
-export function renderMetrics({ metrics = {} }, selection) {
+export function renderMetrics({ metrics = {} }, selection, minCount = 2) {
   const rows = Object.entries(metrics).map(([name, summary]) => ({ name, ...summary }));
-  if (rows.length < 2) return null;
+  if (rows.length < minCount) return null;
   const columns = [["Metric", (row) => selection.createMetricLink(row.name)], ...SUMMARY_COLUMNS];
   return createCard(
     "Metrics",
@@ -64,7 +74,7 @@ export function renderSlices(
   const createRow = (label, summary) => ({
     label,
     ...summary,
-    note: formatCount(summary.test_count),
+    notes: [formatCount(summary.test_count)],
   });
   const rows = slices.map((slice) => createRow(selection.createSliceLink(slice), slice));
   if (shared_tests && private_tests)

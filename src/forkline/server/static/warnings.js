@@ -1,0 +1,49 @@
+// What a reader must know before relying on a run's result. Every view takes its text from here.
+
+import { formatCount } from "./format.js";
+
+const GAP_LABEL = "incomplete_import";
+
+const WARNINGS = new Map(
+  Object.entries({
+    unknown_spread: "All scores are equal, so the width is not measured. Declare a score_range.",
+    shared_private_difference:
+      "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
+    missing_cluster_tag: "Some tests lack the tag of cluster_by, and count as independent.",
+    missing_metric: "No record has this metric.",
+    ambiguous_metric:
+      "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
+    possible_worker_effects:
+      "Workers without a lineage disagree more than their tests explain. Unless they are shards of unequal difficulty, use the interval with worker effects. Declare which with branch_depth.",
+    informative_branch_size:
+      "A branch's size predicts its score, as when good parents are forked more. The estimate may be biased.",
+  }),
+);
+
+/** Returns the text of a result's warning, or its name if this page has no text for it. */
+export const describeWarning = (name) => WARNINGS.get(name) ?? `Warning: ${name}`;
+
+export function describeMissingScores({ count, test_count }) {
+  const tests = test_count > 0 ? ` Tests without any score: ${formatCount(test_count)}.` : "";
+  return `Missing scores: ${formatCount(count)}.${tests} The estimate omits them, which can bias it.`;
+}
+
+/** Returns the warnings about `result`, which is of the run with the description `run`. */
+export function listWarnings(run, result) {
+  const [reported, expected] = [run.reported_worker_count, run.expected_workers].map(formatCount);
+  return [
+    run.state === "sealed" &&
+      result.is_incomplete &&
+      `Sealed with ${reported} of ${expected} expected workers. Missing workers can bias the estimate.`,
+    run.labels[GAP_LABEL] && `Marked as partial: ${run.labels[GAP_LABEL]}`,
+    result.missing_scores?.count > 0 && describeMissingScores(result.missing_scores),
+    result.unscored_record_count > 0 &&
+      result.unscored_record_count < result.record_count &&
+      `Records without per-test scores: ${formatCount(result.unscored_record_count)}. All records are therefore pooled as means.`,
+    result.lost_disks?.length > 0 &&
+      `An operator accepted the loss of the disks of ${result.lost_disks.join(", ")}. Acknowledged records may be missing.`,
+    result.tag_conflict_count > 0 &&
+      `The records disagree on ${formatCount(result.tag_conflict_count)} tags.`,
+    ...(result.warnings ?? []).map(describeWarning),
+  ].filter(Boolean);
+}
