@@ -92,6 +92,12 @@ class BackgroundTasks(set["asyncio.Task[Any]"]):
         task.add_done_callback(self.discard)
         return task
 
+    async def cancel_all(self) -> None:
+        """Cancel the tasks, and wait until they have ended."""
+        for task in self:
+            task.cancel()
+        await asyncio.gather(*self, return_exceptions=True)
+
 
 class Coalescer(Generic[K, T]):
     """Shares one call of `compute` among callers that all arrived before it started.

@@ -332,10 +332,9 @@ class AsyncClient:
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
         request = ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
-        reply = await self._get_session().send(request)
-        async with contextlib.aclosing(
-            reply.iterate_lines(self._options.reduce_timeout_seconds)
-        ) as chunks:
+        session = self._get_session()
+        reply = await session.send(request)
+        async with contextlib.aclosing(session.iterate_lines(reply)) as chunks:
             async for chunk in chunks:
                 yield chunk
 

@@ -4,11 +4,11 @@ import asyncio
 import time
 import weakref
 from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import Callable
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from forkline.client.client_options import ClientOptions
+from forkline.client.client_options import ClientOptions, normalize_url
 from forkline.client.exchange import (
     ApiRequest,
     AttemptFailure,
@@ -18,7 +18,7 @@ from forkline.client.exchange import (
 )
 from forkline.client.http_connection import NodeConnection
 from forkline.client.proxies import select_proxy
-from forkline.errors import UnavailableError
+from forkline.errors import InvalidRequestError
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Longer than a node's default request deadline, so its 503 normally arrives first.
@@ -33,24 +33,6 @@ class ApiReply:
     url: str
     body: bytes
     stream: NodeConnection | None = None
-
-    async def iterate_lines(self, timeout_seconds: float) -> AsyncGenerator[bytes, None]:
-        """Yield the body in chunks of whole lines. Raises `UnavailableError` if it is cut short."""
-        assert self.stream is not None
-        chunk, pending = self.body, list[bytes]()
-        try:
-            while chunk:
-                if end := chunk.rfind(b"\n") + 1:
-                    yield b"".join((*pending, memoryview(chunk)[:end]))
-                    pending.clear()
-                pending.append(chunk[end:])
-                chunk = await self.stream.read_chunk(timeout_seconds)
-            if any(pending):
-                raise ConnectionError("it ends within a line")
-        except OSError as error:
-            raise UnavailableError(f"the reply from {self.url} is incomplete: {error}") from None
-        finally:
-            self.stream.abort()
 
 
 class _NodeRoute:
@@ -103,6 +85,21 @@ class ConnectionPool:
         for connection in list(self._connections):
             connection.abort()
         await asyncio.sleep(0)  # The loop closes the sockets in its next iteration.
+
+    def close_idle_connections(self, idle_before: float) -> None:
+        """Close the connections to any node that have been idle since before `idle_before`."""
+        for route in self._routes.values():
+            while route.idle and route.idle[0][1] < idle_before:
+                route.idle.popleft()[0].abort()
+
+    async def probe(self, url: str, path: str, timeout_seconds: float) -> ApiReply | None:
+        """Return the 2xx reply to one GET request, or None for any failure."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                outcome = await self.send(normalize_url(url), ApiRequest("GET", path))
+        except (TimeoutError, InvalidRequestError):
+            return None
+        return outcome if isinstance(outcome, ApiReply) else None
 
     async def send(
         self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None

@@ -1,17 +1,26 @@
 """Delivery of one request: admission, failover, hedging, backoff and the deadline."""
 
 import asyncio
+import contextlib
 import time
+from collections.abc import AsyncGenerator
 from typing import NamedTuple, NoReturn
 
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ApiReply, ConnectionPool
 from forkline.client.exchange import ApiRequest, AttemptFailure, RetryScope
 from forkline.client.flow_control import CongestionWindow, HedgeBudget, draw_backoff_seconds
+from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
+from forkline.client.outage_monitor import CHECK_INTERVAL_SECONDS, RESUME_SECONDS, OutageMonitor
 from forkline.errors import ForklineError, OverloadedError, UnavailableError, UnreachableError
 
 MAX_ATTEMPTS_IN_FLIGHT = 3  # of one request: five replicas tolerate two silent nodes
+MAX_LOST_ATTEMPTS = 2  # further ones, which stay open in case their reply is merely late
+# A proxy or a NAT can lose one connection while its node answers probes. Only a second attempt
+# tells that from a long reduce, so a request is repeated once after this long.
+REPEAT_DELAY_SECONDS = 3.0
+STREAM_RESUME_SECONDS = 1.5  # longer than RESUME_SECONDS, because a stream cannot be repeated
 MAX_NODES_PER_ROUND = 5
 MAX_BACKOFF_SECONDS = 2.0
 # Between the trials of a paused window. A client has one for the cluster, but one for each run.
@@ -39,6 +48,7 @@ class ClientSession:
         self.options = options
         self.pool = ConnectionPool(options)
         self.nodes = NodeSelector(urls, self.pool)
+        self.outages = OutageMonitor(options)
         self.small_body_hedges, self.large_body_hedges = HedgeBudget(), HedgeBudget()
         self._sizes = {False: options.max_concurrency, True: options.max_concurrency // 4}
         self._cluster_windows = {
@@ -50,6 +60,7 @@ class ClientSession:
     async def close(self) -> None:
         """Stop probing and close every connection."""
         await self.nodes.close()
+        await self.outages.close()
         await self.pool.close()
 
     async def send(self, request: ApiRequest) -> ApiReply:
@@ -74,14 +85,52 @@ class ClientSession:
             if not window.user_count:
                 del self._run_windows[key]
 
+    async def iterate_lines(self, reply: ApiReply) -> AsyncGenerator[bytes, None]:
+        """Yield a streamed body in chunks of whole lines.
+
+        Raises:
+            UnavailableError: The body is cut short.
+        """
+        assert reply.stream is not None
+        chunk, pending = reply.body, list[bytes]()
+        try:
+            while chunk:
+                if end := chunk.rfind(b"\n") + 1:
+                    yield b"".join((*pending, memoryview(chunk)[:end]))
+                    pending.clear()
+                pending.append(chunk[end:])
+                chunk = await self._read_stream(reply.url, reply.stream)
+            if any(pending):
+                raise ConnectionError("it ends within a line")
+        except OSError as error:
+            raise UnavailableError(f"the reply from {reply.url} is incomplete: {error}") from None
+        finally:
+            reply.stream.abort()
+
+    async def _read_stream(self, url: str, stream: NodeConnection) -> bytes:
+        silent_since, timeout_seconds = time.monotonic(), self.options.reduce_timeout_seconds
+        while time.monotonic() - silent_since < timeout_seconds:
+            with contextlib.suppress(TimeoutError):
+                return await stream.read_chunk(CHECK_INTERVAL_SECONDS)
+            self.outages.watch_node(url, silent_since)
+            if self.outages.has_outage_ended(url, silent_since, STREAM_RESUME_SECONDS):
+                raise ConnectionError("the connection did not resume after an outage of the node")
+        raise TimeoutError(f"nothing received for {timeout_seconds:g} s")
+
 
 class _Attempt(NamedTuple):
     url: str
     sent_at: float
+    is_lost: bool = False  # its connection is presumed to be half-open
 
 
 class _Delivery:
-    """The attempts of one request, in rounds over the nodes. A node has at most one in flight."""
+    """The attempts of one request, in rounds over the nodes.
+
+    A node has at most one attempt in flight that is not presumed lost. An attempt is presumed lost
+    after an outage of its node, and at most one for its duration alone. A reply to a lost attempt
+    still counts, so a node that stays up may take any time.
+    """
 
     def __init__(
         self,
@@ -96,6 +145,8 @@ class _Delivery:
         self._request = request
         self._run_window = run_window
         self._cluster_window = cluster_window
+        # A large body takes longer, and on a slow uplink a probe queues behind it.
+        self._upload_seconds = len(request.body) / NOMINAL_UPLOAD_BYTES_PER_SECOND
         self._is_large = len(request.body) > LARGE_BODY_BYTES
         self._hedges = session.large_body_hedges if self._is_large else session.small_body_hedges
         self._started_at = time.monotonic()
@@ -103,6 +154,8 @@ class _Delivery:
         self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
         self._unanswered_urls: set[str] = set()  # of attempts that got past connecting
         self._has_ambiguous_failure = False
+        self._has_repeated = False  # after REPEAT_DELAY_SECONDS
+        self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
         self._round_count = 0
         self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
 
@@ -128,8 +181,7 @@ class _Delivery:
             self._raise_deadline_error()
         finally:
             for attempt in self._attempts:
-                attempt.cancel()
-                attempt.add_done_callback(_release_reply)
+                _abandon_attempt(attempt)
 
     async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
         """Hold a slot of both windows for as long as any attempt is in flight."""
@@ -152,8 +204,11 @@ class _Delivery:
     async def _run_round(self) -> ApiReply | None:
         self._round_count += 1
         self._round_failure, sent_at = None, time.monotonic()
-        for url in self._select_urls():
-            if self._is_refused or len(self._attempts) >= MAX_ATTEMPTS_IN_FLIGHT:
+        urls = self._select_urls()
+        self._retry_url = None
+        for url in urls:
+            is_full = len(self._list_busy_urls()) >= MAX_ATTEMPTS_IN_FLIGHT
+            if self._is_refused or self._retry_url or is_full:
                 break
             if reply := await self._try_node(url):
                 return reply
@@ -172,41 +227,41 @@ class _Delivery:
             if self._is_outcome_unknown and not any(f.is_outcome_unknown for f in failed.values()):
                 self._raise_deadline_error()
             raise max(failed.values(), key=lambda failure: failure.is_outcome_unknown).error
-        busy_urls = {attempt.url for attempt in self._attempts.values()}
+        busy_urls = self._list_busy_urls()
+        urls.sort(key=lambda url: url != self._retry_url)
         return [url for url in urls if url not in busy_urls][:MAX_NODES_PER_ROUND]
+
+    def _list_busy_urls(self) -> list[str]:
+        return [attempt.url for attempt in self._attempts.values() if not attempt.is_lost]
 
     async def _try_node(self, url: str) -> ApiReply | None:
         """Start an attempt. Return None once it fails or stalls; a stalled one stays in flight."""
         send = self._session.pool.send(url, self._request, self._unanswered_urls.add)
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
-        # A large body takes longer, and on a slow uplink a probe queues behind it.
-        upload_seconds = len(self._request.body) / NOMINAL_UPLOAD_BYTES_PER_SECOND
-        failover_seconds = self._options.failover_seconds + upload_seconds
+        failover_seconds = self._options.failover_seconds + self._upload_seconds
         elapsed_seconds = 0.0
         while True:
             # A node that has been busy for long is checked less often, and given longer.
             interval_seconds = max(failover_seconds, elapsed_seconds / 4)
             reply = await self._collect_replies(interval_seconds / 2)
-            if reply or attempt not in self._attempts:
+            if reply or attempt not in self._attempts or self._retry_url:
                 return reply
             elapsed_seconds = time.monotonic() - sent_at
-            if self._should_hedge(url, sent_at, failover_seconds, upload_seconds):
+            if self._should_hedge(url, sent_at, failover_seconds):
                 return None
             if elapsed_seconds >= failover_seconds:
                 self._nodes.watch_liveness(url, interval_seconds)
                 if self._request.is_long:  # a long reduce and a missing quorum look alike
                     self._nodes.watch_quorum(url, QUORUM_PROBE_INTERVALS * interval_seconds)
 
-    def _should_hedge(
-        self, url: str, sent_at: float, failover_seconds: float, upload_seconds: float
-    ) -> bool:
+    def _should_hedge(self, url: str, sent_at: float, failover_seconds: float) -> bool:
         elapsed_seconds = time.monotonic() - sent_at
         if self._nodes.has_failed_since(url, sent_at):
             return True
         if self._request.is_long:
             return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
-        overdue_seconds = max(HEDGE_DELAY_SECONDS + 10 * upload_seconds, 3 * failover_seconds)
+        overdue_seconds = self._scale_delay(HEDGE_DELAY_SECONDS)
         if not self._request.is_commutative:
             return elapsed_seconds >= overdue_seconds
         # Before the first reply nothing is known about the latency, or the speed of the uplink.
@@ -215,10 +270,17 @@ class _Delivery:
             return False
         return elapsed_seconds >= overdue_seconds or self._hedges.take_hedge()
 
+    def _scale_delay(self, delay_seconds: float) -> float:
+        """Return `delay_seconds`, or more for a large body or a distant cluster."""
+        failover_seconds = self._options.failover_seconds + self._upload_seconds
+        return max(delay_seconds + 10 * self._upload_seconds, 3 * failover_seconds)
+
     async def _wait_for_reply(self, timeout_seconds: float) -> ApiReply | None:
-        """Sleep for `timeout_seconds` unless an attempt in flight succeeds first."""
+        """Sleep for `timeout_seconds` unless an attempt in flight succeeds or is lost first."""
         resume_at = time.monotonic() + timeout_seconds
         while (remaining_seconds := resume_at - time.monotonic()) > 0:
+            if self._retry_url and not self._is_refused:
+                break
             if not self._attempts:
                 await asyncio.sleep(remaining_seconds)
             elif reply := await self._collect_replies(remaining_seconds):
@@ -226,9 +288,16 @@ class _Delivery:
         return None
 
     async def _collect_replies(self, timeout_seconds: float) -> ApiReply | None:
-        done, _ = await asyncio.wait(
-            self._attempts, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
-        )
+        """Return once an attempt has ended or is presumed lost, or after `timeout_seconds`."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            done, _ = await asyncio.wait(
+                self._attempts,
+                timeout=min(deadline - time.monotonic(), CHECK_INTERVAL_SECONDS),
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            if done or self._mark_lost_attempts() or time.monotonic() >= deadline:
+                break
         for task in done:
             attempt, outcome = self._attempts.pop(task), task.result()
             if isinstance(outcome, ApiReply):
@@ -236,6 +305,30 @@ class _Delivery:
                 return outcome
             self._handle_failure(attempt, outcome)
         return None
+
+    def _mark_lost_attempts(self) -> bool:
+        """Free the nodes of attempts whose connections may be half-open. Return whether any is."""
+        outages, now, has_marked = self._session.outages, time.monotonic(), False
+        for task, (url, sent_at, is_lost) in self._attempts.items():
+            if is_lost:
+                continue
+            outages.watch_node(url, sent_at)
+            if not outages.has_outage_ended(url, sent_at, RESUME_SECONDS):
+                is_overdue = now - sent_at >= self._scale_delay(REPEAT_DELAY_SECONDS)
+                is_node_up = outages.has_answered_since(url, sent_at)
+                if self._has_repeated or not (is_overdue and is_node_up):
+                    continue
+                self._has_repeated = True
+            self._attempts[task] = _Attempt(url, sent_at, is_lost=True)
+            self._has_ambiguous_failure |= url in self._unanswered_urls
+            self._session.pool.close_idle_connections(idle_before=now - RESUME_SECONDS)
+            self._retry_url, has_marked = url, True
+        # The oldest stays, because a node that was only paused answers it first.
+        lost_tasks = [task for task, attempt in self._attempts.items() if attempt.is_lost]
+        for task in lost_tasks[1 : len(lost_tasks) - MAX_LOST_ATTEMPTS + 1]:
+            del self._attempts[task]
+            _abandon_attempt(task)
+        return has_marked
 
     def _report_answer(self, winner: _Attempt) -> None:
         """Note a reply that ends the call: a success, or a node's final rejection."""
@@ -316,6 +409,11 @@ class _Delivery:
                 f"{self._options.max_concurrency} requests, and was not sent"
             )
         )
+
+
+def _abandon_attempt(attempt: asyncio.Task[ApiReply | AttemptFailure]) -> None:
+    attempt.cancel()
+    attempt.add_done_callback(_release_reply)
 
 
 def _release_reply(attempt: asyncio.Task[ApiReply | AttemptFailure]) -> None:

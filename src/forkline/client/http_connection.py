@@ -5,13 +5,22 @@ most of its cost. journal/client-transport.md has the comparison.
 """
 
 import asyncio
+import socket
 import ssl
+import sys
 from typing import cast
 
 import httptools
 
 MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slows the sender
 MAX_COPIED_BODY_BYTES = 2**16
+# A restarted host answers a TCP keepalive with RST. The count is Linux's maximum, so that a
+# connection outlasts a partition of four minutes.
+_KEEPALIVE_OPTIONS = {
+    "TCP_KEEPALIVE" if sys.platform == "darwin" else "TCP_KEEPIDLE": 2,
+    "TCP_KEEPINTVL": 2,
+    "TCP_KEEPCNT": 127,
+}
 
 
 class NodeConnection(asyncio.Protocol):
@@ -102,6 +111,10 @@ class NodeConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        tcp_socket = transport.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for name, value in _KEEPALIVE_OPTIONS.items():
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
     def data_received(self, data: bytes) -> None:
         try:

@@ -9,11 +9,9 @@ from dataclasses import dataclass
 
 import msgspec
 
-from forkline.client.client_options import normalize_url
 from forkline.client.connection_pool import ApiReply, ConnectionPool
-from forkline.client.exchange import ApiRequest, AttemptFailure, build_run_path
+from forkline.client.exchange import build_run_path
 from forkline.concurrency import BackgroundTasks
-from forkline.errors import InvalidRequestError
 from forkline.schema import RunInfo
 
 MAX_CACHED_RUNS = 4096
@@ -62,9 +60,7 @@ class NodeSelector:
 
     async def close(self) -> None:
         """Cancel the background probes."""
-        for task in self._tasks:
-            task.cancel()
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._tasks.cancel_all()
 
     def order_urls(self, run_id: str | None) -> list[str]:
         """Return all URLs: responsive nodes of the run in rotation, other nodes, then suspects."""
@@ -182,15 +178,9 @@ class NodeSelector:
     async def _probe(
         self, url: str, path: str, timeout_seconds: float = PROBE_TIMEOUT_SECONDS
     ) -> ApiReply | None:
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                outcome = await self._pool.send(normalize_url(url), ApiRequest("GET", path))
-        except (TimeoutError, InvalidRequestError):
-            return None
-        if isinstance(outcome, AttemptFailure):
-            return None
-        self._health[url].replied_at = time.monotonic()
-        return outcome
+        if reply := await self._pool.probe(url, path, timeout_seconds):
+            self._health[url].replied_at = time.monotonic()
+        return reply
 
     def _claim_probe(self, url: str, interval_seconds: float) -> bool:
         health, now = self._health[url], time.monotonic()
