@@ -12,11 +12,19 @@ from typing import TypeVar
 
 import msgspec
 
-from forkline.errors import InvalidRequestError
-from forkline.schema import MethodOptions, PoolingOptions, RunConfig, RunFilter, RunInfo
+from forkline.errors import InvalidRequestError, LimitExceededError
+from forkline.schema import (
+    MAX_ROSTER_LENGTH,
+    MethodOptions,
+    PoolingOptions,
+    RunConfig,
+    RunFilter,
+    RunInfo,
+)
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
+MAX_DOCUMENT_VALUES = MAX_ROSTER_LENGTH + 1000
 _MAX_FIELD_DEPTH = 2  # a bound in `score_range` by metric
 _TIME_FIELDS = ("created_after", "created_before")
 _ERROR_LOCATION = re.compile(r"(?P<reason>.*) - at (?:`key` in )?`\$\.(?P<field>\w+)\S*`")
@@ -26,12 +34,32 @@ def decode_document(body: bytes, document_type: type[DocumentT]) -> DocumentT:
     """Return the JSON object in `body` as a `document_type`. An empty body gives the defaults."""
     # Unlike msgspec, `json` accepts NaN and lone surrogates, so validation can name the field.
     try:
-        fields = json.loads(body) if body.strip() else {}
+        text = body.decode(json.detect_encoding(body), "surrogatepass")
+        _check_value_count(text)
+        fields = json.loads(text) if body.strip() else {}
+    except LimitExceededError:
+        raise
     except (ValueError, RecursionError) as error:
         raise InvalidRequestError(f"the request body is malformed JSON: {error}") from None
     if not isinstance(fields, dict):
         raise InvalidRequestError(f"the request body must be an object, got {reprlib.repr(fields)}")
     return convert_document(fields, document_type)
+
+
+def _check_value_count(text: str) -> None:
+    """Refuse JSON whose values would take seconds and gigabytes to build."""
+    if len(text) <= MAX_DOCUMENT_VALUES:
+        return
+    unescaped = text.replace("\\\\", "").replace('\\"', "")
+    # Each value after the first follows one of these characters, outside a string.
+    structure = "".join(unescaped.split('"', 2 * MAX_DOCUMENT_VALUES + 1)[::2])
+    string_count = unescaped.count('"') // 2
+    if max(string_count, sum(map(structure.count, ",:[{"))) > MAX_DOCUMENT_VALUES:
+        raise LimitExceededError(
+            f"the request body exceeds the limit of {MAX_DOCUMENT_VALUES:,} JSON keys and values; "
+            f"a roster holds at most {MAX_ROSTER_LENGTH:,} IDs",
+            field="body",
+        )
 
 
 def convert_document(fields: Mapping[str, object], document_type: type[DocumentT]) -> DocumentT:

@@ -17,7 +17,6 @@ RUN_ID_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._:@+=-]{0,199}"
 MAX_PARTITION_COUNT = 64
 MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
-DEFAULT_CHANGED_TEST_LIMIT = 20
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 NDJSON_TYPE = "application/x-ndjson"
 
@@ -72,7 +71,7 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
     where: Annotated[dict[_Name, str], Meta(max_length=64)] = {}
     # The page of a comparison's `a_higher_tests` and `b_higher_tests`.
     changed_test_offset: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
-    changed_test_limit: Annotated[int, Meta(ge=1, le=1000)] = DEFAULT_CHANGED_TEST_LIMIT
+    changed_test_limit: Annotated[int, Meta(ge=1, le=1000)] = 20
 
 
 class RunOptions(MethodOptions, frozen=True, kw_only=True):
@@ -155,7 +154,8 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
 class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The body of `PATCH /v1/runs/{run_id}`."""
 
-    labels: dict[str, str | None] = {}  # null removes a label; one that is not named stays
+    # Null removes a label; one that is not named stays.
+    labels: Annotated[dict[str, str | None], Meta(max_length=1000)] = {}
 
 
 class RunFilter(msgspec.Struct, frozen=True, kw_only=True):

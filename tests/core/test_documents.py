@@ -6,8 +6,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from forkline.documents import build_pooling_options, convert_document, decode_document
-from forkline.errors import InvalidRequestError
+from forkline.documents import (
+    MAX_DOCUMENT_VALUES,
+    build_pooling_options,
+    convert_document,
+    decode_document,
+)
+from forkline.errors import InvalidRequestError, LimitExceededError
 from forkline.schema import PoolingOptions, RunRequest
 
 
@@ -61,6 +66,20 @@ def test_numpy_scalars_are_numbers():
 def test_error_names_the_field_and_value(body, message):
     with pytest.raises(InvalidRequestError, match=re.escape(message)):
         decode_document(body, RunRequest)
+
+
+@pytest.mark.parametrize("value", ['""', "0", "[]", r'"\\"', r'"\""'])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-16"])
+def test_too_many_values_are_refused_before_parsing(value, encoding, monkeypatch):
+    monkeypatch.delattr("json.loads")
+    body = '{"labels": [' + ",".join([value] * MAX_DOCUMENT_VALUES) + "]}"
+    with pytest.raises(LimitExceededError, match="1,001,000 JSON keys and values"):
+        decode_document(body.encode(encoding), RunRequest)
+
+
+def test_punctuation_within_strings_is_no_value():
+    roster = [',:[{"' * 100 + "\\"] * 5000
+    assert decode_document(msgspec.json.encode({"roster": roster}), RunRequest).roster == roster
 
 
 def test_pooling_options_accept_python_spellings():

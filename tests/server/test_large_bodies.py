@@ -3,6 +3,7 @@
 import httpx
 import pytest
 
+from forkline import documents
 from forkline.errors import OverloadedError, UnavailableError
 from forkline.records import Record, canonical
 from forkline.records.partial_format import encode_partial
@@ -60,3 +61,30 @@ def test_large_unusual_record_is_not_parsed_by_the_serving_process(server, monke
     assert response.json() == {"record_ids": [stored[:32].hex()]}
     problem = submit_records(server.url, [RECORDS[1], record | {"lineage": ["x"] * 257}]).json()
     assert (problem["code"], problem["field"], problem["index"]) == ("limit_exceeded", "lineage", 1)
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "field"),
+    [
+        ("PUT", "runs/r1", "labels"),
+        ("PUT", "runs/r1", "roster"),
+        ("PATCH", "runs/r1", "labels"),
+        ("POST", "runs/r1/seal", "allow_incomplete"),
+        ("POST", "runs/r1/restore", "lost_disks"),
+        ("POST", "cluster/accept_loss", "run_ids"),
+    ],
+)
+def test_large_document_is_not_parsed_by_the_serving_process(
+    server, monkeypatch, method, path, field
+):
+    monkeypatch.delattr(documents, "convert_document")
+    response = httpx.request(
+        method, f"{server.url}/v1/{path}", json={field: [1.5] * 10_000}, timeout=120
+    )
+    assert (response.status_code, response.json()["field"]) == (422, field)
+
+
+def test_configuration_with_too_many_values_is_refused(server):
+    body = b'{"roster": [%b0]}' % (b"0," * documents.MAX_DOCUMENT_VALUES)
+    response = httpx.put(f"{server.url}/v1/runs/r1", content=body, timeout=120)
+    assert (response.status_code, response.json()["code"]) == (413, "limit_exceeded")

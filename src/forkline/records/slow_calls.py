@@ -1,4 +1,4 @@
-"""Calls of the general parser that are too long for an event loop, and a process that makes one.
+"""Calls of a parser that are too long for an event loop, and a process that makes one.
 
 Pure Python can take seconds on a large record, and a thread would hold the GIL for as long. The
 process loads no compiled code, and exits after its one call.
@@ -36,6 +36,15 @@ class SlowCall:
             reply.seek(0)
             self.outcome = pickle.load(reply)
 
+    def get_result(self) -> Any:
+        """Return the subprocess's result or raise its error. Without one, make the call here."""
+        if self.outcome is None:
+            return self.function(self.argument)
+        result, error = self.outcome
+        if error is not None:
+            raise build_error(*error)
+        return result
+
 
 _COMMAND = f"import {__name__} as module; module.serve_call()"
 
@@ -45,12 +54,7 @@ def make_call(function: Callable[[bytes], Any], argument: bytes) -> Generator[Sl
     call = SlowCall(function, argument)
     if len(argument) > MAX_INLINE_SIZE:
         yield call
-    if call.outcome is None:
-        return function(argument)
-    result, error = call.outcome
-    if error is not None:
-        raise build_error(*error)
-    return result
+    return call.get_result()
 
 
 def serve_call() -> None:

@@ -1,6 +1,5 @@
 """Request handlers. Each docstring is its operation's description in the OpenAPI document."""
 
-import asyncio
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from dataclasses import dataclass, field
@@ -10,20 +9,17 @@ import msgspec
 from msgspec import Meta
 
 from forkline.concurrency import limit_duration
-from forkline.documents import decode_document
-from forkline.errors import ForklineError, InvalidRequestError, OverloadedError, UnavailableError
-from forkline.records.roster import encode_roster
+from forkline.errors import ForklineError, OverloadedError, UnavailableError
 from forkline.replication.reducers import Selection
 from forkline.schema import (
     NDJSON_TYPE,
     LossAcceptance,
-    RunConfig,
     RunEdit,
-    RunRequest,
     RunRestoration,
 )
-from forkline.server.limits import MAX_CONCURRENT_EXPORTS, SMALL_BODY_BYTES
+from forkline.server.limits import MAX_CONCURRENT_EXPORTS
 from forkline.server.metrics import METRICS_TYPE, Metrics
+from forkline.server.request_documents import DocumentDecoder
 from forkline.server.responses import (
     NO_CONTENT,
     Response,
@@ -51,7 +47,7 @@ class Backend:
     submitter: Submitter
     openapi_document: bytes
     export_count: int = 0
-    roster_lock: asyncio.Lock = field(default_factory=asyncio.Lock)  # one is decoded at a time
+    documents: DocumentDecoder = field(default_factory=DocumentDecoder)
 
 
 class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -77,11 +73,7 @@ _OK = build_json_response(Status("ok"))
 
 async def create_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Create a run (201), or confirm that it exists with this configuration (200)."""
-    if len(body) <= SMALL_BODY_BYTES:
-        config, roster_records = _decode_run_request(body)
-    else:
-        async with backend.roster_lock:
-            config, roster_records = await asyncio.to_thread(_decode_run_request, body)
+    config, roster_records = await backend.documents.decode_run_request(body)
     run, is_created = await backend.runs.create_run(request.resource_id, config, roster_records)
     return build_json_response(run, 201 if is_created else 200)
 
@@ -104,7 +96,7 @@ async def get_missing_workers(backend: Backend, request: Request, body: bytes) -
 
 async def edit_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Set or remove labels of a run, which may be sealed."""
-    edit = decode_document(body, RunEdit)
+    edit = await backend.documents.decode_body(body, RunEdit)
     return build_json_response(await backend.runs.edit_labels(request.resource_id, edit.labels))
 
 
@@ -135,7 +127,8 @@ async def unpin_run(backend: Backend, request: Request, body: bytes) -> Response
 
 async def restore_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Give an open run the times of a backup, and seal it with the backup's result, if any."""
-    await backend.runs.restore_run(request.resource_id, decode_document(body, RunRestoration))
+    restoration = await backend.documents.decode_body(body, RunRestoration)
+    await backend.runs.restore_run(request.resource_id, restoration)
     return NO_CONTENT
 
 
@@ -153,7 +146,7 @@ async def get_result(backend: Backend, request: Request, body: bytes) -> Respons
 
 async def seal_run(backend: Backend, request: Request, body: bytes) -> Response:
     """Seal a run and return its result, which is the same on every node forever."""
-    options = decode_document(body, SealOptions)
+    options = await backend.documents.decode_body(body, SealOptions)
     return Response(await backend.runs.seal(request.resource_id, options.allow_incomplete))
 
 
@@ -220,7 +213,7 @@ async def start_scrub(backend: Backend, request: Request, body: bytes) -> Respon
 
 async def accept_losses(backend: Backend, request: Request, body: bytes) -> Response:
     """Continue runs without their damaged disks. Their results then name those disks forever."""
-    acceptance = decode_document(body, LossAcceptance)
+    acceptance = await backend.documents.decode_body(body, LossAcceptance)
     return build_json_response(await backend.runs.accept_losses(acceptance))
 
 
@@ -249,22 +242,6 @@ async def get_metrics(backend: Backend, request: Request, body: bytes) -> Respon
 async def get_openapi(backend: Backend, request: Request, body: bytes) -> Response:
     """Get this document."""
     return Response(backend.openapi_document)
-
-
-def _decode_run_request(body: bytes) -> tuple[RunConfig, list[bytes]]:
-    """Return the configuration to store, and the records of the roster."""
-    fields = msgspec.structs.asdict(decode_document(body, RunRequest))
-    if (worker_ids := fields.pop("roster")) is None:
-        return RunConfig(**fields), []
-    roster = encode_roster(worker_ids)
-    if fields["expected_workers"] not in (None, roster.worker_count):
-        raise InvalidRequestError(
-            f"invalid expected_workers={fields['expected_workers']}: the roster has "
-            f"{roster.worker_count} distinct worker IDs",
-            field="expected_workers",
-        )
-    fields |= {"expected_workers": roster.worker_count, "roster_digest": roster.digest}
-    return RunConfig(**fields), roster.records
 
 
 async def _start_export(backend: Backend, request: Request, is_late: bool) -> Response:

@@ -1,0 +1,60 @@
+"""Decoding of the JSON bodies other than records. None keeps the event loop busy for long."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from forkline.documents import DocumentT, decode_document
+from forkline.errors import InvalidRequestError
+from forkline.records.roster import encode_roster
+from forkline.records.slow_calls import SlowCall
+from forkline.schema import RunConfig, RunRequest
+
+T = TypeVar("T")
+
+MAX_INLINE_BYTES = 16 * 1024  # journal/request-documents.md has the time that this size takes
+
+
+class DocumentDecoder:
+    """Decodes a small body in the event loop, and a larger one in a subprocess.
+
+    A thread would not do: a JSON parser holds the GIL until it returns. One subprocess runs at a
+    time, which bounds the memory.
+    """
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+
+    async def decode_body(self, body: bytes, document_type: type[DocumentT]) -> DocumentT:
+        """Return `decode_document(body, document_type)`."""
+        return await self._call(partial(decode_document, document_type=document_type), body)
+
+    async def decode_run_request(self, body: bytes) -> tuple[RunConfig, list[bytes]]:
+        """Return the configuration to store, and the records of the roster."""
+        return await self._call(_decode_run_request, body)
+
+    async def _call(self, decode: Callable[[bytes], T], body: bytes) -> T:
+        call = SlowCall(decode, body)
+        if len(body) > MAX_INLINE_BYTES:
+            async with self._lock:
+                await asyncio.to_thread(call.run_in_subprocess)
+        document: T = call.get_result()
+        return document
+
+
+def _decode_run_request(body: bytes) -> tuple[RunConfig, list[bytes]]:
+    fields = msgspec.structs.asdict(decode_document(body, RunRequest))
+    if (worker_ids := fields.pop("roster")) is None:
+        return RunConfig(**fields), []
+    roster = encode_roster(worker_ids)
+    if fields["expected_workers"] not in (None, roster.worker_count):
+        raise InvalidRequestError(
+            f"invalid expected_workers={fields['expected_workers']}: the roster has "
+            f"{roster.worker_count} distinct worker IDs",
+            field="expected_workers",
+        )
+    fields |= {"expected_workers": roster.worker_count, "roster_digest": roster.digest}
+    return RunConfig(**fields), roster.records
