@@ -14,6 +14,8 @@ ResultWarning = Literal[
     "missing_cluster_tag",  # some tests lack the `cluster_by` tag and count as independent
     "missing_metric",  # no record has `metric`, so the result has no statistics
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
+    "possible_worker_effects",  # workers without a lineage disagree beyond their tests' noise
+    "informative_branch_size",  # a branch's size predicts its score
 ]
 Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[

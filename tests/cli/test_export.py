@@ -61,6 +61,15 @@ def test_export_to_a_file_restarts_after_a_broken_stream(run_command):
     assert Path("out.jsonl").read_bytes() == b"".join(LINES)
 
 
+def test_export_of_a_run_with_lost_disks_does_not_pass(run_command):
+    document = build_run_document(state="sealed", received_count=3, lost_disks=["node-1"])
+    with ScriptedNode(reply_with(encode_reply(200, document)), reply_with_stream(*LINES)) as node:
+        run_command("runs", "export", "r1", "-o", "out.jsonl", "--url", node.url)
+    gate = ["check", "out.jsonl", "--at-least", -1000]
+    assert "lost disks of node-1" in run_command(*gate, exit_code=4).stderr
+    run_command(*gate, "--allow-incomplete")
+
+
 def test_export_to_a_terminal_escapes_control_characters(run_command):
     stream = reply_with_stream('{"worker_id":"\x9b2J"}\n'.encode() * 3)
     controller, terminal = os.openpty()

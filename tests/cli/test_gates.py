@@ -125,7 +125,9 @@ def build_worker_records(indexes, failure_period):
     ]
 
 
-def test_early_gate_uses_the_interval_for_repeated_looks(run_on_cluster, cluster, run_id):
+def test_early_gate_uses_the_interval_for_repeated_looks_in_a_declared_order(
+    run_on_cluster, cluster, run_id
+):
     run, baseline_id = run_on_cluster, f"{run_id}-baseline"
     with forkline.Client(cluster.urls) as client:
         client.create_run(baseline_id)
@@ -134,23 +136,39 @@ def test_early_gate_uses_the_interval_for_repeated_looks(run_on_cluster, cluster
         assert "--expected-workers" in run(*gate, exit_code=4).stderr
         client.seal(baseline_id)
         client.create_run(run_id, expected_workers=100)
-        look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least"]
+        early = ["--stop-early", "--assume-random-order"]
+        look = ["check", run_id, *early, "--max-wait", 0, "--at-least"]
         run(*look, 0, exit_code=4)
         client.submit_many(run_id, build_worker_records(range(20), 10))
         result = client.get_result(run_id)
     bound = (result.sequential_interval.lower + result.interval.lower) / 2
     assert "after 20 of 100 workers" in run(*look, bound, exit_code=3).stdout
     run(*look, result.sequential_interval.lower)
-    run("check", run_id, "--stop-early", "--at-most", 0.5, exit_code=1)
+    run("check", run_id, *early, "--at-most", 0.5, exit_code=1)
 
-    compare = ["compare", run_id, baseline_id, "--stop-early", "--json", "--at-least"]
+    compare = ["compare", run_id, baseline_id, *early, "--json", "--at-least"]
     comparison = run(*compare, 0).parse_json()
     bounds = [comparison[name]["lower"] for name in ("sequential_interval", "interval")]
     assert 0 < bounds[0] < bounds[1]
     run(*compare, sum(bounds) / 2, "--max-wait", 0, exit_code=3)
 
 
-@pytest.mark.parametrize(("worker_count", "exit_code"), [(100, 0), (21, 4)])
+def test_early_gate_holds_if_failures_report_last(run_on_cluster, cluster, run_id):
+    records = [{"worker_id": f"w{n}", "scores": {f"t{n}": n < 300}} for n in range(500)]
+    look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least"]
+    with forkline.Client(cluster.urls) as client:
+        client.create_run(run_id, expected_workers=500)
+        client.submit_many(run_id, records[:150])
+        run_on_cluster(*look, 0.65, exit_code=3)
+        run_on_cluster(*look, 0.65, "--allow-incomplete", exit_code=3)
+        client.submit_many(run_id, records[:300])
+        lower = run_on_cluster(*look, 0.5, "--json").parse_json()["gate_interval"]["lower"]
+        assert lower == pytest.approx(stats.binomtest(300, 500).proportion_ci().low, abs=0.002)
+        client.submit_many(run_id, records[:480])
+        assert "lacks 20 of 500 workers" in run_on_cluster(*look, 0.7, exit_code=1).stdout
+
+
+@pytest.mark.parametrize(("worker_count", "exit_code"), [(100, 0), (21, 3)])
 def test_undecided_early_gate_ends_as_a_gate_on_the_sealed_run(
     run_on_cluster, cluster, run_id, monkeypatch, worker_count, exit_code
 ):
@@ -168,6 +186,65 @@ def test_undecided_early_gate_ends_as_a_gate_on_the_sealed_run(
         run_on_cluster("check", run_id, "--at-least", 0.87, "--stop-early", exit_code=exit_code)
 
 
+def test_sealed_run_needs_no_option_for_a_small_gap(run_on_cluster, cluster, run_id):
+    with forkline.Client(cluster.urls) as client:
+        client.create_run(run_id, roster=[f"w{index}" for index in range(100)])
+        # A worker outside the roster replaces none.
+        client.submit_many(run_id, build_worker_records([*range(99), 100], 10))
+        client.seal(run_id, allow_incomplete=True)
+    assert "lacks 1 of 100 workers" in run_on_cluster("check", run_id, "--at-least", 0.8).stdout
+    run_on_cluster("check", run_id, "--at-least", 0.875, exit_code=3)
+    run_on_cluster("check", run_id, "--at-least", 0.875, "--allow-incomplete")
+
+
+@pytest.mark.parametrize("is_sealed", [True, False])
+def test_no_export_of_an_incomplete_run_passes(run_on_cluster, cluster, run_id, is_sealed):
+    run, reason = run_on_cluster, "11 of 48 workers" if is_sealed else "not sealed"
+    with forkline.Client(cluster.urls) as client:
+        client.create_run(run_id, expected_workers=48)
+        client.submit_many(run_id, build_worker_records(range(11), 10))
+        result = client.seal(run_id, allow_incomplete=True) if is_sealed else None
+    run("check", run_id, "--at-least", 0.7, exit_code=3 if is_sealed else 4)
+    names = ["out.jsonl"]
+    for name in names:
+        run("runs", "export", run_id, "-o", name)
+    lines = run("runs", "export", run_id).stdout.encode().splitlines(keepends=True)
+    for name in [*names, "-"]:
+        gate, stdin = ["check", name, "--at-least", 0.7], b"".join(lines[1:])
+        assert reason in run(*gate, stdin=stdin, exit_code=4).stderr
+        run(*gate, "--allow-incomplete", stdin=stdin)
+    run("compare", "out.jsonl", "out.jsonl", "--at-least", -0.5, exit_code=4)
+    pooled = run("pool", "out.jsonl", "--json").parse_json()
+    assert pooled["is_incomplete"]
+    assert not result or pooled["record_set_digest"] == result.record_set_digest
+
+    submit = ["runs", "submit", f"{run_id}-copy", "out.jsonl", "--create", "--seal"]
+    run(*submit, exit_code=4)
+    run(*submit, "--allow-incomplete")
+    assert reason in run("check", f"{run_id}-copy", "--at-least", 0.7, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("name", ["out.jsonl"])
+def test_export_keeps_the_missing_scores_of_its_run(run_on_cluster, write_records, run_id, name):
+    scores = [[1, 1], [1, None], [None, None], [0], [1, 0]]
+    records = [
+        {
+            "worker_id": f"w{worker}",
+            "scores": {f"t{worker}-{n}": {"score": item} for n, item in enumerate(scores)}
+            | {f"u{worker}": {"cost": 1}},
+        }
+        for worker in range(10)
+    ]
+    run_on_cluster("runs", "submit", run_id, write_records(records), "--create", "--seal")
+    run_on_cluster("runs", "export", run_id, "-o", name)
+    documents = [
+        run_on_cluster("check", source, "--at-least", 0.4, "--json", exit_code=3).parse_json()
+        for source in (run_id, name)
+    ]
+    assert documents[0]["gate_interval"] == documents[1]["gate_interval"]
+    assert documents[0]["missing"]["parts"][0]["share"] == pytest.approx(0.5)
+
+
 def test_archive_is_gated_as_its_run(run_command):
     tags = {f"t{index}": {"repo": str(index // 10)} for index in range(60)}
     record = forkline.Record(
@@ -175,7 +252,7 @@ def test_archive_is_gated_as_its_run(run_command):
     )
     config = RunConfig(cluster_by="repo", expected_workers=2)
     result = forkline.pool([record], cluster_by="repo")
-    sealed = msgspec.structs.replace(result, expected_workers=2, is_incomplete=True)
+    sealed = msgspec.structs.replace(result, state="sealed", expected_workers=2, is_incomplete=True)
     description = ArchiveDescription(
         run_id="r",
         content="records",
@@ -190,7 +267,7 @@ def test_archive_is_gated_as_its_run(run_command):
     run_command(*gate, "--allow-incomplete", exit_code=3)
 
 
-def test_gate_refuses_missing_and_unrelated_tests(run_command, get_source):
+def test_gate_counts_one_sided_tests_and_refuses_unrelated_ones(run_command, get_source):
     scores = {f"t{index}": index % 2 for index in range(200)}
     tables = {
         "all.csv": scores,
@@ -199,14 +276,13 @@ def test_gate_refuses_missing_and_unrelated_tests(run_command, get_source):
         "overlap.csv": dict(list(scores.items())[1:]) | {"new": 1},
     }
     whole, subset, other, overlap = (get_source(write_table(*item)) for item in tables.items())
-    for pair, message in [
-        ((subset, whole), f"{subset} lacks 73 of the 200 tests"),
-        ((whole, subset), f"{subset} lacks 73 of the 200 tests"),
-        ((other, whole), "share no test"),
-    ]:
+    for pair in [(subset, whole), (whole, subset)]:
         gate = ["compare", *pair, "--at-least", -0.2]
-        assert message in run_command(*gate, exit_code=4).stderr
-        assert message in run_command(*gate, "--allow-different-tests").stderr
+        assert f"{subset} lacks 73 of the 200 tests" in run_command(*gate, exit_code=3).stdout
+        run_command(*gate, "--allow-different-tests")
+    gate = ["compare", other, whole, "--at-least", -0.2]
+    assert "share no test" in run_command(*gate, exit_code=4).stderr
+    run_command(*gate, "--allow-different-tests")
     output = run_command("compare", overlap, whole, "--at-least", -0.2).stdout
     assert "1 only in A, 1 only in B" in output
 

@@ -72,7 +72,7 @@ def test_incomplete_run_is_no_basis_for_a_decision(run_on_cluster, write_records
     run("runs", "create", run_id, "--expected-workers", 41)
     run("runs", "submit", run_id, write_records(RECORDS), "--seal", exit_code=4)
     assert "INCOMPLETE" in run("runs", "seal", run_id, "--allow-incomplete").stdout
-    assert "40 of 41" in run("check", run_id, "--at-least", 0, exit_code=4).stderr
+    assert "lacks 1 of 41" in run("check", run_id, "--at-least", 0, exit_code=4).stderr
     run("compare", run_id, run_id, exit_code=4)
     run("check", run_id, "--at-least", 0, "--allow-incomplete")
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
-from forkline.pooling.repeated_looks import add_sequential_interval, compute_sequential_difference
+from forkline.pooling.repeated_looks import add_sequential_interval, compute_sequential_interval
 
 RECORDS = [{"worker_id": f"w{n}", "scores": {f"t{n}": n > 1}} for n in range(50)]
 
@@ -29,8 +29,9 @@ def test_interval_is_wider_within_the_score_range_and_only_while_workers_are_mis
 def test_difference_is_widened_if_either_run_is_incomplete():
     comparison = forkline.compare(RECORDS, RECORDS)
     incomplete = replace(comparison.b, expected_workers=100, is_incomplete=True)
+    arguments = comparison.difference, comparison.interval, None
 
-    interval = compute_sequential_difference(replace(comparison, b=incomplete))
+    interval = compute_sequential_interval(*arguments, [comparison.a, incomplete])
 
     assert interval.upper / comparison.interval.upper == pytest.approx(3.062 / 1.96, rel=1e-3)
-    assert compute_sequential_difference(comparison) is None
+    assert compute_sequential_interval(*arguments, [comparison.a, comparison.b]) is None

@@ -104,7 +104,7 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
-        from forkline.cli.sources import GAP_LABEL
+        from forkline.schema import GAP_LABEL
 
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
         summary = ["late records added"] if self._late_lines else []

@@ -38,8 +38,7 @@ def _format_table(table: Table) -> str:
     return "\n".join(lines)
 
 
-def print_report(heading: str, sentence: str | None, tables: Iterable[Table]) -> None:
+def print_report(heading: str, sentences: Iterable[str], tables: Iterable[Table]) -> None:
     """Print a report for a pull request."""
-    blocks = [f"### {heading}"]
-    blocks += [_format_text(sentence)] if sentence else []
-    print("\n\n".join([*blocks, *map(_format_table, tables)]), flush=True)
+    blocks = [f"### {heading}", *map(_format_text, sentences), *map(_format_table, tables)]
+    print("\n\n".join(blocks), flush=True)

@@ -29,10 +29,10 @@ def pool_files(
 
     given = method.build_arguments(where)
     with FileSource(files, selection.build_options(given, allow_incomplete)) as source:
-        # This command decides nothing, and its result is marked as incomplete.
-        source.check_complete(allow_incomplete=True)
         arguments = resolve_arguments(given, [source])
         if explain:
             print_explanation(source.compute_explanation(arguments), as_json)
         else:
             print_result(source.compute_result(arguments), as_json)
+        # This command decides nothing, and its result is marked as incomplete.
+        source.check_complete(allow_incomplete=True)

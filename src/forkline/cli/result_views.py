@@ -8,6 +8,7 @@ from rich.console import RenderableType
 from rich.table import Table
 from rich.text import Text
 
+from forkline.cli.gate_rule import GateInterval, count_missing_workers
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
 from forkline.pooling.reference_intervals import compute_reference_intervals
@@ -35,6 +36,15 @@ WARNINGS: dict[str, str] = {
     "shared_private_difference": "the tests that workers share score differently from the others",
     "missing_cluster_tag": "some tests lack the tag of --cluster-by, and count as independent",
     "missing_metric": "no record has this metric",
+    "ambiguous_metric": "the records have several metrics; choose one with --metric",
+    "possible_worker_effects": (
+        "workers without a lineage disagree beyond their tests' noise; pass --branch-depth 0 if "
+        "they are shards of unequal difficulty, or 1 if each has an effect of its own"
+    ),
+    "informative_branch_size": (
+        "a branch's size predicts its score, as when good parents are forked more often, so the "
+        "estimate may be biased"
+    ),
 }
 
 
@@ -82,6 +92,9 @@ def list_warnings(result: Result) -> list[str]:
     if 0 < result.unscored_record_count < result.record_count:
         count = format_count(result.unscored_record_count, "record")
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
+    if missing := result.missing_scores:
+        share = "" if missing.share is None else f" ({_format_share(missing.share)} of the weight)"
+        warnings.append(f"the estimate omits {format_count(missing.count, 'missing score')}{share}")
     if result.lost_disks:
         warnings.append(
             f"records on the lost disks of {', '.join(result.lost_disks)} may be missing"
@@ -91,12 +104,55 @@ def list_warnings(result: Result) -> list[str]:
     return warnings
 
 
+def _format_share(share: float) -> str:
+    return f"{share * 100:.3g}%"
+
+
+def describe_widening(
+    gated: GateInterval, reported: Interval | None, results: Sequence[Result], sign: str = ""
+) -> list[str]:
+    """Return a sentence for each step from the `reported` interval to that of the gate."""
+    present, interval = gated.present_interval, gated.interval
+    numbers, sentences = NumberFormat(present), []
+    if present != reported:
+        progress = " and ".join(
+            f"{result.worker_count:,} of {result.expected_workers:,}"
+            for result in results
+            if result.state != "sealed" and result.expected_workers
+        )
+        cause = f"repeated looks after {progress} workers" if gated.is_sequential else None
+        sentences.append(
+            f"Allowing for {cause or 'worker effects'}, the interval is "
+            f"{numbers.format_interval(present, sign)}."
+        )
+    if gated.missing_parts:
+        causes = "; ".join(
+            f"{part.description} ({_format_share(part.share or 0)})" for part in gated.missing_parts
+        )
+        sentences.append(
+            f"Missing scores move the lower bound by "
+            f"{numbers.format_value(interval.lower - present.lower, '+')} and the upper bound by "
+            f"{numbers.format_value(interval.upper - present.upper, '+')}, so the gate decides on "
+            f"{numbers.format_interval(interval, sign)}."
+        )
+        sentences.append(f"By weight: {causes}.")
+    return sentences
+
+
+def _list_worker_effect_rows(item: Result | Comparison, sign: str = "") -> list[tuple[Cell, Cell]]:
+    if (interval := item.worker_effects_interval) is None:
+        return []
+    bounds = NumberFormat(interval).format_interval(interval, sign)
+    return [("Worker effects", f"{bounds} if workers have effects of their own; gates use this")]
+
+
 def render_summary(result: Result) -> list[Table]:
     """Return the headline figures, then the other metrics and the pass rates of repeats."""
     rows: list[tuple[Cell, Cell]] = []
     if result.run_id is not None:
         rows.append(("Run", f"{result.run_id} ({result.state})"))
     rows.append(("Estimate", build_text(summarize_result(result), "bold")))
+    rows += _list_worker_effect_rows(result)
     if result.score_model is not None:
         rows.append(("Metric" if result.metric else "Score model", _describe_metric(result)))
     rows.append(("Records", _describe_records(result)))
@@ -163,11 +219,6 @@ def _describe_records(result: Result) -> str:
     elif result.is_incomplete:
         description += "; INCOMPLETE"
     return description
-
-
-def count_missing_workers(result: Result) -> int:
-    """Return how many expected workers have no record. A worker outside a roster replaces none."""
-    return result.missing_worker_count or (result.expected_workers or 0) - result.worker_count
 
 
 def _render_summaries(title: str, summaries: Sequence[tuple[str, ScoreSummary]]) -> Table:
@@ -353,6 +404,7 @@ def render_comparison(
         ("A", summarize_result(comparison.a), name_a),
         ("B", summarize_result(comparison.b), name_b),
         ("A - B", build_text(_format_difference(comparison), "bold")),
+        *_list_worker_effect_rows(comparison, "+"),
     ]
     if comparison.a.metric is not None:
         rows.append(("Metric", _describe_metric(comparison.a)))
@@ -373,8 +425,8 @@ def render_comparison(
         for item in comparison.slices
         if item.test_count < counts.common
     ]
-    # A slice with a significant difference is never cut off.
-    slices.sort(key=lambda pair: pair[1].verdict == "inconclusive")
+    # A slice with a significant difference is never cut off, and the largest changes come first.
+    slices.sort(key=lambda pair: (pair[1].verdict == "inconclusive", -abs(pair[1].difference)))
     shown_count = max(MAX_ROWS, sum(item.verdict != "inconclusive" for _, item in slices))
     slices = slices[:shown_count]
     slice_title = f"Slices ({len(slices)} of {comparison.slice_count:,}; simultaneous intervals)"

@@ -1,6 +1,7 @@
 """The files and runs that commands read, and the settings with which they are pooled."""
 
 import contextlib
+import functools
 import io
 import re
 from collections.abc import Iterator, Sequence
@@ -10,6 +11,7 @@ from typing import Any
 
 import msgspec
 
+from forkline.cli.gate_rule import check_gaps, count_missing_workers
 from forkline.cli.options import Connection, ImportSelection
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.text import print_notice
@@ -29,9 +31,10 @@ from forkline.importers import FileSet, ImportOptions
 from forkline.importers.file_set import check_consistency
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
+from forkline.records.export_mark import read_export_mark
 from forkline.records.layout import ARCHIVE_MAGIC, DEFAULT_METRIC
-from forkline.results import Comparison, Explanation, Result
-from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
+from forkline.schema import GAP_LABEL, RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
 FILE_SUFFIXES = (
@@ -47,7 +50,6 @@ FILE_SUFFIXES = (
 )
 # Labels that `runs submit --create` gives a run.
 MODEL_LABEL = "imported_model"
-GAP_LABEL = "incomplete_import"
 
 
 def is_file_argument(argument: str) -> bool:
@@ -96,16 +98,30 @@ def _require_sealed(run: RunInfo) -> RunInfo:
     return run
 
 
-def _describe_gap(result: Result, labels: dict[str, str]) -> str | None:
-    """Return what a sealed run lacks, as the predicate of a sentence."""
-    if result.lost_disks:
-        return f"may lack records from the lost disks of {', '.join(result.lost_disks)}"
-    if result.is_incomplete:
-        from forkline.cli.result_views import count_missing_workers  # loads Rich
+def _list_unbounded_gaps(lost_disks: Sequence[str], labels: dict[str, str]) -> list[str]:
+    """Return what a run lacks in an unknown amount, each as the predicate of a sentence."""
+    gaps = (
+        [f"may lack records from the lost disks of {', '.join(lost_disks)}"] if lost_disks else []
+    )
+    return gaps + ([f"is marked as partial ({labels[GAP_LABEL]})"] if labels.get(GAP_LABEL) else [])
 
-        present_count = (result.expected_workers or 0) - count_missing_workers(result)
-        return f"was sealed with {present_count} of {result.expected_workers} workers"
-    return labels.get(GAP_LABEL) and f"is marked as partial ({labels[GAP_LABEL]})"
+
+def _describe_gap(run_id: str, run: RunInfo | Result | None, labels: dict[str, str]) -> str | None:
+    """Return a sentence on what the records of a run lack. `run` is None without a result."""
+    if run is None or run.state != "sealed":
+        return f"run {run_id!r} was not sealed"
+    gaps = _list_unbounded_gaps(run.lost_disks, labels)
+    missing_count = (
+        count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
+    )
+    if missing_count and (expected_count := run.expected_workers):
+        gaps.append(f"was sealed with {expected_count - missing_count} of {expected_count} workers")
+    return f"run {run_id!r} {' and '.join(gaps)}" if gaps else None
+
+
+def describe_run_gap(run: RunInfo) -> str | None:
+    """Return a sentence on what an export of `run` lacks, if anything."""
+    return _describe_gap(run.run_id, run, run.labels)
 
 
 def _is_archive(path: Path) -> bool:
@@ -120,8 +136,9 @@ class FileSource:
 
     def __init__(self, paths: Sequence[str | Path], options: ImportOptions) -> None:
         self.name = format_names(paths)
-        self.files = FileSet(paths, options, print_notice)
-        self.gaps = self.files.gaps
+        self._print_notice_once = functools.cache(print_notice)
+        self.files = FileSet(paths, options, self._print_notice_once)
+        self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
         for path in paths:
             self._add_archive_description(path)
@@ -136,17 +153,20 @@ class FileSource:
         """Return the options of the method that the logs declare, and those of each archive."""
         return [self.files.get_pooling_arguments(), *map(get_run_arguments, self._configs)]
 
+    @property
+    def gaps(self) -> list[str]:
+        """Sentences on what the files lack. All are known once the records have been read."""
+        empty_files = [f"{name} has no records" for name in self.files.empty_file_names]
+        return [*self.files.gaps, *self._run_gaps, *empty_files]
+
+    def check_sealed(self) -> None:
+        """Do nothing, because files take no further records."""
+
     def check_complete(self, allow_incomplete: bool) -> None:
-        """Raise `RunIncompleteError` for a failed or partial log, unless that is allowed."""
-        gaps = self.gaps
-        if gaps and not allow_incomplete:
-            others = f" (and {len(gaps) - 1:,} more gaps)" if len(gaps) > 1 else ""
-            raise RunIncompleteError(
-                f"{gaps[0]}{others}. Missing samples may bias the score; run them again, "
-                "or pass --allow-incomplete"
-            )
-        for gap in gaps:
-            print_notice(gap)
+        """Raise `RunIncompleteError` if there are `gaps`, unless that is allowed."""
+        check_gaps(self.gaps, allow_incomplete)
+        for gap in self.gaps:
+            self._print_notice_once(gap)
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. It is an error if there is none."""
@@ -155,6 +175,8 @@ class FileSource:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
+                if gap := read_export_mark(stored):
+                    self._run_gaps[gap] = None
                 yield stored
         if not count:
             raise InvalidRecordError(f"no records in {self.name}")
@@ -178,9 +200,8 @@ class FileSource:
         )
 
     def add_source_fields(self, result: Result) -> Result:
-        """Return `result`, marked as incomplete if a log is, or if a file is empty."""
-        is_incomplete = bool(self.gaps or self.files.empty_file_names)
-        return msgspec.structs.replace(result, is_incomplete=is_incomplete)
+        """Return `result`, marked as incomplete if there are `gaps`."""
+        return msgspec.structs.replace(result, is_incomplete=bool(self.gaps))
 
     def _add_archive_description(self, path: str | Path) -> None:
         """If `path` is the archive of a run, adopt the run's options and its gap."""
@@ -196,8 +217,8 @@ class FileSource:
         if description is not None and description.content == "records":
             self._configs.append(description.config)
             result = msgspec.json.decode(description.result, type=Result | None)
-            if result and (gap := _describe_gap(result, description.config.labels)):
-                self.gaps.append(f"{path}: the run {gap}")
+            if gap := _describe_gap(description.run_id, result, description.config.labels):
+                self._run_gaps[gap] = None
 
 
 class RunSource:
@@ -216,24 +237,23 @@ class RunSource:
         self.run = self.client.get_run(self.name)
         self.result = self.client.get_result(self.name)
 
-    def check_complete(self, allow_incomplete: bool, *, allow_open: bool = False) -> None:
-        """Raise a `ConflictError` unless the run is sealed, with all of its workers and samples."""
-        run, result = self.run if allow_open else _require_sealed(self.run), self.result
-        if run.state != "sealed":
-            if run.expected_workers is None:
-                raise ConflictError(
-                    f"run {self.name!r} has no expected workers, which --stop-early needs; "
-                    "create it with --expected-workers or --roster"
-                )
-            result = msgspec.structs.replace(result, is_incomplete=False)
-        elif not result.record_count:
+    @property
+    def gaps(self) -> list[str]:
+        """Sentences on what the run lacks, other than the workers and scores that it counts."""
+        gaps = _list_unbounded_gaps(self.result.lost_disks, self.run.labels)
+        return [f"run {self.name!r} {gap}" for gap in gaps]
+
+    def check_complete(self, allow_incomplete: bool) -> None:
+        """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
+        gap = _describe_gap(self.name, self.result, self.run.labels)
+        check_gaps([gap] if gap else [], allow_incomplete)
+
+    def check_sealed(self) -> None:
+        """Raise a `ConflictError` unless the run is sealed, and has records."""
+        _require_sealed(self.run)
+        if not self.result.record_count:
             raise RunIncompleteError(f"run {self.name!r} has no records")
-        if (gap := _describe_gap(result, run.labels)) and not allow_incomplete:
-            raise RunIncompleteError(
-                f"run {self.name!r} {gap}, which may bias it; "
-                "pass --allow-incomplete to decide on it anyway"
-            )
-        if run.has_late_records and not allow_open:
+        if self.run.has_late_records:
             print_notice(f"run {self.name} has late records; `forkline runs amend` can add them")
 
     def iterate_records(self) -> Iterator[bytes]:
@@ -245,6 +265,10 @@ class RunSource:
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Return the run's own result, or a new one if `arguments` differ from its options."""
+        if self.result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):
+            # The sealed result of an earlier release counts no missing scores.
+            print_notice(f"run {self.name} was sealed by {self.result.method}, and is pooled again")
+            return self.client.get_explanation(self.name, **arguments).result
         if arguments == get_run_arguments(self.run):
             return self.result
         return self.client.get_result(self.name, **arguments)

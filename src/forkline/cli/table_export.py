@@ -12,7 +12,7 @@ import msgspec
 
 from forkline.errors import InvalidRequestError
 from forkline.importers.table_cells import FORMULA_PATTERN
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
@@ -24,6 +24,7 @@ class _ScoredFields(msgspec.Struct):
     lineage: list[str] = []
     scores: dict[str, Any] = {}
     tags: dict[str, dict[str, str]] = {}
+    metadata: dict[str, Any] = {}
 
 
 _DECODER = msgspec.json.Decoder(_ScoredFields)
@@ -85,21 +86,30 @@ def write_score_table(
     export.seek(0)
     tag_names: set[str] = set()
     counts: Counter[bool] = Counter()
+    gap = None
     for record in map(_DECODER.decode, export):
         tag_names.update(*record.tags.values())
         counts[bool(record.scores)] += 1
+        gap = gap or record.metadata.get(INCOMPLETE_EXPORT_FIELD)
     if not counts[True]:
         raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
     if counts[False]:
-        on_notice(f"{counts[False]:,} records have no scores, and have no row in the table")
+        omission = f"{counts[False]:,} records have no scores, and have no row in the table"
+        on_notice(omission)
+        gap = gap or omission
     header = list(COLUMNS)
     for name in sorted(tag_names):
         column = name
-        while column in header or (column != name and column in tag_names):
+        while column in (*header, INCOMPLETE_EXPORT_FIELD) or (
+            column != name and column in tag_names
+        ):
             column = f"tag_{column}"
         header.append(column)
     export.seek(0)
     rows = _iterate_rows(export, sorted(tag_names))
+    if gap:
+        header.append(INCOMPLETE_EXPORT_FIELD)
+        rows = ((*row, str(gap)) for row in rows)
     file_name = file_name.lower()
     if file_name.endswith(".parquet"):
         _write_parquet(header, rows, stream)

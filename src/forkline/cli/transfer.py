@@ -5,7 +5,7 @@ import json
 import os
 import sys
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, BinaryIO
 
@@ -68,12 +68,12 @@ def submit_files(
         run_arguments = get_run_arguments(run) if run else {}
         options = selection.build_options(run_arguments | given, allow_incomplete)
         source = stack.enter_context(FileSource(files, options))
-        source.check_complete(allow_incomplete)
         arguments = resolve_arguments(given, [source])
         if run is not None or not create:
             _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
+        source.check_complete(allow_incomplete)
         if run is None and create:
             _create_run(client, run_id, arguments)
         _label_run(client, run_id, source, run)
@@ -98,7 +98,8 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
 
 def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
     """Record the files' model and gaps in the run's labels, for later submissions and gates."""
-    from forkline.cli.sources import GAP_LABEL, MODEL_LABEL
+    from forkline.cli.sources import MODEL_LABEL
+    from forkline.schema import GAP_LABEL
 
     logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
@@ -186,25 +187,35 @@ def export_run(
     ] = False,
 ) -> None:
     """Write a run's records as JSON Lines, or its scores as a table. Both can be pooled."""
-    from forkline.cli.sources import download_ndjson, get_run_arguments
+    from forkline.cli.sources import describe_run_gap, get_run_arguments
 
     with connection.open_client() as client:
         run = client.get_run(run_id)
-        if run.state != "sealed":
-            print_notice(f"run {run_id} is {run.state}, so more records may follow")
-        elif run.has_late_records and not late:
+        if gap := describe_run_gap(run):
+            print_notice(f"{gap}, so the export is marked as incomplete")
+        if run.has_late_records and not late:
             print_notice(f"run {run_id} also has late records; export them with --late")
         if options := format_method_options(get_run_arguments(run)):
             print_notice(f"pool the export with the run's options: {' '.join(options)}")
         if output is None or str(output) == "-":
-            _write_stream(download_ndjson(client, run, late=late), sys.stdout.buffer)
+            _write_stream(_download_export(client, run, late), sys.stdout.buffer)
         elif output.exists() and not output.is_file():  # a pipe or a device
             with output.open("wb") as stream:
-                _write_stream(download_ndjson(client, run, late=late), stream)
+                _write_stream(_download_export(client, run, late), stream)
         else:
             count = _export_to_file(client, run, late, output)
             document = {"run_id": run_id, "record_count": count, "path": str(output)}
             print_outcome(f"Wrote {format_count(count, 'record')} to {output}.", document, as_json)
+
+
+def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
+    """Yield lists of lines. If `run` is incomplete, each record says so, and gates refuse it."""
+    from forkline.cli.sources import describe_run_gap, download_ndjson
+    from forkline.records.export_mark import add_export_mark
+
+    gap = describe_run_gap(run)
+    for lines in download_ndjson(client, run, late=late):
+        yield [add_export_mark(line, gap) for line in lines] if gap else lines
 
 
 def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:
@@ -234,7 +245,6 @@ def _escape_line(line: bytes) -> bytes:
 
 def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) -> int:
     """Replace `output` only with a whole export. A broken stream restarts, on any node."""
-    from forkline.cli.sources import download_ndjson
     from forkline.cli.table_export import TABLE_SUFFIXES, write_score_table
 
     target = output.resolve()
@@ -246,7 +256,7 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
         while True:
             try:
                 with temporary_path.open("wb") as stream:
-                    chunks = download_ndjson(client, run, late=late)
+                    chunks = _download_export(client, run, late)
                     if output.name.lower().endswith(TABLE_SUFFIXES):
                         with tempfile.TemporaryFile(dir=target.parent) as export:
                             count = _write_stream(chunks, export)

@@ -4,11 +4,12 @@ They assume that the order of arrival is independent of the scores and of the br
 """
 
 import math
+from collections.abc import Sequence
 from statistics import NormalDist
 
 import msgspec
 
-from forkline.results import Comparison, Interval, Result
+from forkline.results import Interval, Result
 
 # Robbins's boundary is tightest near a quarter of the expected workers with this value.
 _MIXTURE_SCALE = 32
@@ -19,26 +20,33 @@ _MIN_WORKER_COUNT = 8
 
 def add_sequential_interval(result: Result) -> Result:
     """Return `result`, with `sequential_interval` if it is provisional, incomplete and not tiny."""
-    progress = _get_progress(result)
-    if not progress or result.estimate is None or result.interval is None:
+    if result.estimate is None or result.interval is None:
         return result
-    interval = _widen_interval(result.estimate, result.interval, progress)
-    if result.score_range:
-        lower = min(result.interval.lower, max(interval.lower, result.score_range[0]))
-        upper = max(result.interval.upper, min(interval.upper, result.score_range[1]))
-        interval = Interval(lower=lower, upper=upper, confidence=interval.confidence)
+    interval = compute_sequential_interval(
+        result.estimate, result.interval, result.score_range, [result]
+    )
     return msgspec.structs.replace(result, sequential_interval=interval)
 
 
-def compute_sequential_difference(comparison: Comparison) -> Interval | None:
-    """Return the interval of `comparison` for repeated looks.
+def compute_sequential_interval(
+    estimate: float,
+    interval: Interval,
+    value_range: Sequence[float] | None,
+    results: Sequence[Result],
+) -> Interval | None:
+    """Widen the `interval` of a score or a difference for repeated looks at `results`.
 
-    It is None if neither run is incomplete, or if an incomplete one has too few workers.
+    It is None if no run is incomplete, or if an incomplete one has too few workers.
     """
-    shares = map(_get_progress, (comparison.a, comparison.b))
-    progress = min((share for share in shares if share is not None), default=None)
-    return (
-        _widen_interval(comparison.difference, comparison.interval, progress) if progress else None
+    shares = map(_get_progress, results)
+    if not (progress := min((share for share in shares if share is not None), default=None)):
+        return None
+    widened = _widen_interval(estimate, interval, progress)
+    lowest, highest = value_range or (-math.inf, math.inf)
+    return Interval(
+        lower=min(interval.lower, max(widened.lower, lowest)),
+        upper=max(interval.upper, min(widened.upper, highest)),
+        confidence=interval.confidence,
     )
 
 

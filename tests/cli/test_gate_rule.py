@@ -1,0 +1,318 @@
+"""No missing score or unanswered question lets a worse model pass, and small gaps block nothing."""
+
+import random
+
+import pytest
+from markdown_it import MarkdownIt
+from msgspec.structs import replace
+from scipy import stats
+
+import forkline
+from forkline.cli.gate_rule import (
+    Assumptions,
+    GateInput,
+    compute_difference_interval,
+    compute_result_interval,
+)
+from forkline.cli.result_views import WARNINGS, describe_widening, list_warnings
+from forkline.errors import ConflictError, RunIncompleteError
+from forkline.results import Interval, ResultWarning
+
+WORKER_COUNT = 20
+DIFFICULTIES = {
+    f"t{index}": rank / 1000
+    for index, rank in enumerate(random.Random(0).sample(range(1000), 1000))
+}
+BASELINE, WORSE, BETTER = (
+    {test: int(difficulty < rate) for test, difficulty in DIFFICULTIES.items()}
+    for rate in (0.7, 0.6, 0.8)
+)
+CRASHED_TESTS = {test for test, difficulty in DIFFICULTIES.items() if 0.6 <= difficulty < 0.85}
+PASSED_TESTS = [test for test, score in WORSE.items() if score]
+
+
+def omit_tests(scores, tests):
+    return {test: score for test, score in scores.items() if test not in tests}
+
+
+def build_records(scores, worker_count=WORKER_COUNT):
+    items = list(scores.items())
+    return [
+        {"worker_id": f"w{index}", "scores": dict(items[index::worker_count])}
+        for index in range(worker_count)
+    ]
+
+
+def convert_to_mean(record, precision=None):
+    scores = list(record["scores"].values())
+    mean = sum(scores) / len(scores)
+    return {
+        "worker_id": record["worker_id"],
+        "estimate": mean,
+        "precision": precision or len(scores) / (mean * (1 - mean)),
+        "sample_count": len(scores),
+        "evidence": {"test_case": list(record["scores"])},
+    }
+
+
+def add_costs(scores):
+    return {test: {"resolved": scores[test], "cost": 2 + DIFFICULTIES[test]} for test in scores}
+
+
+def gate_result(result, **assumptions):
+    return compute_result_interval(GateInput("a", result), Assumptions(**assumptions))
+
+
+def gate_comparison(comparison, **assumptions):
+    a, b = GateInput("a", comparison.a), GateInput("b", comparison.b)
+    return compute_difference_interval(comparison, a, b, Assumptions(**assumptions))
+
+
+def expect_workers(result, count, state="sealed"):
+    return replace(result, expected_workers=count, is_incomplete=True, state=state)
+
+
+@pytest.fixture
+def write_scores(write_records):
+    """A function that saves scores, by test ID, as the records of `WORKER_COUNT` shards."""
+    names = (f"scores-{index}.jsonl" for index in range(100))
+    return lambda scores: write_records(build_records(scores), next(names)).name
+
+
+def hide_scores(scores, form, probability, is_hidden, rng):
+    """Return `scores`, which are lists of repeats, with some of the selected scores missing."""
+    hidden = {
+        test: [None if is_hidden(item) and rng.random() < probability else item for item in repeats]
+        for test, repeats in scores.items()
+    }
+    if form == "null":
+        return hidden
+    present = {test: [item for item in hidden[test] if item is not None] for test in hidden}
+    if form == "other_metric":
+        return {
+            test: {"cost": 1} | ({"score": item} if item else {}) for test, item in present.items()
+        }
+    return {test: item for test, item in present.items() if item}
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_hiding_scores_never_improves_a_bound(seed):
+    rng = random.Random(seed)
+    test_count, repeat_count = rng.choice([60, 300, 1000]), rng.choice([1, 1, 4])
+    rate, probability = rng.choice([0.1, 0.6, 0.97]), rng.choice([0.03, 0.3, 1])
+    difficulties = [rng.random() for _ in range(test_count)]
+    a, b = (
+        {
+            f"t{index}": [
+                int((difficulty if rng.random() < 0.7 else rng.random()) < rate)
+                for _ in range(repeat_count)
+            ]
+            for index, difficulty in enumerate(difficulties)
+        }
+        for _ in "ab"
+    )
+    form, hidden_score = rng.choice(["null", "other_metric", "omitted"]), rng.choice([0, 1])
+    if repeat_count > 1 and form != "null":
+        a["t0"] = b["t0"] = [1 - hidden_score] * repeat_count  # shows the number of repeats
+    hidden_a = hide_scores(a, form, probability, lambda item: item == hidden_score, rng)
+    hidden_b = hide_scores(b, "null", rng.choice([0, 0.1]), lambda item: item != hidden_score, rng)
+    whole = forkline.compare(build_records(a, 1), build_records(b, 1))
+    partial = forkline.compare(build_records(hidden_a, 1), build_records(hidden_b, 1))
+
+    pairs = [(gate_comparison(partial).interval, whole.interval)]
+    if form != "omitted":  # Only the other run shows that a test is omitted.
+        pairs.append((gate_result(partial.a).interval, whole.a.interval))
+    for gated, expected in pairs:
+        tolerance = 0.05 * (expected.upper - expected.lower)
+        assert gated.lower <= expected.lower + tolerance
+        assert gated.upper >= expected.upper - tolerance
+
+
+@pytest.mark.parametrize("missing_count", [1, 10, 400])
+def test_null_failures_give_the_bound_of_reported_failures(missing_count):
+    scores = {f"t{index}": None if index < missing_count else 1 for index in range(1000)}
+    expected = stats.binomtest(1000 - missing_count, 1000).proportion_ci().low
+
+    interval = gate_result(forkline.pool(build_records(scores))).interval
+
+    assert expected - 0.002 < interval.lower <= expected
+    assert interval.upper == 1
+
+
+def test_crashed_tests_do_not_pass(run_command, write_scores):
+    omitted, nulls = omit_tests(WORSE, CRASHED_TESTS), WORSE | dict.fromkeys(CRASHED_TESTS)
+    for candidate in (omitted, nulls):
+        for baseline in (BASELINE, omit_tests(BASELINE, PASSED_TESTS[:1])):
+            gate = ["compare", write_scores(candidate), write_scores(baseline), "--at-least", -0.01]
+            run_command(*gate, exit_code=3)
+    run_command(*gate, "--allow-different-tests", exit_code=3)
+    # On the tests that remain, the two models are equal.
+    run_command(*gate, "--allow-incomplete")
+    gate[1] = write_scores(omitted)
+    run_command(*gate, "--allow-incomplete", exit_code=3)
+    run_command(*gate, "--allow-different-tests")
+
+
+def test_tests_that_crash_on_both_sides_do_not_pass(run_command, write_scores):
+    pair = (write_scores(scores | dict.fromkeys(CRASHED_TESTS)) for scores in (WORSE, BASELINE))
+    run_command("compare", *pair, "--at-least", -0.01, exit_code=3)
+
+
+def test_baseline_that_omits_its_passes_is_not_beaten(run_command, write_scores):
+    baseline = omit_tests(BETTER, {test for test in BETTER if BETTER[test] > WORSE[test]})
+    gate = ["compare", write_scores(WORSE), write_scores(baseline), "--at-least", -0.01]
+    run_command(*gate, exit_code=3)
+
+
+@pytest.mark.parametrize(("precision", "exit_code"), [(None, 3), (200, 4)])
+def test_crashed_tests_do_not_pass_against_means(
+    run_command, write_records, write_scores, precision, exit_code
+):
+    baseline = write_records([convert_to_mean(item, precision) for item in build_records(BASELINE)])
+    gate = [
+        "compare",
+        write_scores(omit_tests(WORSE, CRASHED_TESTS)),
+        baseline,
+        "--at-least",
+        -0.01,
+    ]
+    run_command(*gate, exit_code=exit_code)
+    run_command(*gate, "--score-range", "0,1", exit_code=3)
+
+
+def test_tests_without_the_metric_do_not_pass(run_command, write_scores):
+    scores = add_costs(WORSE) | {test: {"cost": 2} for test in CRASHED_TESTS}
+    gate = ["check", write_scores(scores), "--metric", "resolved", "--at-least"]
+    document = run_command(*gate, 0.7, "--json", exit_code=3).parse_json()
+    assert document["result"]["estimate"] == pytest.approx(0.8)
+    assert document["missing"]["parts"][0]["share"] == pytest.approx(0.25)
+    run_command(*gate, 0.55)
+    run_command(*gate, 0.9, exit_code=1)
+
+
+def test_dropped_repeats_do_not_pass(run_command, write_scores):
+    rng = random.Random(0)
+    worse, baseline = (
+        {test: [int(rng.random() < rate) for _ in range(4)] for test in DIFFICULTIES}
+        for rate in (0.6, 0.7)
+    )
+    dropped = {test: [s for s in worse[test] if s or rng.random() < 0.5] or [0] for test in worse}
+    gate = ["compare", write_scores(dropped), write_scores(baseline), "--at-least", -0.01]
+    run_command(*gate, exit_code=3)
+
+
+def test_three_missing_tests_move_the_bound_and_do_not_block_a_gain(run_command, write_scores):
+    for candidate in (
+        omit_tests(BETTER, PASSED_TESTS[:3]),
+        BETTER | dict.fromkeys(PASSED_TESTS[:3]),
+    ):
+        gate = ["compare", write_scores(candidate), write_scores(BASELINE), "--at-least", 0]
+        document = run_command(*gate, "--json").parse_json()
+        (part,), shift = document["missing"]["parts"], document["missing"]["lower_shift"]
+        assert part["share"] == pytest.approx(0.003)
+        assert -0.005 < shift < -0.003
+        assert document["gate_interval"]["lower"] == document["interval"]["lower"] + shift
+        sentence = f"Missing scores move the lower bound by {shift:+.4f}"
+        assert sentence in run_command(*gate).stdout
+        assert sentence in MarkdownIt().render(run_command(*gate, "--markdown").stdout)
+    for options in ([], ["--markdown"]):
+        assert "lacks 3 scores" in run_command("check", gate[1], "--at-least", 0.7, *options).stdout
+
+
+def test_complete_input_is_gated_on_its_own_interval(run_command, write_scores):
+    document = run_command("check", write_scores(BETTER), "--at-least", 0.7, "--json").parse_json()
+    assert document["gate_interval"] == document["result"]["interval"]
+    assert document["missing"] == {"lower_shift": 0, "upper_shift": 0, "parts": []}
+
+
+def test_missing_scores_need_a_range_and_a_weight(run_command, write_records, write_scores):
+    gate = ["check", write_scores(DIFFICULTIES | {"t0": None}), "--at-least", 0.4]
+    assert "--score-range" in run_command(*gate, exit_code=4).stderr
+    run_command(*gate, "--score-range", "0,1")
+    run_command(*gate, "--allow-incomplete")
+    records = build_records(BETTER | {"t1": None})
+    path = write_records([convert_to_mean(records[0]), *records[1:]])
+    gate = ["check", path, "--at-least", 0.4, "--score-range", "0,1"]
+    assert "weight in the estimate is unknown" in run_command(*gate, exit_code=4).stderr
+
+
+def test_gate_needs_to_know_the_metric_of_means(run_command, write_records, write_scores):
+    means = [convert_to_mean(item) for item in build_records(BASELINE)]
+    baseline, costed = write_records(means, "means.jsonl"), write_scores(add_costs(WORSE))
+    mixed = write_records([means[0], *build_records(add_costs(WORSE))[1:]], "mixed.jsonl")
+    for gate in (["compare", costed, baseline], ["compare", baseline, costed], ["check", mixed]):
+        assert "metric" in run_command(*gate, "--at-least", 0, exit_code=2).stderr
+        run_command(*gate, "--at-least", 0.9, "--metric", "resolved", exit_code=1)
+    for gate in (["check", baseline], ["compare", baseline, baseline]):
+        outcome = run_command(*gate, "--metric", "reslved", "--at-least", -0.5, exit_code=2)
+        assert "'reslved'" in outcome.stderr
+
+
+def test_bound_must_be_a_possible_value(run_command, write_scores):
+    path = write_scores(BASELINE)
+    for gate in (["check", path, "--at-most", 65], ["compare", path, path, "--at-least", -2]):
+        assert "must be a possible value" in run_command(*gate, exit_code=2).stderr
+
+
+def test_missing_workers_are_at_the_ends_of_the_range():
+    records = build_records(BETTER, 200)
+    failed = [item | {"scores": dict.fromkeys(item["scores"], 0)} for item in records[190:]]
+    result = expect_workers(forkline.pool(records[:190]), 200)
+
+    gated = gate_result(result)
+
+    assert [part.share for part in gated.missing_parts] == [pytest.approx(0.05)]
+    expected = forkline.pool(records[:190] + failed, branch_depth=1).interval.lower
+    assert expected - 0.015 < gated.interval.lower <= expected
+    assert gate_result(result, allow_incomplete=True).interval == result.interval
+    with pytest.raises(RunIncompleteError, match="unknown"):
+        gate_result(replace(result, where={"repo": "a"}))
+
+
+def test_tests_of_missing_workers_count_once():
+    records = build_records(BETTER)
+    comparison = forkline.compare(records[:18], build_records(BASELINE))
+    gated = gate_comparison(replace(comparison, a=expect_workers(comparison.a, 20)))
+    assert [part.share for part in gated.missing_parts] == [pytest.approx(0.1)]
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("assume_random_order", [False, True])
+def test_open_run_does_not_hide_omitted_tests(is_shared, assume_random_order):
+    scores = omit_tests(WORSE, CRASHED_TESTS)
+    records = build_records(scores)[:19]
+    if is_shared:
+        records = [item | {"scores": scores} for item in records[:10]]
+    comparison = forkline.compare(records, build_records(BASELINE))
+    comparison = replace(comparison, a=expect_workers(comparison.a, 20, "provisional"))
+
+    gated = gate_comparison(comparison, assume_random_order=assume_random_order)
+
+    assert gated.missing_parts[-1].share == pytest.approx(0.25, abs=0.002)
+    assert gated.interval.lower < -0.25
+
+
+def test_wider_interval_of_worker_effects_is_used():
+    wider = Interval(lower=-0.5, upper=0.9, confidence=0.95)
+    comparison = forkline.compare(build_records(BETTER), build_records(BASELINE))
+    assert gate_result(replace(comparison.a, worker_effects_interval=wider)).interval == wider
+    gated = gate_comparison(replace(comparison, worker_effects_interval=wider))
+    assert gated.interval == wider
+    assert describe_widening(gated, comparison.interval, []) == [
+        "Allowing for worker effects, the interval is -0.500 to 0.900."
+    ]
+
+
+def test_informative_branch_size_needs_its_option():
+    comparison = forkline.compare(build_records(BETTER), build_records(BASELINE))
+    result = replace(comparison.b, warnings=("informative_branch_size",))
+    for gate, document in ((gate_result, result), (gate_comparison, replace(comparison, b=result))):
+        with pytest.raises(ConflictError, match="--allow-informative-branch-size"):
+            gate(document)
+        assert gate(document, allow_informative_branch_size=True).interval == document.interval
+
+
+def test_every_warning_has_a_text():
+    assert set(WARNINGS) == set(ResultWarning.__args__)
+    result = forkline.pool(build_records(BETTER | {"t0": None}))
+    assert list_warnings(result) == ["the estimate omits 1 missing score (0.1% of the weight)"]
