@@ -37,6 +37,10 @@ class EndpointDownError(EndpointError):
     """No connection could be established, so the request was not delivered."""
 
 
+class EndpointClosedError(EndpointError):
+    """The member closed the connection without a reply. It may have applied the request."""
+
+
 class EndpointHistoryError(EndpointError):
     """The member's reply is older than an earlier one, or is from another etcd cluster."""
 
@@ -155,10 +159,17 @@ class Endpoints:
         minimum_revision = self._highest_revision
         post = functools.partial(self._post, url, path, request, timeout_seconds)
         token = await self._get_token(url)
-        status, body = await post(token)
+        try:
+            status, body = await post(token)
+        except EndpointClosedError:
+            # Some releases answer an expired token like this (etcd-io/etcd#15256). A crash looks
+            # the same, so the request is not repeated here; the next one logs in again.
+            self._discard_token(url, token)
+            raise
         if self._login and status != 200 and _is_token_rejection(body):
             # etcd checks the token before it applies a request, so any request may be repeated.
-            status, body = await post(await self._get_token(url, rejected_token=token))
+            self._discard_token(url, token)
+            status, body = await post(await self._get_token(url))
         response = _decode_response(url, status, body)
         if path in (messages.RANGE_PATH, messages.TXN_PATH):
             self._check_header(url, response.header, minimum_revision)
@@ -181,19 +192,27 @@ class Endpoints:
                 return reply.status, await reply.read()
         except aiohttp.ClientConnectorError as error:
             raise EndpointDownError(f"{url}: {error}") from error
+        except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
+            raise EndpointClosedError(f"{url}: {error!r}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise EndpointError(f"{url}: {error!r}") from error
 
-    async def _get_token(self, url: str, rejected_token: str | None = None) -> str:
+    async def _get_token(self, url: str) -> str:
         """Return a token from the member at `url`. Concurrent callers share one password check."""
         if self._login is None:
             return ""
         task = self._token_requests.get(url)
-        if task is None or (task.done() and (task.exception() or task.result() == rejected_token)):
+        if task is None or (task.done() and task.exception()):
             task = asyncio.create_task(self._authenticate(url, self._login))
             task.add_done_callback(discard_outcome)
             self._token_requests[url] = task
         return await asyncio.shield(task)
+
+    def _discard_token(self, url: str, token: str) -> None:
+        """Forget `token`, unless a concurrent caller has already replaced it."""
+        task = self._token_requests.get(url)
+        if task and task.done() and not task.exception() and task.result() == token:
+            del self._token_requests[url]
 
     async def _authenticate(self, url: str, login: MetadataLogin) -> str:
         request = authentication.AuthenticateRequest(login.user, login.password)
