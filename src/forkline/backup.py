@@ -3,6 +3,7 @@
     manifest-N.jsonl             a `_Header`, then a `_RunEntry` for each run
     archives/RUN-HASH.archive    a run's records or late records; manifests share these files
 
+A cluster never forgets a run ID, so a manifest that lacks one of its predecessor's is incomplete.
 A manifest is written last. No backup removes a file, or changes the records of one.
 """
 
@@ -12,7 +13,7 @@ import os
 import re
 import secrets
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import chain
@@ -52,7 +53,7 @@ MAX_FAILURE_COUNT = 20  # more suggest that the cluster is down, and each costs 
 class _Header(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     sha256: str  # of the following lines
-    failures: dict[str, str]  # the runs that could not be read, with the reasons
+    failures: dict[str, str]  # the runs that could not be read or were not listed, with the reasons
 
 
 class _RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -97,6 +98,8 @@ def write_backup(client: Client, directory: Path) -> BackupSummary:
         if entry
     }
     entries |= {run.run_id: _RunEntry(run) for run in client.list_runs("deleted")}
+    manifest_paths = _list_manifests(directory)
+    summary.failures = _find_omitted_runs(entries, manifest_paths) | summary.failures
     summary.run_counts.update(entry.state for entry in entries.values())
     _sync_path(directory / ARCHIVE_DIRECTORY)
     with _create_temporary_path(directory) as temporary_path:
@@ -115,11 +118,23 @@ def restore_backup(client: Client, path: Path) -> BackupSummary:
 
     Raises:
         CorruptDataError: a file of the backup is missing or damaged. Nothing was restored.
+        InvalidRequestError: the newest of several manifests is incomplete. Nothing was restored.
         ConflictError: the cluster has another run under one of the backup's IDs.
     """
-    manifest_path = _find_manifest(path)
+    manifest_paths = _list_manifests(path) if path.is_dir() else [path]
+    if not manifest_paths:
+        raise InvalidRequestError(f"{path} has no file named {MANIFEST_PATTERN}")
+    *earlier_paths, manifest_path = manifest_paths
     directory = manifest_path.parent
     header, entries = _read_manifest(manifest_path)
+    # 0.2.0 could write a manifest from an incomplete list without recording a failure.
+    omitted = _find_omitted_runs({entry.run.run_id for entry in entries}, earlier_paths)
+    if earlier_paths and (failures := omitted | header.failures):
+        run_id, reason = next(iter(failures.items()))
+        raise InvalidRequestError(
+            f"the newest manifest {manifest_path} lacks {len(failures)} runs, such as {run_id!r} "
+            f"({reason}); pass the path of that manifest or of an earlier one"
+        )
     for entry in entries:
         for digest in filter(None, (entry.records_digest, entry.late_records_digest)):
             _verify_archive(_get_archive_path(directory, entry.run.run_id, digest), digest)
@@ -240,11 +255,23 @@ def _verify_archive(path: Path, digest: str, result: bytes | None = None) -> Non
         raise CorruptDataError(f"{path} lacks the sealed result")
 
 
-def _find_manifest(path: Path) -> Path:
-    paths = list(path.glob(MANIFEST_PATTERN)) if path.is_dir() else [path]
-    if not paths:
-        raise InvalidRequestError(f"{path} has no file named {MANIFEST_PATTERN}")
-    return max(paths, key=_get_manifest_number)
+def _list_manifests(directory: Path) -> list[Path]:
+    """Return the paths of the manifests, the oldest first."""
+    return sorted(directory.glob(MANIFEST_PATTERN), key=_get_manifest_number)
+
+
+def _find_omitted_runs(run_ids: Container[str], manifest_paths: list[Path]) -> dict[str, str]:
+    """Return a reason for each run of the last non-empty manifest that is not in `run_ids`."""
+    for path in reversed(manifest_paths):
+        with contextlib.suppress(CorruptDataError):
+            header, entries = _read_manifest(path)
+            if known_ids := [*(entry.run.run_id for entry in entries), *header.failures]:
+                reason = (
+                    f"the cluster did not list it, although {path.name} names it; if it is lost, "
+                    "or this is another cluster, back up into a new directory"
+                )
+                return {run_id: reason for run_id in known_ids if run_id not in run_ids}
+    return {}
 
 
 def _get_manifest_number(path: Path) -> int:
