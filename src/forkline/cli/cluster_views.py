@@ -63,7 +63,7 @@ def render_run(run: RunInfo) -> RenderableType:
 
 def render_cluster(status: ClusterStatus) -> list[RenderableType]:
     """Return one row for each node, and a summary."""
-    headers = ["Node", "State", "URL", "Zone", "Open>", "Sealed>", "Stored>", "Free>", "Notes"]
+    headers = ["Node", "State", "URL", "Zone", "Open>", "Archives>", "Stored>", "Free>", "Notes"]
     ready_count = sum(node.state == "ready" for node in status.nodes)
     summary = (
         f"{ready_count} of {len(status.nodes)} nodes ready, replication factor "

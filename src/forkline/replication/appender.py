@@ -10,7 +10,7 @@ import msgspec
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
-from forkline.replication.messages import Append, AppendReply
+from forkline.replication.messages import Append, AppendReply, Refusal
 from forkline.replication.quorum import Quorums
 from forkline.storage.segment import Batch, compute_checksum
 
@@ -160,7 +160,7 @@ class Appender:
     ) -> None:
         """Complete the quorum of a stream that a replica refused, without delaying the others."""
 
-        def get_refusal(reply: AppendReply) -> str | None:
+        def get_refusal(reply: AppendReply) -> Refusal | None:
             return reply.refusals.get(batch.stream_id)
 
         known_replies = {node: reply for node, reply in replies.items() if not get_refusal(reply)}
@@ -178,7 +178,7 @@ class Appender:
         batches: dict[StreamWriter, Batch],
         groups: Iterable[list[Submission]],
         known_replies: dict[str, AppendReply] | None = None,
-        get_refusal: Callable[[AppendReply], str | None] = lambda _: None,
+        get_refusal: Callable[[AppendReply], Refusal | None] = lambda _: None,
     ) -> dict[str, AppendReply]:
         revisions = {}
         opened_epochs = {}

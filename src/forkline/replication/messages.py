@@ -25,11 +25,18 @@ class Append(Request, frozen=True):
     batches: list[Batch]
 
 
+class Refusal(msgspec.Struct, frozen=True):
+    """Why a running replica cannot serve a stream yet."""
+
+    reason: str
+    needs_operator: bool  # a majority of the disks is damaged, so waiting does not help
+
+
 class AppendReply(QuorumReply, frozen=True):
     """The batches of the streams in either field were not stored."""
 
     fenced_stream_ids: list[str]
-    refusals: dict[str, str]  # by stream ID: why the replica cannot confirm it yet
+    refusals: dict[str, Refusal]  # by stream ID
 
 
 class ListBatches(Request, frozen=True):
@@ -73,10 +80,11 @@ class SurveyReply(QuorumReply, frozen=True):
 
 
 class Obstacle(msgspec.Struct, frozen=True):
-    """Why a replica cannot recover a stream. Exactly one field is not empty."""
+    """Why a stream cannot be recovered or served. Exactly one field is not empty."""
 
     damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
     awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
+    removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
 
 
 class ListObstacles(Request, frozen=True):

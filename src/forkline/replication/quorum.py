@@ -13,7 +13,7 @@ from typing import Generic, TypeVar
 from forkline.concurrency import RETRY_DELAY_SECONDS
 from forkline.errors import ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Stream
-from forkline.replication.messages import QuorumReply
+from forkline.replication.messages import QuorumReply, Refusal
 from forkline.replication.obstacles import advise_start
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
 from forkline.rpc.transport import Endpoint, Request, Transport
@@ -22,6 +22,10 @@ Q = TypeVar("Q", bound=QuorumReply)
 
 # A request waits this long even for unreachable replicas, which may have just returned.
 MIN_WAIT_SECONDS = 0.15
+
+
+class DamagedMajorityError(UnavailableError):
+    """Only an operator can restore the stream's majority, so a request is not retried."""
 
 
 class Epochs(dict[str, int]):
@@ -50,7 +54,7 @@ class Quorums:
         timeout_seconds: float,
         *,
         known_replies: Mapping[str, Q] | None = None,
-        get_refusal: Callable[[Q], str | None] = lambda _: None,
+        get_refusal: Callable[[Q], Refusal | None] = lambda _: None,
     ) -> dict[str, Q]:
         """Send `request` to the replicas until a majority has replied from a current epoch.
 
@@ -60,6 +64,7 @@ class Quorums:
         Raises:
             StorageFullError: so many replicas are full that no majority is left.
             IsolatedError: so many are unreachable that no majority is left.
+            DamagedMajorityError: a replica reports that, and the others are no majority.
             UnavailableError: no majority replied within `timeout_seconds`.
         """
         self.epochs.observe(stream.epochs)
@@ -75,7 +80,7 @@ class _Gathering(Generic[Q]):
         request: Request,
         reply_type: type[Q],
         timeout_seconds: float,
-        get_refusal: Callable[[Q], str | None],
+        get_refusal: Callable[[Q], Refusal | None],
     ) -> None:
         self._get_refusal = get_refusal
         self._quorums = quorums
@@ -119,8 +124,17 @@ class _Gathering(Generic[Q]):
         has_waited = self._loop.time() - self._started_at >= MIN_WAIT_SECONDS
         if has_waited and len(stream.replicas) - len(unreachable) < stream.majority:
             self._expire(IsolatedError)
+        elif has_waited and self._has_damaged_majority(unreachable):
+            self._expire(DamagedMajorityError)
         else:
             self._schedule_check()
+
+    def _has_damaged_majority(self, unreachable: set[str]) -> bool:
+        available_count = len(self._stream.replicas) - len(unreachable | self._errors.keys())
+        return available_count < self._stream.majority and any(
+            isinstance(error, ForklineError) and error.details.get("needs_operator")
+            for error in self._errors.values()
+        )
 
     def _send(self, node: str) -> None:
         timeout_seconds = self._deadline - self._loop.time()
@@ -180,9 +194,11 @@ class _Gathering(Generic[Q]):
         self._outcome.set_exception(error_class(f"no quorum of replicas: {'; '.join(causes)}"))
 
 
-def build_recovery_error(reason: str) -> UnavailableError:
+def build_recovery_error(refusal: Refusal) -> UnavailableError:
     """Return the error of a replica that is running, but has yet to recover the stream."""
-    return UnavailableError(reason, is_recovering=True)
+    return UnavailableError(
+        refusal.reason, is_recovering=True, needs_operator=refusal.needs_operator
+    )
 
 
 def _is_recovery_error(error: BaseException) -> bool:

@@ -23,6 +23,7 @@ from forkline.replication.messages import (
     ReportCorruption,
     StartScrub,
 )
+from forkline.replication.obstacles import find_removed_quorum
 from forkline.replication.repair import Repairer
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.witness import Witness
@@ -70,6 +71,9 @@ class Reconciler:
         if replica.archives.sizes and not witness.copies.header.is_complete:
             self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
         self._member_names: set[str] | None = None
+        self._removed_names: set[str] = set()
+        # Those of `_unsettled` that removals have left without a quorum, with obstacles by stream.
+        self._orphaned_runs: dict[str, dict[str, Obstacle]] = {}
 
     def get_handlers(self) -> Handlers:
         return {
@@ -97,9 +101,12 @@ class Reconciler:
         replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
         replica.require_current_epoch()
         member_names = {name for name, node in nodes.items() if node.membership == "member"}
-        if self._member_names not in (None, member_names):  # archives may have to move
+        removed_names = set(replica.context.directory.list_removed_names())
+        has_changed = (self._member_names, self._removed_names) != (member_names, removed_names)
+        if self._member_names is not None and has_changed:  # archives may have to move
+            self._has_swept &= removed_names <= self._removed_names
             self._request_sweep(_Sweep(is_scrub=False))
-        self._member_names = member_names
+        self._member_names, self._removed_names = member_names, removed_names
         runs, revision = await self._registry.list_active_runs()
         await self._witness.record_active_runs(runs, revision, replica.streams)
         self.active_runs = [run for run in runs if self._list_logged_streams(run)]
@@ -149,7 +156,10 @@ class Reconciler:
         )
 
     async def list_obstacles(self, request: ListObstacles) -> dict[str, Obstacle]:
-        return self._replica.obstacles
+        orphaned = dict(
+            item for streams in self._orphaned_runs.values() for item in streams.items()
+        )
+        return orphaned | self._replica.obstacles
 
     async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
         store = self._replica.store
@@ -228,6 +238,13 @@ class Reconciler:
         if any(self._archiver.needs_work(run, stream) for stream in run.streams):
             self._unsettled.setdefault(run.run_id)
             self._note_missing_archives(run, has_failed=False)
+        # Such a run may have no replica left to report it, so the first member polls it.
+        obstacles = find_removed_quorum(run, self._removed_names)
+        if obstacles and self._replica.name == min(self._member_names or (), default=None):
+            self._unsettled.setdefault(run.run_id)
+            self._orphaned_runs[run.run_id] = obstacles
+        else:
+            self._orphaned_runs.pop(run.run_id, None)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
         if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):

@@ -33,6 +33,7 @@ from forkline.replication.messages import (
     Obstacle,
     QuorumReply,
     ReadArchive,
+    Refusal,
     StoreBatches,
     Survey,
     SurveyItem,
@@ -196,10 +197,10 @@ class Replica:
                 f"this process of epoch {self.epoch} stops"
             )
 
-    def _describe_recovery(self, stream_id: str) -> str:
+    def _describe_recovery(self, stream_id: str) -> Refusal:
         if obstacle := self.obstacles.get(stream_id):
-            return describe_obstacle(obstacle, [stream_id])
-        return f"{self.name} has restarted and is still recovering"
+            return Refusal(describe_obstacle(obstacle, [stream_id]), bool(obstacle.damaged_nodes))
+        return Refusal(f"{self.name} has restarted and is still recovering", needs_operator=False)
 
     async def _pull_from(self, source: str, stream: Stream, batches: BatchSet) -> None:
         async with self._pull_locks.setdefault((stream.stream_id, source), asyncio.Lock()):

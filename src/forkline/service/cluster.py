@@ -9,10 +9,16 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
-from forkline.metadata.model import Node, get_replication_factor
+from forkline.metadata.model import Node, Run, get_replication_factor
 from forkline.replication.confirmation import StoreAudit
 from forkline.replication.messages import GetStatus, ListObstacles, Obstacle, StartScrub
-from forkline.replication.obstacles import advise_start, describe_obstacle, group_obstacles
+from forkline.replication.obstacles import (
+    advise_start,
+    describe_obstacle,
+    find_removed_quorum,
+    format_runs,
+    group_obstacles,
+)
 from forkline.replication.witness import RECOVERY_HINT
 from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.connection import WIRE_VERSION
@@ -34,7 +40,7 @@ async def broadcast(
 async def collect_obstacles(
     context: NodeContext, node_names: list[str]
 ) -> list[tuple[str, Obstacle]]:
-    """Return each stream ID that one of the nodes cannot recover, with that node's reason."""
+    """Return each stream ID that a node reports as blocked, with that node's reason."""
     replies = await broadcast(context, node_names, ListObstacles(), dict[str, Obstacle])
     return [item for obstacles in replies.values() for item in obstacles.items()]
 
@@ -118,8 +124,7 @@ class ClusterService:
         await context.liveness.require_contact([node.name for node in self._list_nodes()])
 
     async def _describe_obstacles(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
-        names = [name for name, replica in replicas.items() if replica.blocked_run_count]
-        groups = group_obstacles(await collect_obstacles(self._context, names))
+        groups = group_obstacles(await collect_obstacles(self._context, list(replicas)))
         return [describe_obstacle(obstacle, stream_ids) for obstacle, stream_ids in groups.items()]
 
     def _list_nodes(self) -> list[Node]:
@@ -135,6 +140,9 @@ class ClusterService:
     async def _set_membership(
         self, name: str, membership: Literal["member", "draining", "removed"]
     ) -> None:
+        registry = self._context.registry
+        active_runs = (await registry.list_active_runs())[0] if membership == "removed" else []
+
         def change_membership(nodes: dict[str, Node]) -> Node:
             if name not in nodes:
                 raise UnavailableError(f"the metadata store has lost node {name!r}")
@@ -147,9 +155,10 @@ class ClusterService:
                     f"without node {name!r}, {len(others)} nodes would be left for replication "
                     f"factor {replication_factor}; add a node first"
                 )
+            _require_remaining_majorities(name, active_runs, nodes)
             return replace(nodes[name], membership=membership)
 
-        await self._context.registry.modify_membership(change_membership)
+        await registry.modify_membership(change_membership)
         await self._audit.require_majority()  # the nodes store the change as they compare
 
     def _describe_node(self, node: Node, replica: ReplicaStatus | None) -> NodeStatus:
@@ -168,6 +177,25 @@ class ClusterService:
             state=state,
             is_draining=node.membership == "draining",
             replica=replica,
+        )
+
+
+def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, Node]) -> None:
+    """A run moves only once it is archived, and cannot get there without a majority."""
+    removed_names = {name, *(node.name for node in nodes.values() if node.membership == "removed")}
+    run_ids = [
+        run.run_id
+        for run in runs
+        if any(
+            name in obstacle.removed_nodes and run.get_stream(stream_id).state != "archived"
+            for stream_id, obstacle in find_removed_quorum(run, removed_names).items()
+        )
+    ]
+    if run_ids:
+        raise ConflictError(
+            f"without node {name!r}, {format_runs(run_ids)} would have no majority of nodes left. "
+            "Start the node, on an empty directory if its disk is lost, and seal those runs; or "
+            "delete them. `forkline cluster status` then shows whether a loss must be accepted"
         )
 
 

@@ -1,11 +1,19 @@
 """The operator's decision to continue runs that have lost a majority of their disks."""
 
+import asyncio
+from contextlib import suppress
+
 from forkline.context import NodeContext
-from forkline.errors import ConflictError
+from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Run, get_run_id
+from forkline.replication.obstacles import describe_obstacle, find_removed_quorum
 from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster import collect_obstacles
 from forkline.service.lifecycle import Lifecycle
+
+# The replicas learn of an acceptance at their next poll, and refuse requests at once until then.
+ADOPTION_TIMEOUT_SECONDS = 2.0
+ADOPTION_POLL_SECONDS = 0.1
 
 
 async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> AcceptedLosses:
@@ -18,6 +26,9 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
     for run_id in sorted(set(run_ids) - damage_by_run.keys()):
         run = await lifecycle.read_run(run_id)
+        removed_names = lifecycle.context.directory.list_removed_names()
+        for stream_id, obstacle in find_removed_quorum(run, removed_names).items():
+            raise ConflictError(f"no loss was accepted: {describe_obstacle(obstacle, [stream_id])}")
         if not any(stream.accepted_losses for stream in run.streams):
             raise ConflictError(
                 f"no replica reports a damaged majority for run {run_id!r}, so no loss was "
@@ -26,6 +37,10 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
     for run_id in run_ids:
         for stream_id, epochs in damage_by_run.get(run_id, {}).items():
             await _accept_stream_loss(lifecycle, stream_id, epochs)
+    with suppress(TimeoutError, UnavailableError):
+        async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
+            while (await _find_damage(lifecycle.context)).keys() & run_ids:
+                await asyncio.sleep(ADOPTION_POLL_SECONDS)
     return AcceptedLosses(run_ids)
 
 

@@ -17,6 +17,7 @@ from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.batch import pack_batch
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
+from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.results import Explanation, Result
@@ -82,10 +83,15 @@ class RunService:
         return info
 
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
-        registry = self._context.registry
-        runs, next_cursor = await self._retry(
-            lambda: find_runs(registry, run_filter, limit, cursor)
-        )
+        async def find_complete_page() -> tuple[list[Run], str | None]:
+            # A store that lacks runs can be put in place, or be taken away, during the read.
+            audit = self._lifecycle.runs.audit
+            await audit.require_majority()
+            page = await find_runs(self._context.registry, run_filter, limit, cursor)
+            await audit.require_majority()
+            return page
+
+        runs, next_cursor = await self._retry(find_complete_page)
         descriptions = await describe_runs(self._context, self._reducers, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
 
@@ -188,7 +194,7 @@ class RunService:
             attempt,
             settings.request_timeout_seconds,
             timeout_seconds=settings.reduce_timeout_seconds,
-            final_errors=(IsolatedError,),
+            final_errors=(IsolatedError, DamagedMajorityError),
         )
 
     @asynccontextmanager

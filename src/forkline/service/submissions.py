@@ -11,6 +11,7 @@ from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
+from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.reader import select_final
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.roster import require_stored_roster
@@ -152,6 +153,7 @@ class Submissions:
                     functools.partial(self._route, run_id, submissions),
                     timeout_seconds,
                     timeout_seconds=timeout_seconds,
+                    final_errors=(DamagedMajorityError,),
                 )
             except Exception as error:
                 self._finish(submissions, error)

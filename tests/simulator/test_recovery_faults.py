@@ -1,0 +1,426 @@
+"""A lost metadata store together with lost disks, missing nodes or removals, step by step."""
+
+import asyncio
+import random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from forkline.errors import ConflictError, UnavailableError
+from forkline.metadata.model import Node, encode_value
+from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
+from forkline.metadata.store import Entry
+from forkline.replication.local_checkpoint import SLOT_PATHS
+from forkline.replication.witness_store import WITNESS_FILE_NAME
+from forkline.schema import LossAcceptance, RunConfig, RunFilter
+from forkline.service import cluster as cluster_service
+from tests.simulator.cluster import ClusterOptions
+from tests.simulator.metadata import StoreImage
+from tests.simulator.progress import wait_until_resolved
+from tests.simulator.reducers import Document, create_record
+from tests.simulator.simulation import run_scenario
+from tests.simulator.store_faults import is_store_accepted, restart_to_recover
+
+RUN_ID = "x"
+EMPTY_STORE = StoreImage({}, 1)
+REQUEST_TIMEOUT_SECONDS = 5
+MAX_ETCD_OPERATIONS = 128
+
+
+def run_steps(steps, node_count=3):
+    """The steps assert their outcomes themselves: some leave the checker's fault model."""
+
+    async def run_unchecked(cluster):
+        cluster.checker.check_metadata_writes = lambda writes: None
+        await asyncio.sleep(1)
+        await steps(cluster)
+
+    options = ClusterOptions(
+        node_count, 3, request_timeout_seconds=REQUEST_TIMEOUT_SECONDS, max_reducer_delay_seconds=0
+    )
+    run_scenario(run_unchecked, options, random.Random(0))
+
+
+async def call_ingress(machine, send_request):
+    async def await_reply():
+        return await send_request(machine.ingress)
+
+    task = machine.ingress.loop.create_task(await_reply())
+    while not task.done():
+        await asyncio.sleep(0.005)
+    return task.result()
+
+
+async def create_run(machine, run_id=RUN_ID):
+    info, _ = await call_ingress(machine, lambda i: i.runs.create_run(run_id, RunConfig()))
+    return info.nodes
+
+
+async def submit_records(machine, numbers, run_id=RUN_ID):
+    records = [create_record(run_id, number) for number in numbers]
+    await call_ingress(machine, lambda i: i.runs.submit(run_id, records))
+
+
+async def seal_run(machine, run_id=RUN_ID):
+    result = await call_ingress(machine, lambda i: i.runs.seal(run_id, True))
+    return msgspec.json.decode(result, type=Document)
+
+
+async def accept_loss(machine):
+    await call_ingress(machine, lambda i: i.runs.accept_losses(LossAcceptance(run_ids=[RUN_ID])))
+
+
+async def remove_node(machine, name):
+    await call_ingress(machine, lambda i: i.cluster.remove_node(name))
+
+
+async def get_problems(machine):
+    return (await call_ingress(machine, lambda i: i.cluster.get_status())).problems
+
+
+async def start_machines(machines):
+    """The second start is that of the processes which wait for the store."""
+    for _ in range(2):
+        for machine in machines:
+            machine.start()
+        await asyncio.sleep(2)
+
+
+def delete_files(machine, prefix):
+    """Cut the machine's power and delete files. Returns the volume as it was."""
+    machine.lose_power()
+    volume = machine.file_system.export_volume()
+    files = {path: data for path, data in volume.files.items() if not path.startswith(prefix)}
+    machine.file_system.mount_volume(volume._replace(files=files))
+    return volume
+
+
+def list_paths(machine, suffix):
+    return [path for path in machine.file_system.files if path.endswith(suffix)]
+
+
+async def store_records_without_third_node(cluster):
+    """Leave 10 records on two disks, and the first of them on the third."""
+    first, _, third = cluster.machines
+    await create_run(first)
+    await submit_records(first, [0])
+    await asyncio.sleep(1)
+    third.kill_node()
+    await submit_records(first, range(1, 10))
+    await asyncio.sleep(1)
+
+
+async def recover_store(cluster, image):
+    cluster.replace_store(image)
+    for machine in cluster.machines:
+        restart_to_recover(machine)
+    await start_machines(cluster.machines)
+
+
+async def recover_from_third_node(cluster):
+    first, second, third = cluster.machines
+    first.kill_node()
+    second.kill_node()
+    cluster.replace_store(EMPTY_STORE)
+    third.settings = replace(third.settings, allow_missing_nodes=True)
+    restart_to_recover(third)
+    await start_machines([third])
+    assert cluster.metadata.is_in_order()
+
+
+async def assert_blocked_until_volumes_return(cluster, volumes):
+    first, second, third = cluster.machines
+    with pytest.raises(UnavailableError, match="disks of nodes n0, n1 are empty, old or damaged"):
+        await seal_run(third)
+    for machine, volume in zip((first, second), volumes, strict=True):
+        machine.lose_power()
+        machine.file_system.mount_volume(volume)
+    await start_machines(cluster.machines)
+    document = await seal_run(third)
+    assert (len(document.records), document.lost_disks) == (10, [])
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_list_fails_until_the_store_has_every_run(is_emptied):
+    async def steps(cluster):
+        first = cluster.machines[0]
+        image = EMPTY_STORE if is_emptied else cluster.metadata.take_image()
+        await create_run(first)
+        cluster.replace_store(image._replace(revision=cluster.metadata.revision + 100))
+        with pytest.raises(UnavailableError):
+            await call_ingress(first, lambda i: i.runs.list_runs(RunFilter(), 10, None))
+        await recover_store(cluster, cluster.metadata.take_image())
+        page = await call_ingress(first, lambda i: i.runs.list_runs(RunFilter(), 10, None))
+        assert [run.run_id for run in page.runs] == [RUN_ID]
+
+    run_steps(steps)
+
+
+def test_disks_that_return_after_a_forced_recovery_restore_their_seal():
+    async def steps(cluster):
+        await store_records_without_third_node(cluster)
+        original = await seal_run(cluster.machines[0])
+        await asyncio.sleep(4)
+        await recover_from_third_node(cluster)
+        await start_machines(cluster.machines)
+        for machine in cluster.machines:
+            assert await seal_run(machine) == original
+            assert len(list_paths(machine, ".archive")) == 1
+            assert await get_problems(machine) == []
+
+    run_steps(steps)
+
+
+def test_disks_that_return_after_a_forced_recovery_restore_their_tombstone():
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        await call_ingress(first, lambda i: i.runs.delete_run(RUN_ID))
+        await recover_from_third_node(cluster)
+        await start_machines(cluster.machines)
+        page = await call_ingress(
+            third, lambda i: i.runs.list_runs(RunFilter(state="deleted"), 10, None)
+        )
+        assert [run.run_id for run in page.runs] == [RUN_ID]
+
+    run_steps(steps)
+
+
+def test_disk_with_a_seal_that_the_cluster_has_replaced_is_left_untouched():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        await seal_run(first)
+        await asyncio.sleep(4)
+        await recover_from_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        await accept_loss(third)
+        document = await seal_run(third)
+        assert (len(document.records), document.lost_disks) == (1, ["n0", "n1"])
+        first.lose_power()
+        first.file_system.mount_volume(volume)
+        await start_machines([first])
+        assert first.get_status() is None
+        [path] = list_paths(first, ".archive")
+        assert first.file_system.files[path].durable == volume.files[path]
+        assert await seal_run(third) == document
+        await call_ingress(third, lambda i: i.runs.delete_run(RUN_ID))
+        await start_machines([first])
+        assert await get_problems(third) == []
+
+    run_steps(steps)
+
+
+def test_archives_without_their_seal_are_kept_and_the_new_result_reports_the_loss():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        await seal_run(first)
+        await asyncio.sleep(4)
+        for machine in first, second:
+            delete_files(machine, (WITNESS_FILE_NAME, "log/"))  # the segments were freed
+        await recover_from_third_node(cluster)
+        await start_machines(cluster.machines)
+        for machine in first, second:
+            assert machine.get_status() is None
+            assert len(list_paths(machine, ".archive")) == 1
+            delete_files(machine, "archives/")
+        await start_machines(cluster.machines)
+        document = await seal_run(third)
+        assert (len(document.records), document.lost_disks) == (1, ["n0", "n1"])
+
+    run_steps(steps)
+
+
+@pytest.mark.parametrize(
+    ("is_emptied", "prefixes"),
+    [(False, "log/"), (True, "log/"), (False, ("log/", *SLOT_PATHS))],
+)
+def test_recovery_detects_lost_logs(is_emptied, prefixes):
+    async def steps(cluster):
+        await store_records_without_third_node(cluster)
+        image = EMPTY_STORE if is_emptied else cluster.metadata.take_image()
+        await create_run(cluster.machines[0], "y")
+        await asyncio.sleep(1)
+        volumes = [delete_files(machine, prefixes) for machine in cluster.machines[:2]]
+        await recover_store(cluster, image)
+        await assert_blocked_until_volumes_return(cluster, volumes)
+
+    run_steps(steps)
+
+
+def test_recovery_detects_disks_from_an_earlier_epoch():
+    async def steps(cluster):
+        first, second, _ = cluster.machines
+        await create_run(first)
+        await asyncio.sleep(1)
+        old_volumes = [delete_files(machine, ()) for machine in (first, second)]
+        await start_machines(cluster.machines)
+        await store_records_without_third_node(cluster)
+        volumes = [delete_files(machine, ()) for machine in (first, second)]
+        for machine, volume in zip((first, second), old_volumes, strict=True):
+            machine.file_system.mount_volume(volume)
+        await recover_store(cluster, EMPTY_STORE)
+        await assert_blocked_until_volumes_return(cluster, volumes)
+
+    run_steps(steps)
+
+
+def test_segments_freed_on_a_full_disk_are_no_damage_after_a_restore():
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_run(first, "y")
+        await submit_records(first, range(5), "y")
+        await create_run(first)
+        await seal_run(first, "y")
+        await wait_until_resolved(
+            lambda: None if all(list_paths(m, ".archive") for m in cluster.machines) else "archive"
+        )
+        await wait_until_resolved(
+            lambda: "active" if "forkline/active/y" in cluster.metadata.entries else None
+        )
+        await asyncio.sleep(0.02)
+        image = cluster.metadata.take_image()
+        assert all(list_paths(machine, ".segment") for machine in cluster.machines)
+        free_bytes = first.file_system.free_bytes
+        for machine in cluster.machines:
+            machine.file_system.free_bytes = 0
+        await asyncio.sleep(3)
+        for machine in cluster.machines:
+            assert not list_paths(machine, ".segment")
+            machine.lose_power()
+            machine.file_system.free_bytes = free_bytes
+        await recover_store(cluster, image)
+        assert await get_problems(first) == []
+        await submit_records(first, [0])
+
+    run_steps(steps)
+
+
+def test_node_restarts_if_the_generation_changes_before_its_epoch_is_committed():
+    async def steps(cluster):
+        first, second, _ = cluster.machines
+        await store_records_without_third_node(cluster)
+        image = cluster.metadata.take_image()
+        await create_run(first, "y")
+        await asyncio.sleep(1)
+        # The third node accepts the snapshot, and the others begin a recovery before its commit.
+        first.kill_node()
+        second.kill_node()
+        await recover_store(cluster, image)
+        assert is_store_accepted(cluster)
+        assert len((await seal_run(first)).records) == 10
+
+    run_steps(steps)
+
+
+def test_recovery_deletes_a_large_new_cluster_within_the_transaction_limit():
+    async def steps(cluster):
+        await store_records_without_third_node(cluster)
+        names = [f"empty-{index}" for index in range(300)]
+        values = {NODES_PREFIX + name: encode_value(Node(name=name, url="")) for name in names}
+        values[CLUSTER_ID_KEY] = b"another cluster"
+        commit = cluster.metadata.commit
+
+        def commit_within_limit(expected_revisions, writes):
+            assert max(len(expected_revisions), len(writes)) <= MAX_ETCD_OPERATIONS
+            return commit(expected_revisions, writes)
+
+        cluster.metadata.commit = commit_within_limit
+        image = StoreImage({key: Entry(key, value, 2) for key, value in values.items()}, 2)
+        await recover_store(cluster, image)
+        assert await get_problems(cluster.machines[0]) == []
+        assert len((await seal_run(cluster.machines[0])).records) == 10
+
+    run_steps(steps)
+
+
+def test_damaged_majority_is_refused_within_a_second_and_serves_right_after_acceptance():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        for machine in first, second:
+            delete_files(machine, "")
+        await start_machines(cluster.machines)
+        for machine in cluster.machines:
+            for send_request in (
+                lambda i: i.runs.submit(RUN_ID, [create_record(RUN_ID, 10)]),
+                lambda i: i.runs.get_result(RUN_ID, False),
+                lambda i: i.runs.seal(RUN_ID, True),
+            ):
+                started_at = cluster.scheduler.now
+                with pytest.raises(UnavailableError, match="accept-loss x"):
+                    await call_ingress(machine, send_request)
+                assert cluster.scheduler.now - started_at < 1
+        await accept_loss(third)
+        await submit_records(first, [11])
+        assert (await seal_run(second)).lost_disks == ["n0", "n1"]
+
+    run_steps(steps)
+
+
+async def destroy_replicas(cluster, count, *, is_sealed):
+    """Returns the names of the run's destroyed nodes, and a machine that is no replica."""
+    names = await create_run(cluster.machines[0])
+    await submit_records(cluster.machines[0], range(5))
+    if is_sealed:
+        await seal_run(cluster.machines[0])
+    await asyncio.sleep(3)
+    for name in names[:count]:
+        cluster.nodes.pop(name).lose_power()
+    return names[:count], next(m for m in cluster.machines if m.node_name not in names)
+
+
+async def assert_replacements_restore_service(cluster, other, names):
+    await start_machines([cluster.add_machine(name) for name in names])
+    await accept_loss(other)
+    assert len((await seal_run(other)).records) == 5
+    await asyncio.sleep(4)
+
+
+def test_removal_of_the_majority_of_an_open_run_is_refused():
+    async def steps(cluster):
+        names, other = await destroy_replicas(cluster, 2, is_sealed=False)
+        await remove_node(other, names[0])
+        with pytest.raises(ConflictError, match="run x would have no majority"):
+            await remove_node(other, names[1])
+        await assert_replacements_restore_service(cluster, other, names[1:])
+        assert await get_problems(other) == []
+
+    run_steps(steps, node_count=6)
+
+
+def test_status_names_an_open_run_whose_majority_an_earlier_release_removed(monkeypatch):
+    monkeypatch.setattr(cluster_service, "_require_remaining_majorities", lambda *_: None)
+
+    async def steps(cluster):
+        names, other = await destroy_replicas(cluster, 2, is_sealed=False)
+        for name in names:
+            await remove_node(other, name)
+        await asyncio.sleep(2)
+        expected = f"run x are unavailable without the removed nodes {', '.join(sorted(names))}"
+        [problem] = await get_problems(other)
+        assert expected in problem
+        with pytest.raises(ConflictError, match=expected):
+            await accept_loss(other)
+        await assert_replacements_restore_service(cluster, other, names)
+        assert await get_problems(other) == []
+
+    run_steps(steps, node_count=6)
+
+
+def test_status_names_a_sealed_run_without_nodes_until_it_is_deleted():
+    async def steps(cluster):
+        names, other = await destroy_replicas(cluster, 3, is_sealed=True)
+        for name in names:
+            await remove_node(other, name)
+        await asyncio.sleep(2)
+        [problem] = await get_problems(other)
+        assert "run x are unavailable without the removed nodes" in problem
+        await call_ingress(other, lambda i: i.runs.delete_run(RUN_ID))
+        await asyncio.sleep(2)
+        assert await get_problems(other) == []
+
+    run_steps(steps, node_count=6)
