@@ -316,6 +316,24 @@ def test_node_restarts_if_the_generation_changes_before_its_epoch_is_committed()
     run_steps(steps)
 
 
+def test_node_begins_the_recovery_of_a_store_that_was_replaced_after_its_epoch():
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await store_records_without_third_node(cluster)
+        key = NODES_PREFIX + first.node_name
+        entry = cluster.metadata.entries[key]
+        restart_to_recover(first)
+        while cluster.metadata.entries[key] == entry:
+            await asyncio.sleep(0.0001)
+        cluster.replace_store(EMPTY_STORE)
+        await start_machines(cluster.machines[:2])
+        await start_machines(cluster.machines)
+        assert is_store_accepted(cluster)
+        assert len((await seal_run(first)).records) == 10
+
+    run_steps(steps)
+
+
 def test_recovery_deletes_a_large_new_cluster_within_the_transaction_limit():
     async def steps(cluster):
         await store_records_without_third_node(cluster)

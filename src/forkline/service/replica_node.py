@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, NodeRestartError
 from forkline.replication.archiver import Archiver
 from forkline.replication.checkpoints import Checkpointer
 from forkline.replication.hosts import Host
@@ -20,6 +20,7 @@ from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.startup import begin_epoch, load_storage, mark_superseded
 from forkline.replication.witness import Witness
+from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
 from forkline.service.lifecycle import Lifecycle
@@ -88,6 +89,14 @@ async def _end_epoch(log: Log, checkpointer: Checkpointer) -> None:
         logger.warning("the next start will recover from peers: %s", error)
 
 
+async def _load_first_metadata(reconciler: Reconciler) -> None:
+    """Only the beginning of a start can report a stale store, or begin its recovery."""
+    try:
+        await reconciler.load_metadata()
+    except StaleMetadataError as error:
+        raise NodeRestartError(f"the metadata store changed during the start: {error}") from None
+
+
 async def _serve_and_maintain(
     replica: Replica,
     witness: Witness,
@@ -105,7 +114,7 @@ async def _serve_and_maintain(
             retention,
             WitnessService(replica, witness, lifecycle.quorums),
         )
-        await retry_until_available(reconciler.load_metadata)
+        await retry_until_available(lambda: _load_first_metadata(reconciler))
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(retention.run())
             group.create_task(Maintenance(lifecycle, replica, reconciler, Jobs(group)).run())
