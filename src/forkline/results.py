@@ -124,6 +124,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     effective_workers: float | None
     limiting_factor: LimitingFactor | None
     missing_worker_count: int | None = None  # roster IDs without a record; omitted without a roster
+    # Only if workers are missing: the largest `sample_count` of a record, over their mean.
+    max_sample_ratio: float | None = None
     # Nodes whose disks an operator gave up: acknowledged records may be missing. Omitted if none.
     lost_disks: tuple[str, ...] = ()
     record_ids: list[str] | None = None  # sorted; omitted from JSON unless requested

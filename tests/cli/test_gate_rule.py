@@ -248,6 +248,15 @@ def test_gate_needs_to_know_the_metric_of_means(run_command, write_records, writ
         assert "'reslved'" in outcome.stderr
 
 
+def test_sides_must_have_one_unit(run_command, write_records, write_scores):
+    percentages = write_scores({test: 100 * score for test, score in WORSE.items()})
+    costs = write_scores({test: {"cost": 2 + DIFFICULTIES[test]} for test in WORSE})
+    means = write_records([convert_to_mean(item) for item in build_records(BASELINE)])
+    for gate in ([percentages, write_scores(BASELINE)], [costs, means]):
+        assert "units" in run_command("compare", *gate, "--at-least", 0, exit_code=2).stderr
+        run_command("compare", *gate, "--at-least", 0, "--score-range", "0,100")
+
+
 def test_bound_must_be_a_possible_value(run_command, write_scores):
     path = write_scores(BASELINE)
     for gate in (["check", path, "--at-most", 65], ["compare", path, path, "--at-least", -2]):

@@ -186,6 +186,38 @@ def test_undecided_early_gate_ends_as_a_gate_on_the_sealed_run(
         run_on_cluster("check", run_id, "--at-least", 0.87, "--stop-early", exit_code=exit_code)
 
 
+def test_missing_workers_may_be_as_large_as_the_largest(run_on_cluster, cluster, run_id):
+    # 900 workers with one test and 10 with 30 pass. The other 90, with 30 each, would fail.
+    records = [
+        {"worker_id": f"w{n}", "scores": {f"t{n}-{test}": 1 for test in range(30 if n < 10 else 1)}}
+        for n in range(910)
+    ]
+    with forkline.Client(cluster.urls) as client:
+        client.create_run(run_id, expected_workers=1000)
+        client.submit_many(run_id, records)
+    options = ["--at-least", 0.5, "--stop-early", "--max-wait", 0, "--json"]
+    document = run_on_cluster("check", run_id, *options, exit_code=3).parse_json()
+    assert document["missing"]["parts"][0]["share"] == pytest.approx(2700 / 3900)
+    document = run_on_cluster("compare", run_id, run_id, *options, exit_code=3).parse_json()
+    assert document["missing"]["parts"][1]["share"] == pytest.approx(2700 / 3900)
+
+
+def test_result_of_an_earlier_release_is_pooled_again(run_on_cluster, run_id, monkeypatch):
+    scores = {f"t{n}": [1, 1] if n < 50 else [1] for n in range(100)}
+    Path("a.jsonl").write_text(json.dumps({"worker_id": "w", "scores": scores}))
+    run_on_cluster("runs", "submit", run_id, "a.jsonl", "--create", "--seal")
+    stored = msgspec.structs.replace(
+        forkline.pool([{"worker_id": "w", "scores": scores}]),
+        state="sealed",
+        method="forkline-scores/1",
+        missing_scores=None,
+    )
+    monkeypatch.setattr(forkline.Client, "get_result", lambda *_: stored)
+    assert (
+        "lacks 50 scores" in run_on_cluster("check", run_id, "--at-least", 0.8, exit_code=3).stdout
+    )
+
+
 def test_sealed_run_needs_no_option_for_a_small_gap(run_on_cluster, cluster, run_id):
     with forkline.Client(cluster.urls) as client:
         client.create_run(run_id, roster=[f"w{index}" for index in range(100)])

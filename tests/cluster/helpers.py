@@ -25,6 +25,7 @@ RUN_FIELDS = (
     "expected_workers",
     "is_incomplete",
     "sequential_interval",
+    "max_sample_ratio",
     "missing_worker_count",
     "record_ids",
 )

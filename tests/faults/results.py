@@ -19,6 +19,7 @@ RUN_FIELDS = (
     "is_incomplete",
     "record_ids",
     "sequential_interval",
+    "max_sample_ratio",
 )
 ROUNDING_TOLERANCE = 1e-9
 

@@ -146,6 +146,13 @@ def compute_difference_interval(
     _check_inputs([a, b], assumptions)
     range_a, range_b = _get_score_range(a.result), _get_score_range(b.result)
     value_range = range_a and range_b and (range_a[0] - range_b[1], range_a[1] - range_b[0])
+    for run, other, other_range in ((a, b, range_b), (b, a, range_a)):
+        assert run.result.estimate is not None
+        if other_range and not other_range[0] <= run.result.estimate <= other_range[1]:
+            raise InvalidRequestError(
+                f"{run.name} has the mean {run.result.estimate:g}, outside the range of "
+                f"{other.name}, so their units may differ; if they do not, pass --score-range"
+            )
     parts = _list_difference_parts(comparison, a, b, assumptions)
     share, (lowest, highest) = _add_shares(parts, value_range)
     # A test with some missing attempts moves by at most their fraction of the range. A test
@@ -224,9 +231,10 @@ def count_missing_workers(result: Result) -> int:
 
 
 def _compute_missing_worker_share(result: Result) -> float:
-    """Return the weight of the workers without a record, if each is as large as the average one."""
+    """Return the weight of the workers without a record, if each is as large as the largest one."""
     missing_count = count_missing_workers(result)
-    return missing_count / (result.expected_workers or 1)
+    weight = missing_count * (result.max_sample_ratio or 1.0)
+    return weight / (weight + (result.expected_workers or 0) - missing_count)
 
 
 def _list_worker_parts(run: GateInput, assumptions: Assumptions) -> list[MissingPart]:
@@ -263,8 +271,7 @@ def _count_tests_of_missing_workers(result: Result) -> float:
     error, naive_error = result.distinct_evidence.standard_error, result.naive.standard_error
     workers_per_test = (error / naive_error) ** 2 if naive_error else math.inf
     private_count = _count_scored_tests(result) * max(0.0, 2 - workers_per_test)
-    share = _compute_missing_worker_share(result)
-    return private_count * share / (1 - share) if share < 1 else 0.0
+    return private_count * count_missing_workers(result) / result.worker_count
 
 
 def _list_difference_parts(

@@ -167,12 +167,14 @@ class Root:
             key = selection.compute_key()
             missing_count = await self._missing_counts.get(key, count_missing_workers)
         progress = Progress(result.record_count, result.worker_count, missing_count)
+        is_incomplete = bool(progress.count_missing_workers(selection.config))
         result = replace(
             result,
             run_id=selection.run_id,
             state=state,
             expected_workers=selection.config.expected_workers,
-            is_incomplete=bool(progress.count_missing_workers(selection.config)),
+            is_incomplete=is_incomplete,
+            max_sample_ratio=result.max_sample_ratio if is_incomplete else None,
             lost_disks=tuple(sorted(selection.stream.accepted_losses)),
             missing_worker_count=missing_count,
         )
@@ -181,18 +183,22 @@ class Root:
     async def _compute_result(
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
     ) -> Result:
+        def pool(columns: list[RecordColumns]) -> Rounds[Result]:
+            result = yield from methods.compute_result(columns[0], options)
+            return _add_sample_ratio(result, columns[0])
+
         async with self._admit_reduction(purpose, options, selection) as reduction:
-            return await self._run_method(
-                reduction, lambda columns: methods.compute_result(columns[0], options)
-            )
+            return await self._run_method(reduction, pool)
 
     async def _compute_explanation(
         self, selection: Selection, options: PoolingOptions
     ) -> Explanation:
+        def explain(columns: list[RecordColumns]) -> Rounds[Explanation]:
+            explanation = yield from methods.compute_explanation(columns[0], options)
+            return replace(explanation, result=_add_sample_ratio(explanation.result, columns[0]))
+
         async with self._admit_reduction("poll", options, selection) as reduction:
-            explanation = await self._run_method(
-                reduction, lambda columns: methods.compute_explanation(columns[0], options)
-            )
+            explanation = await self._run_method(reduction, explain)
             sums = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
             candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
             most_shared = await self._reader.read_stream(
@@ -212,8 +218,11 @@ class Root:
             if not union and methods.needs_union(columns_a, columns_b):
                 return None
             union_columns = union[0] if union else None
-            return (
-                yield from methods.compute_comparison(columns_a, columns_b, union_columns, options)
+            item = yield from methods.compute_comparison(
+                columns_a, columns_b, union_columns, options
+            )
+            return replace(
+                item, a=_add_sample_ratio(item.a, columns_a), b=_add_sample_ratio(item.b, columns_b)
             )
 
         async with self._admit_reduction("comparison", options, a, b) as reduction:
@@ -300,6 +309,12 @@ class Root:
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:
     encoded_options = msgspec.json.encode(msgspec.structs.asdict(options), order="sorted")
     return encoded_options, *(selection.compute_key() for selection in selections)
+
+
+def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
+    if not (counts := columns.sample_counts.tolist()):
+        return result
+    return replace(result, max_sample_ratio=max(counts) * len(counts) / sum(counts))
 
 
 def _get_state(selection: Selection) -> ResultState:
