@@ -25,15 +25,14 @@ def mount_disk(directory: Path, size_bytes: int) -> None:
 
 class Network:
     def __init__(self) -> None:
-        self._host_count = 0
+        self._addresses: dict[str, str] = {}  # by host name
         mount_disk(Path("/run"), 2**20)  # for `ip netns`
         _run_ip(["link set lo up", f"address add {ROUTER_ADDRESS}/32 dev lo"])
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
 
     def add_host(self, name: str) -> tuple[str, list[str]]:
         """Return the new host's address, and the prefix that runs a command on it."""
-        self._host_count += 1
-        address = f"192.0.2.{self._host_count}"
+        address = self._addresses.setdefault(name, f"192.0.2.{len(self._addresses) + 1}")
         prefix = ["nsenter", f"--net=/run/netns/{name}"]
         _run_ip(
             [
@@ -53,6 +52,15 @@ class Network:
             prefix,
         )
         return address, prefix
+
+    def disconnect_host(self, name: str) -> None:
+        """Discard all packets to and from the host, those of the client included."""
+        _run_ip(["link set eth0 down"], ["nsenter", f"--net=/run/netns/{name}"])
+
+    def reboot_host(self, name: str) -> None:
+        """Give the host a new network stack, which knows none of its earlier connections."""
+        _run_ip([f"link delete {name}", f"netns delete {name}"])
+        self.add_host(name)
 
     def set_links(self, links: Iterable[tuple[str, str]], *, is_cut: bool) -> None:
         """Start or stop discarding the packets of each (source address, destination address)."""

@@ -46,7 +46,7 @@ function renderRuns(runs, section, parameters, renderComparisonLink) {
     ["Sealed estimate", renderEstimate, "number"],
     ["State", (run) => [renderStates(run), renderWarningBadges(run)]],
     ["Workers", renderProgress, "number"],
-    ["Labels", (run) => renderLabels(run.labels, getLabelLink)],
+    ["Labels", (run) => renderLabels(run.labels, getLabelLink), "labels"],
     ["Created", (run) => formatTime(run.created_at), "number"],
     ["", renderComparisonLink, "number"],
   ];
