@@ -1,4 +1,4 @@
-"""A data directory that release 0.1.0 wrote, with fixtures/write_data_directory.py, opens whole."""
+"""Data that earlier releases wrote, with fixtures/write_data_directory.py, opens whole."""
 
 import json
 import shutil
@@ -108,6 +108,30 @@ def test_old_archives_gain_their_run_description(cluster, runs):
 def test_a_deleted_run_stays_deleted(client):
     with pytest.raises(forkline.RunDeletedError):
         client.create_run("deleted")
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, release):
+    with tarfile.open(FIXTURE_PATH.with_name(f"release-{release}-six-nodes.tar.xz")) as archive:
+        archive.extractall(tmp_path, filter="data")
+    runs = json.loads((tmp_path / "runs.json").read_text())
+    options = {"data_directory": tmp_path, "node_arguments": ["--replication-factor", "3"]}
+    for is_recovery in False, True:
+        cluster = start_cluster(6, recover_metadata=is_recovery, **options)
+        with forkline.Client(cluster.urls) as client:
+            assert {run.run_id for run in client.list_runs()} == runs.keys()
+            assert [run.run_id for run in client.list_runs("deleted")] == ["deleted"]
+            for run_id, run in runs.items():
+                for is_late, kind in enumerate(("records", "late_records")):
+                    exported = export_by_id(client, run_id, late=bool(is_late))
+                    assert exported == normalize_records(run[kind])
+                assert run_id == "open" or client.export_result(run_id).decode() == run["result"]
+            wait_until(lambda client=client: not client.get_cluster_status().problems)
+        cluster.stop()
+        shutil.rmtree(tmp_path / "metadata")
+        # Each group keeps a majority, but more disks are gone than a run's replicas could spare.
+        for name in () if is_recovery else ("node-0", "node-3"):
+            (tmp_path / name / "witness.sqlite3").unlink()
 
 
 def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path):

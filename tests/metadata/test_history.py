@@ -2,7 +2,9 @@
 
 from msgspec.structs import replace
 
-from forkline.metadata.history import choose_run, includes_run, merge_nodes
+from forkline.metadata import history
+from forkline.metadata.history import includes_run, merge_nodes
+from forkline.metadata.layout import HomeGroup, Layout
 from forkline.metadata.model import Node, Run, Stream
 from forkline.schema import RunConfig
 
@@ -11,6 +13,11 @@ STREAM = Stream(
 )
 OPEN = Run(run_id="r", config=RunConfig(), created_at=1, streams=(STREAM,), version=1)
 FENCED = replace(OPEN.replace_stream("r#0", state="fenced"), version=2)
+
+
+def choose_run(stored, copies, missing_names, home="abc"):
+    layout = Layout(version=2, lineage=(2, 1), groups=(HomeGroup(tuple(home), 2),))
+    return history.choose_run(stored, copies, missing_names, [layout])
 
 
 def build_sealed_run(digest: str) -> Run:
@@ -50,7 +57,17 @@ def test_of_two_seals_only_one_that_a_majority_may_have_counts():
 def test_creation_that_the_stale_store_has_repeated_on_other_nodes_is_dropped():
     again = OPEN.replace_stream("r#0", opened_at=5, replicas=("c", "d", "e"))
     assert choose_run(again, {"a": OPEN, "b": OPEN, "d": again, "e": again}, ()) == OPEN
-    assert choose_run(again, {"a": OPEN, "d": again, "e": again}, ()) == again
+    assert choose_run(again, {"a": OPEN, "d": again, "e": again}, (), home="cde") == again
+
+
+def test_seal_of_the_home_group_outweighs_that_of_all_replicas():
+    copies = dict.fromkeys("abc", SECOND) | dict.fromkeys("de", FIRST)
+    assert choose_run(SECOND, copies, (), home="def") == FIRST
+
+
+def test_replicas_decide_about_copies_from_before_the_first_layout():
+    copies = {"a": FIRST, "b": SECOND, "c": SECOND}
+    assert history.choose_run(FIRST, copies, (), [Layout()]) == SECOND
 
 
 def test_node_gets_the_newest_epoch_and_the_newest_membership():

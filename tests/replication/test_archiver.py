@@ -21,7 +21,7 @@ def test_scrub_and_concurrent_report_count_one_damaged_archive_once(tmp_path):
     archives = ArchiveStore(LocalDisk(str(tmp_path)))
     archives.sizes[archives.get_path(STREAM.stream_id)] = 1
     replica = SimpleNamespace(context=None, archives=archives)
-    archiver = Archiver(replica, None, SimpleNamespace(verify_archive=fail_verification))
+    archiver = Archiver(replica, None, None, SimpleNamespace(verify_archive=fail_verification))
 
     async def verify_twice():
         await asyncio.gather(archiver.verify_archive(STREAM), archiver.verify_archive(STREAM))

@@ -4,8 +4,9 @@ from collections import Counter
 import pytest
 
 from forkline.errors import UnavailableError
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import Node
-from forkline.service.placement import choose_replicas
+from forkline.service.placement import choose_replicas, list_replica_groups
 
 
 def build_nodes(count, zone_size=None):
@@ -17,9 +18,10 @@ def build_nodes(count, zone_size=None):
 
 def place_runs(nodes, run_count, healthy_names=None):
     rng, loads, groups = random.Random(0), Counter(), []
+    candidates = list_replica_groups(nodes, 3, Layout())
     for _ in range(run_count):
         groups.append(
-            choose_replicas(nodes, healthy_names or {n.name for n in nodes}, loads, 3, rng)
+            choose_replicas(candidates, healthy_names or {n.name for n in nodes}, loads, rng)
         )
         loads.update(groups[-1])
     return groups, loads
@@ -38,9 +40,17 @@ def test_groups_are_disjoint_and_span_the_zones():
 
 
 def test_unhealthy_nodes_are_used_only_to_complete_a_group():
-    healthy_names = {"n00", "n02", "n03"}
+    healthy_names = {"n00", "n03", "n04"}
     assert set(place_runs(build_nodes(5), 5, healthy_names)[1]) == healthy_names
     assert place_runs(build_nodes(3), 1, healthy_names)[0] == [("n00", "n01", "n02")]
+
+
+def test_nodes_that_miss_a_health_check_change_no_group():
+    nodes, rng = build_nodes(99), random.Random(0)
+    groups = set()
+    for _ in range(20):
+        groups.update(place_runs(nodes, 40, {node.name for node in rng.sample(nodes, 97)})[0])
+    assert len(groups) == 33
 
 
 def test_too_few_nodes_never_lower_the_replication_factor():

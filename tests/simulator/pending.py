@@ -2,7 +2,7 @@
 
 import os
 
-PENDING_NAMES = {"list", "homes", "missing", "damage", "start", "removal"}
+PENDING_NAMES = {"list", "missing", "damage", "start", "removal"}
 
 
 def is_enabled(name: str) -> bool:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.reduce.local_storage import LocalStorage
@@ -25,6 +26,8 @@ from forkline.replication import (
 from forkline.replication.archiver import Archiver
 from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.disk_history import Trust
+from forkline.replication.handoff import Handoffs
+from forkline.replication.homes import HomeGroups
 from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import ListBatches, Listing, QuorumReply
 from forkline.replication.quorum import Epochs
@@ -383,13 +386,36 @@ def forget_checkpoint_revision() -> Patch:
 
 
 @register_bug
+def confirm_without_home() -> Patch:
+    async def gather(*_: object) -> list[object]:
+        return []
+
+    return mock.patch.object(HomeGroups, "gather", gather)
+
+
+@register_bug
+def finish_handoff_without_copy() -> Patch:
+    return mock.patch.object(Handoffs, "_transfer_slots", do_nothing)
+
+
+@register_bug
+def accept_older_layout() -> Patch:
+    return mock.patch.object(Layout, "includes", return_value=True)
+
+
+@register_bug
+def vote_with_new_disk() -> Patch:
+    return mock.patch.object(Handoffs, "_require_peer_checks", do_nothing)
+
+
+@register_bug
 def recover_from_minority() -> Patch:
     return mock.patch.object(metadata_recovery._Recovery, "_require_few_missing")
 
 
 @register_bug
 def recover_oldest_copy() -> Patch:
-    def choose_run(stored, copies, missing_names):
+    def choose_run(stored, copies, missing_names, layouts):
         return min(copies.values(), key=lambda run: run.version)
 
     return mock.patch.object(metadata_recovery, "choose_run", choose_run)
@@ -398,8 +424,8 @@ def recover_oldest_copy() -> Patch:
 @register_bug
 def recall_from_own_disk() -> Patch:
     async def recall_run(original, service, run_id):
-        run = await service._find_any_copy(run_id)
-        return run if run and run.result else await original(service, run_id)
+        copy = await service._witness.read_copy(run_id)
+        return copy.run if copy and copy.run.result else await original(service, run_id)
 
     return wrap_method(WitnessService, "_recall_run", recall_run)
 

@@ -14,6 +14,7 @@ from forkline.replication import (
     archiver,
     checkpoints,
     confirmation,
+    handoff,
     metadata_recovery,
     reconciler,
     repair,
@@ -57,6 +58,8 @@ CODEC_STUBS = {
 SHORT_DELAYS = {
     (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
+    (handoff, "STEP_TIMEOUT_SECONDS"): 0.3,
+    (handoff, "TURN_SECONDS"): 0.05,
     (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
     (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
     (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
@@ -73,8 +76,6 @@ SHORT_DELAYS = {
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
     (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
 }
-if not is_enabled("homes"):
-    REDUCED_CONSTANTS[confirmation, "CONTACT_INTERVAL_SECONDS"] = 0
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
 # The weight of each node count and replication factor.

@@ -279,12 +279,15 @@ def test_replacement_and_old_process_cannot_form_two_majorities():
     async def steps(script):
         old, b, c = script.list_replicas()
         new = script.cluster.add_machine(old.node_name)
+        script.block("reply list", targets=[old, b])
+        for kind in "Survey", "CheckStore":  # these tell the new epoch
+            script.block(kind, targets=[old, b])
+        new.start()
+        await wait_one_step()
+        assert await script.client.get_run(new) == "ok"  # the new disk cannot vote for the run
         for side in ([old, b], [new, c]):
             others = [machine for machine in script.cluster.machines if machine not in side]
             script.block(None, sources=side, targets=others)
-        script.block("reply list", targets=[old, b])
-        new.start()
-        await wait_one_step()
         outcome = await script.client.submit(new, [RECORD])
         assert await script.client.get_result(b) == "ok"
         assert outcome == "unavailable"
@@ -300,6 +303,7 @@ def test_seal_does_not_count_the_fence_of_a_superseded_process():
         script.block("Survey", sources=[old, b, c])
         recovery = script.block("Survey", sources=[new], targets=[c], is_holding=True)
         script.block("Append", targets=[old, c])
+        script.block("CheckStore", sources=[new])  # like a survey, it tells the new epoch
         new.start()
         await wait_one_step()
         submission = script.client.submit(new, [RECORD])

@@ -63,7 +63,7 @@ def test_snapshot_from_before_a_creation_is_refused_at_once(node_count):
         await recover_store(script.cluster)
         await progress.finish_run(script.cluster, client)
 
-    check_race(steps, "ignore_anchor", node_count)
+    check_race(steps, "witness_any_value", node_count)
 
 
 def test_creation_that_is_in_flight_across_a_restore_is_refused():

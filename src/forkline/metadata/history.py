@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
+from forkline.metadata.layout import HomeGroup, Layout
 from forkline.metadata.model import Node, Run
 
 Fact: TypeAlias = tuple[object, ...]
@@ -71,18 +72,21 @@ def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
 
 
 def choose_run(
-    stored: Run | None, copies: Mapping[str, Run], missing_names: Collection[str]
+    stored: Run | None,
+    copies: Mapping[str, Run],
+    missing_names: Collection[str],
+    layouts: Collection[Layout],
 ) -> Run | None:
     """Return a value with every fact that a client may have been told, or None if that is unknown.
 
-    A client is told a fact only after a majority of the run's replicas has witnessed it.
+    A client is told a fact only after a majority of the run's home group has witnessed it.
 
     Args:
         stored: The value in the store under recovery. It counts only if it includes the copies.
         copies: The value on each node that has one.
         missing_names: Nodes whose disks are unreachable or incomplete, so could hold anything.
+        layouts: The newest layout of each history of the store.
     """
-    copies = _exclude_second_creation(stored, copies)
     candidates = sorted(
         copies.values(),
         key=lambda run: (run.pin_version, run.is_deleted, len(list_facts(run)), run.version),
@@ -90,7 +94,7 @@ def choose_run(
     )
     chosen = next((run for run in candidates if _includes_all(run, candidates)), None)
     if chosen is None:
-        required_facts = _list_possibly_confirmed_facts(copies, missing_names)
+        required_facts = _list_possibly_confirmed_facts(copies, missing_names, layouts)
         chosen = next((run for run in candidates if list_facts(run) >= required_facts), None)
     if chosen is None:
         return None
@@ -105,34 +109,27 @@ def choose_run(
     return stored if includes_run(stored, chosen) else chosen
 
 
-def _exclude_second_creation(stored: Run | None, copies: Mapping[str, Run]) -> Mapping[str, Run]:
-    """Drop a run that a delayed request created again in the stale store, on other replicas.
-
-    Those replicas store it as they poll, although its creator gets an error.
-    """
-    if stored is None:
-        return copies
-    stream = stored.streams[0]
-    others = {
-        name: run
-        for name, run in copies.items()
-        if (run.streams[0].opened_at, run.streams[0].epochs) != (stream.opened_at, stream.epochs)
-    }
-    has_majority = any(len(others) >= run.streams[0].majority for run in others.values())
-    return others if has_majority and stored.state == "open" else copies
-
-
 def _includes_all(run: Run, others: list[Run]) -> bool:
     return all(includes_run(run, other) for other in others)
 
 
 def _list_possibly_confirmed_facts(
-    copies: Mapping[str, Run], missing_names: Collection[str]
+    copies: Mapping[str, Run], missing_names: Collection[str], layouts: Collection[Layout]
 ) -> set[Fact]:
-    holder_counts = Counter(fact for run in copies.values() for fact in list_facts(run))
+    """Only the witnesses count: replicas also store values that the home group refuses."""
     facts: set[Fact] = set()
-    for run in copies.values():
-        stream = run.streams[0]
-        unknown_count = sum(n in missing_names and n not in copies for n in stream.replicas)
-        facts |= {f for f in list_facts(run) if holder_counts[f] + unknown_count >= stream.majority}
+    for group in (group for layout in layouts for group in _list_witnesses(copies, layout)):
+        held = [copies[name] for name in group.names if name in copies]
+        holder_counts = Counter(fact for run in held for fact in list_facts(run))
+        unknown_count = sum(name in missing_names and name not in copies for name in group.names)
+        facts |= {f for f, n in holder_counts.items() if n + unknown_count >= group.quorum_size}
     return facts
+
+
+def _list_witnesses(copies: Mapping[str, Run], layout: Layout) -> list[HomeGroup]:
+    homes = layout.list_homes(next(iter(copies.values())).run_id)
+    if layout.has_homes:
+        return homes[:1]
+    if layout.version and len(copies.keys() & homes[-1].names) >= homes[-1].quorum_size:
+        return homes[-1:]
+    return [HomeGroup(run.streams[0].replicas, run.streams[0].majority) for run in copies.values()]

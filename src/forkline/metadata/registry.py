@@ -6,6 +6,7 @@ Keys, under one prefix:
     generation            absent until a node finds the store stale, or recovers it
     generation/ID         empty; written with cluster_id when that generation begins
     placement             empty; its revision changes whenever a run is created
+    layout                the groups of nodes; absent until the cluster has enough nodes for one
     membership            empty; its revision changes whenever a node is drained or removed
     nodes/NAME
     checkpoints/NAME      and disks/NAME: see `forkline.replication.checkpoints`
@@ -20,12 +21,14 @@ from msgspec.structs import replace
 
 from forkline.errors import RunNotFoundError, UnavailableError
 from forkline.metadata.history import merge_nodes
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import Generation, Node, Run, decode_value, encode_value
 from forkline.metadata.store import Entry, KeyValueStore
 
 CLUSTER_ID_KEY = "forkline/cluster_id"
 GENERATION_KEY = "forkline/generation"
 PLACEMENT_KEY = "forkline/placement"
+LAYOUT_KEY = "forkline/layout"
 MEMBERSHIP_KEY = "forkline/membership"
 NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
@@ -135,6 +138,15 @@ class Registry:
             if await self.commit(expected, {key: encode_value(node), MEMBERSHIP_KEY: b""}):
                 return
 
+    async def read_layout(self) -> tuple[Layout, int]:
+        """Return the layout and the revision of its entry."""
+        entry = await self.store.get(LAYOUT_KEY)
+        return (decode_value(entry.value, Layout), entry.revision) if entry else (Layout(), 0)
+
+    async def commit_layout(self, layout: Layout, revision: int) -> bool:
+        """Store `layout` if its entry has `revision`."""
+        return bool(await self.commit({LAYOUT_KEY: revision}, {LAYOUT_KEY: encode_value(layout)}))
+
     async def find_run(self, run_id: str) -> Run | None:
         entry = await self.store.get(RUNS_PREFIX + run_id)
         return _decode_run(entry) if entry else None
@@ -183,11 +195,16 @@ class Registry:
 
     async def iterate_runs(self, after: str = "") -> AsyncGenerator[Run, None]:
         """Yield every run whose ID sorts after `after`, including tombstones."""
+        async for page in self.iterate_pages(after):
+            for run in page:
+                yield run
+
+    async def iterate_pages(self, after: str = "") -> AsyncGenerator[list[Run], None]:
+        """Like `iterate_runs`, with one list for each read of the store."""
         key = RUNS_PREFIX + after
         while True:
             entries, _ = await self.store.list_prefix(RUNS_PREFIX, after=key, limit=PAGE_SIZE)
-            for entry in entries:
-                yield _decode_run(entry)
+            yield [_decode_run(entry) for entry in entries]
             if len(entries) < PAGE_SIZE:
                 return
             key = entries[-1].key

@@ -5,23 +5,23 @@ import functools
 import logging
 import zlib
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 import msgspec
 from msgspec.structs import replace
 
-from forkline.errors import CorruptDataError, ForklineError, UnavailableError
+from forkline.errors import CorruptDataError, ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream
 from forkline.records.archive_description import ArchiveContent, ArchiveDescription
 from forkline.records.archive_format import HEADER_WITHOUT_DESCRIPTION
+from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_final
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_FRACTION, Replica
-from forkline.replication.witness_messages import WitnessRuns
 from forkline.rpc.broadcast import call_replicas
-from forkline.rpc.transport import Endpoint, Request
+from forkline.rpc.transport import Endpoint
 
 COPY_CHUNK_BYTES = 4 * 2**20
 CHECK_TIMEOUT_SECONDS = 1.0
@@ -40,12 +40,15 @@ def get_turn(stream: Stream, node_name: str) -> int:
 
 
 class Archiver:
-    def __init__(self, replica: Replica, quorums: Quorums, reducers: Reducers) -> None:
+    def __init__(
+        self, replica: Replica, quorums: Quorums, runs: ConfirmedRuns, reducers: Reducers
+    ) -> None:
         self.corruption_count = 0
         self._replica = replica
         self._context = replica.context
         self._archives = replica.archives
         self._quorums = quorums
+        self._runs = runs
         self._reducers = reducers
         self._closed_since: dict[str, float] = {}
         self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
@@ -59,8 +62,7 @@ class Archiver:
         stream_id = stream.stream_id
         has_batches = stream_id in self._replica.store.streams
         if run.is_deleted or self._replica.name not in stream.replicas:
-            has_data = has_batches or self._archives.has_file(stream_id)
-            return has_data or (self._holds_tombstone(run, stream) and self._needs_move(stream))
+            return has_batches or self._archives.has_file(stream_id)
         return stream.state == "closed" or (
             stream.state == "archived"
             and (
@@ -77,10 +79,11 @@ class Archiver:
             ForklineError: work remains; call again later.
         """
         if run.is_deleted or self._replica.name not in stream.replicas:
+            if self.needs_work(run, stream):
+                with suppress(StorageFullError):  # deleting runs must free a full disk
+                    await self._runs.confirm_run(run)  # a recovery must not bring the stream back
             self._drop_batches(stream)
             await self._archives.remove(stream.stream_id)
-            if self._holds_tombstone(run, stream):
-                await self._move_stream(run, stream)
         elif stream.is_final:
             if not self._archives.has_intact_archive(stream.stream_id):
                 await self._obtain_archive(run, stream)
@@ -116,10 +119,6 @@ class Archiver:
         except ForklineError as error:
             logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
 
-    def _holds_tombstone(self, run: Run, stream: Stream) -> bool:
-        """A tombstone moves like an archive, so that a recovery of the store still finds it."""
-        return run.is_deleted and stream is run.streams[0] and self._replica.name in stream.replicas
-
     def _drop_batches(self, stream: Stream) -> None:
         self._replica.streams.retire(stream)
         self._replica.store.drop_stream(stream.stream_id)
@@ -147,7 +146,7 @@ class Archiver:
 
     async def _copy_archive(self, stream: Stream, path: str) -> bool:
         """Copy a verified archive from any peer to `path`. Returns whether one had it."""
-        for peer in await self._find_holders(stream, CheckArchive(stream)):
+        for peer in await self._find_holders(stream):
             try:
                 async with self._copy_slots:
                     await self._download(peer, stream, path)
@@ -160,9 +159,11 @@ class Archiver:
                 return True
         return False
 
-    async def _find_holders(self, stream: Stream, check: Request) -> list[str]:
-        """Return the peers that pass `check`."""
-        checks = {peer: check for peer in stream.replicas if peer != self._replica.name}
+    async def _find_holders(self, stream: Stream) -> list[str]:
+        """Return the peers that have the archive."""
+        checks = {
+            peer: CheckArchive(stream) for peer in stream.replicas if peer != self._replica.name
+        }
         transport = self._context.transport
         return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
 
@@ -219,7 +220,8 @@ class Archiver:
 
     async def _confirm_archived(self, run: Run, stream: Stream) -> None:
         await self._quorums.gather(stream, CheckArchive(stream), QuorumReply, CHECK_TIMEOUT_SECONDS)
-        await self._context.registry.modify_run(
+        await self._runs.confirm_run(run)  # the batches may yet be needed for another seal
+        await self._runs.modify_run(
             run.run_id,
             lambda run: run.replace_stream(stream.stream_id, state="archived", manifest=None),
         )
@@ -250,18 +252,16 @@ class Archiver:
         staying = self._list_staying_replicas(stream)
         nodes = self._context.directory.nodes
         used_zones = {nodes[name].zone for name in staying if name in nodes}
-        check = WitnessRuns([run], stream.replicas) if run.is_deleted else CheckArchive(stream)
         if spares := self._list_spares(stream):
             self._context.rng.shuffle(spares)
             replicas = (*stream.replicas, min(spares, key=lambda n: n.zone in used_zones).name)
-        elif staying and {self._replica.name, *await self._find_holders(stream, check)} >= {
-            *staying
-        }:
+        elif staying and {self._replica.name, *await self._find_holders(stream)} >= {*staying}:
             replicas = staying
         else:
             raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
         moved = run.replace_stream(stream.stream_id, replicas=replicas)
-        await self._context.registry.replace_run(moved, run)
+        if committed := await self._context.registry.replace_run(moved, run):
+            await self._runs.confirm_run(committed)
 
 
 def describe_archive(run: Run, stream: Stream) -> bytes:

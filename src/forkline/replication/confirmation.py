@@ -1,8 +1,9 @@
 """Reading and changing runs so that no client is told what a restored store could take back."""
 
 import asyncio
-import math
-from collections.abc import Callable, Iterable
+import functools
+import itertools
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -12,9 +13,12 @@ from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run, Stream
+from forkline.replication.homes import MIN_DEFAULT_REPLICA_COUNT, HomeGroups
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness_messages import (
     CheckStore,
+    CopyReply,
+    ReadCopy,
     RecallRun,
     Recollection,
     StaleMetadataError,
@@ -27,9 +31,6 @@ from forkline.rpc.transport import Endpoint
 OPTIONAL_REPLY_SECONDS = 0.5
 RECALL_DELAY_SECONDS = 0.5  # a store that takes longer may be down
 RECALL_TIMEOUT_SECONDS = 2.0
-# A process that reads the store at least this often sees the outage that a restore causes.
-CONTACT_INTERVAL_SECONDS = 1.0
-MIN_DEFAULT_REPLICA_COUNT = 3
 
 
 class StoreAudit:
@@ -59,7 +60,7 @@ class StoreAudit:
             full_count = len(names)
         timeout_seconds = settings.request_timeout_seconds
         calls = [
-            context.transport.call(Endpoint(name), CheckStore(), object, timeout_seconds)
+            context.transport.call(Endpoint(name), CheckStore({}), object, timeout_seconds)
             for name in names
         ]
         loop = asyncio.get_running_loop()
@@ -89,22 +90,29 @@ class StoreAudit:
 class ConfirmedRuns:
     """The registry's runs, each confirmed before it is returned.
 
-    A value is confirmed once a majority of the run's replicas has fsynced it. Any two majorities
-    share a replica, which refuses a value that lacks a fact of its copy. So a confirmed value
-    includes every earlier confirmed one, whatever has happened to the store.
+    A value is confirmed once a majority of the run's home group has fsynced it. Any two majorities
+    share a node, which refuses a value that lacks a fact of its copy. So a confirmed value includes
+    every earlier confirmed one, whatever has happened to the store, and a run of which a majority
+    has no copy was never confirmed.
+
+    Appends and listings ask no home group. So a majority of each unarchived stream must fsync
+    the value too, or a restored store could make its replicas forget a fence or drop their batches.
     """
 
     def __init__(self, context: NodeContext, quorums: Quorums) -> None:
         self.audit = StoreAudit(context)
+        self.homes = HomeGroups(context, quorums)
         self._context = context
         self._registry = context.registry
         self._quorums = quorums
         self._inspections = Coalescer(self._inspect_run)
         self._tasks = BackgroundTasks()
-        self._contact_at = -math.inf
 
     async def inspect_run(self, run_id: str) -> tuple[Run, bool]:
-        """Return the run, and whether it is confirmed: its replicas may be unreachable."""
+        """Return the run, and whether it is confirmed.
+
+        If not, only its replicas are unreachable, or it is a seal that was confirmed earlier.
+        """
         return await self._inspections.get(run_id)
 
     async def read_run(self, run_id: str) -> Run:
@@ -113,13 +121,12 @@ class ConfirmedRuns:
         return run if is_confirmed else await self.confirm_run(run)
 
     async def read_result_run(self, run_id: str) -> Run:
-        """Like `read_run`, but a sealed run needs either the store or its replicas, not both.
+        """Like `read_run`, but a sealed run needs either the store or its home, not both.
 
         Its list of late streams may therefore be incomplete.
         """
         run, is_confirmed = await self.inspect_or_recall(run_id)
-        is_settled = run.state in ("sealed", "deleted") and not run.is_unconfirmed
-        return run if is_confirmed or is_settled else await self.confirm_run(run)
+        return run if is_confirmed or _is_settled(run) else await self.confirm_run(run)
 
     async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
         """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
@@ -146,7 +153,7 @@ class ConfirmedRuns:
                 return run
 
     async def confirm_run(self, run: Run, timeout_seconds: float | None = None) -> Run:
-        """Return `run`, or a later value if a replica has one, once a majority has it."""
+        """Return `run`, or a later value if a witness has one, once a majority has it."""
         while not await self._confirm_value(run, timeout_seconds):
             later = await self._registry.find_run(run.run_id)
             if later is None or later.version <= run.version:
@@ -155,31 +162,30 @@ class ConfirmedRuns:
         return run
 
     async def select_confirmed(self, open_runs: Iterable[Run]) -> list[Run]:
-        """Return those of `open_runs` that their replicas confirm promptly, a group at a time."""
-        groups: dict[tuple[str, ...], list[Run]] = {}
+        """Return those of `open_runs` that their witnesses confirm promptly, a group at a time."""
+        layout = await self.homes.get_layout()
+        groups: dict[object, list[Run]] = {}
         for run in open_runs:
-            groups.setdefault(run.streams[0].replicas, []).append(run)
+            key = (*layout.list_homes(run.run_id), *_list_logged_streams(run))
+            groups.setdefault(key, []).append(run)
 
         async def confirm_group(runs: list[Run]) -> list[Run]:
             with suppress(UnavailableError, StorageFullError):
-                stream = runs[0].streams[0]
-                outdated_ids = await self._send_to_majority(stream, runs, OPTIONAL_REPLY_SECONDS)
+                homes = layout.list_homes(runs[0].run_id)
+                build_request = functools.partial(WitnessRuns, runs)
+                home_replies = self.homes.gather_groups(
+                    layout, homes, build_request, WitnessReply, OPTIONAL_REPLY_SECONDS
+                )
+                outdated_ids = await self._collect_outdated(
+                    runs, home_replies, OPTIONAL_REPLY_SECONDS
+                )
                 return [run for run in runs if run.run_id not in outdated_ids]
             return []
 
-        confirmed = await asyncio.gather(*map(confirm_group, groups.values()))
+        confirmed = await asyncio.gather(
+            *map(confirm_group, groups.values() if layout.version else ())
+        )
         return [run for runs in confirmed for run in runs]
-
-    async def require_absence_known(self) -> None:
-        """Call after a read, before creating a run whose replicas may not be its old ones.
-
-        Each replica finds a stale store at its next poll. Until then, only an audit does, so a
-        process makes one whenever it may have missed an outage of the store.
-        """
-        now = asyncio.get_running_loop().time()
-        if now >= self._contact_at + CONTACT_INTERVAL_SECONDS:
-            await self.audit.require_majority()
-        self._contact_at = max(self._contact_at, now)
 
     async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
         try:
@@ -190,35 +196,46 @@ class ConfirmedRuns:
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
         except (UnavailableError, StorageFullError):
+            if not _is_settled(run):
+                if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
+                    raise
+                return run, False
             await self.audit.require_any()
             # The audit may have seen another store than the first read.
             current = await self._registry.find_run(run_id)
-            if current is None or not includes_run(current, run):
-                raise UnavailableError(f"the metadata store has lost run {run_id!r}") from None
+            if current is None or not (includes_run(current, run) and _is_settled(current)):
+                raise UnavailableError(
+                    f"run {run_id!r} has changed in the metadata store"
+                ) from None
             return current, False
 
     async def _require_absent(self, run_id: str) -> None:
-        await self.audit.require_majority()
-        if await self._registry.find_run(run_id):  # the audit may have seen another store
-            raise UnavailableError(f"run {run_id!r} has appeared in the metadata store")
+        build_request = functools.partial(ReadCopy, run_id, False)
+        if any(r.run for r in await self.homes.gather(run_id, build_request, CopyReply, None)):
+            raise UnavailableError(f"run {run_id!r} is new, or the metadata store has lost it")
 
     async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
-        """Have a majority store `run`. Returns False if one of them has a later value.
-
-        So must a majority of each stream that is not archived, which may have other replicas.
-        """
+        """Have the witnesses store `run`. Returns False if one of them has a later value."""
         if run.is_deleted and not run.is_unconfirmed:
             return True  # nothing follows a tombstone, so even a stale store's is current
-        groups = {run.streams[0].replicas: run.streams[0]}
-        for stream in run.streams if run.is_active else ():
-            if stream.state != "archived":
-                groups.setdefault(stream.replicas, stream)
-        for stream in groups.values():
-            if await self._send_to_majority(stream, [run], timeout_seconds):
-                return False
+        home_replies = self._send_to_homes(run, timeout_seconds)
+        if await self._collect_outdated([run], home_replies, timeout_seconds):
+            return False
         if run.is_unconfirmed:
             self._tasks.start(self._publish_confirmation(run))
         return True
+
+    async def _collect_outdated(
+        self,
+        runs: list[Run],
+        home_replies: Awaitable[list[WitnessReply]],
+        timeout_seconds: float | None,
+    ) -> set[str]:
+        """Add the replies of the streams that `runs` share. Return the IDs with later values."""
+        streams = _list_logged_streams(runs[0]).values()
+        calls = [self._send_to_replicas(stream, runs, timeout_seconds) for stream in streams]
+        replies = itertools.chain.from_iterable(await asyncio.gather(home_replies, *calls))
+        return {run_id for reply in replies for run_id in reply.outdated_run_ids}
 
     async def _recall_run(self, run_id: str) -> Run:
         context = self._context
@@ -228,22 +245,36 @@ class ConfirmedRuns:
         context.directory.remember_nodes(recollection.nodes)
         return recollection.run
 
-    async def _send_to_majority(
+    async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
+        if not (await self.homes.get_layout()).version:
+            raise UnavailableError("the cluster has fewer nodes than its replication factor")
+        build_request = functools.partial(WitnessRuns, [run])
+        return await self.homes.gather(run.run_id, build_request, WitnessReply, timeout_seconds)
+
+    async def _send_to_replicas(
         self, stream: Stream, runs: list[Run], timeout_seconds: float | None
-    ) -> set[str]:
-        """Return the IDs of those of `runs` of which a replica has a later value."""
+    ) -> list[WitnessReply]:
         removed_names = self._context.directory.list_removed_names()
         remaining = tuple(name for name in stream.replicas if name not in removed_names)
         if not remaining:
-            return set()
-        if len(remaining) < stream.majority:  # such a run must still be deletable
+            return []
+        if len(remaining) < stream.majority:  # its loss must still be acceptable
             stream = replace(stream, replicas=remaining)
         request = WitnessRuns(runs, stream.replicas)
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
         replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
-        return {run_id for reply in replies.values() for run_id in reply.outdated_run_ids}
+        return list(replies.values())
 
     async def _publish_confirmation(self, run: Run) -> None:
-        """Let later readers do without the replicas. If this fails, the next reader repeats it."""
+        """Let later readers do without the home group. If this fails, a reader repeats it."""
         with suppress(UnavailableError):
             await self._registry.replace_run(replace(run, is_unconfirmed=False), run)
+
+
+def _is_settled(run: Run) -> bool:
+    return run.state in ("sealed", "deleted") and not run.is_unconfirmed
+
+
+def _list_logged_streams(run: Run) -> dict[tuple[str, ...], Stream]:
+    """Return an unarchived stream of `run` for each distinct group of replicas."""
+    return {s.replicas: s for s in run.streams if run.is_active and s.state != "archived"}

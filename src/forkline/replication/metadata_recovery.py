@@ -3,8 +3,8 @@
 1. A node with `recover_metadata` finds the store stale, and begins a generation in the state
    recovering. Every node that sees this restarts into it, so no older process can acknowledge.
 2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
-3. The responding node with the first name merges the copies of each run, if so few nodes are
-   missing that every majority has a member among the others. It then makes the generation current.
+3. The responding node with the first name merges the copies of each run, if every majority of
+   every home group has a member among the responding nodes. It then makes the generation current.
 4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
    If step 3 went on without a majority, such a copy may be confirmed. The node then adds it to the
    store, or refuses to start if the run has taken another course since.
@@ -27,6 +27,7 @@ from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
 from forkline.metadata.history import choose_run, includes_run
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import (
     Generation,
     Node,
@@ -38,6 +39,7 @@ from forkline.metadata.model import (
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
     GENERATION_KEY,
+    LAYOUT_KEY,
     NODES_PREFIX,
     RUNS_PREFIX,
     decode_generation,
@@ -108,6 +110,7 @@ class _Recovery:
         self._copies = witness.copies
         self._archives = archives
         self._serve = serve
+        self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
@@ -235,7 +238,7 @@ class _Recovery:
 
     async def _list_copies(self, request: ListCopies) -> CopyPage:
         runs = await self._witness.list_runs(request.after, request.limit)
-        return CopyPage(runs, self._get_completeness())
+        return CopyPage(runs, self._get_completeness(), self._witness.layout)
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
@@ -255,9 +258,18 @@ class _Recovery:
         # A start on a full disk also outdates it, so that alone does not stop a recovery.
         accepted = ("complete", "outdated") if have_all_joined else ("complete",)
         missing = names - {name for name, page in pages.items() if page.completeness in accepted}
+        removed = nodes.keys() - names
+        stored_layout, _ = await self._registry.read_layout()
+        self._layouts = _select_layouts([page.layout for page in pages.values()], stored_layout)
         try:
-            self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
-            await self._rebuild_store(sorted(pages), missing, nodes.keys() - names)
+            for layout in self._layouts:
+                if not layout.has_homes:
+                    self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
+                for group in layout.list_groups() if layout.has_homes else ():
+                    if absent := {n for n in group.names if n in missing or n not in nodes}:
+                        count = len(absent | removed.intersection(group.names))
+                        self._require_few_missing(count, len(group.names), absent)
+            await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
             if have_all_joined:
                 raise ConfigurationError(str(error)) from None
@@ -267,7 +279,7 @@ class _Recovery:
         if count > replica_count // 2:
             self._require_permission(
                 f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
-                f"which can be a majority of a run's {replica_count} replicas; start them on their "
+                f"which can be a majority of a group of {replica_count}; start them on their "
                 "disks, or add --allow-missing-nodes to give up what only they hold"
             )
 
@@ -303,28 +315,30 @@ class _Recovery:
         generation = replace(self._registry.generation, state="current")
         if self._is_forced:
             generation = replace(generation, last_forced_number=generation.number)
-        await self._registry.commit({}, {GENERATION_KEY: encode_value(generation)})
+        layout = encode_value(self._layouts[0]) if self._layouts[0].version else None
+        writes = {GENERATION_KEY: encode_value(generation), LAYOUT_KEY: layout}
+        await self._registry.commit({}, writes)
         logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))
 
     def _choose_value(
         self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
     ) -> Run:
-        run = choose_run(stored, copies, missing) if copies else stored
+        run = choose_run(stored, copies, missing, self._layouts) if copies else stored
         if run is None and self._context.settings.allow_missing_nodes:
-            run, self._is_forced = choose_run(stored, copies, ()), True
+            run, self._is_forced = choose_run(stored, copies, (), self._layouts), True
         if run is None:
             run_id = next(iter(copies.values())).run_id
             raise MissingWitnessError(
                 f"the nodes {', '.join(copies)} disagree about run {run_id!r}; "
                 f"start {', '.join(sorted(missing))} on their disks"
             )
-        if missing:
+        if missing and not self._layouts[0].has_homes:
             # Runs that no responding node has seen may have as few replicas as this one.
             replicas = run.streams[0].replicas
             missing_count = len(missing) + len(removed.intersection(replicas))
             self._require_few_missing(missing_count, len(replicas), missing)
-            if self._is_forced:
-                run = mark_lost_disks(run, missing | removed)
+        if missing and self._is_forced:
+            run = mark_lost_disks(run, missing | removed)
         return run
 
     async def _fetch_page(self, name: str, after: str) -> list[Run]:
@@ -359,6 +373,7 @@ class _Recovery:
         header = replace(
             self._copies.header,
             generation=self._registry.generation,
+            layout=(await self._registry.read_layout())[0],
             anchor=None,
             late_anchor=None,
         )
@@ -406,6 +421,20 @@ class _Recovery:
             f"their records (archives: {', '.join(paths) or 'none'}). Keep this directory and "
             "start the node on an empty one, or save those archives and delete those runs"
         )
+
+
+def _select_layouts(witnessed: list[Layout], stored: Layout) -> list[Layout]:
+    """Return the layouts that no other includes, the highest version first.
+
+    That of a stale store counts only if it includes those of all disks.
+    """
+    if all(map(stored.includes, witnessed)):
+        return [stored]
+    selected: list[Layout] = []
+    for layout in sorted(witnessed, key=lambda layout: layout.layout_id, reverse=True):
+        if not any(later.includes(layout) for later in selected):
+            selected.append(layout)
+    return selected
 
 
 async def _iterate_pages(read_page: Callable[[str], Awaitable[list[Run]]]) -> AsyncIterator[Run]:

@@ -8,11 +8,10 @@ may have served the recovery before it received the data.
 import asyncio
 import functools
 from collections.abc import Callable, Mapping
-from typing import Generic, TypeVar
+from typing import Generic, Protocol, TypeVar
 
 from forkline.concurrency import RETRY_DELAY_SECONDS
 from forkline.errors import ForklineError, StorageFullError, UnavailableError
-from forkline.metadata.model import Stream
 from forkline.replication.messages import QuorumReply, Refusal
 from forkline.replication.obstacles import advise_start
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
@@ -26,6 +25,20 @@ MIN_WAIT_SECONDS = 0.15
 
 class DamagedMajorityError(UnavailableError):
     """Only an operator can restore the stream's majority, so a request is not retried."""
+
+
+class ReplicaGroup(Protocol):
+    """A `Stream`, or the nodes that witness a slot."""
+
+    @property
+    def replicas(self) -> tuple[str, ...]: ...
+
+    @property
+    def majority(self) -> int: ...
+
+    @property
+    def epochs(self) -> dict[str, int]:
+        """Replies from earlier epochs do not count."""
 
 
 class Epochs(dict[str, int]):
@@ -48,7 +61,7 @@ class Quorums:
 
     async def gather(
         self,
-        stream: Stream,
+        group: ReplicaGroup,
         request: Request,
         reply_type: type[Q],
         timeout_seconds: float,
@@ -67,8 +80,8 @@ class Quorums:
             DamagedMajorityError: a replica reports that, and the others are no majority.
             UnavailableError: no majority replied within `timeout_seconds`.
         """
-        self.epochs.observe(stream.epochs)
-        gathering = _Gathering(self, stream, request, reply_type, timeout_seconds, get_refusal)
+        self.epochs.observe(group.epochs)
+        gathering = _Gathering(self, group, request, reply_type, timeout_seconds, get_refusal)
         return await gathering.run(known_replies or {})
 
 
@@ -76,7 +89,7 @@ class _Gathering(Generic[Q]):
     def __init__(
         self,
         quorums: Quorums,
-        stream: Stream,
+        group: ReplicaGroup,
         request: Request,
         reply_type: type[Q],
         timeout_seconds: float,
@@ -84,7 +97,7 @@ class _Gathering(Generic[Q]):
     ) -> None:
         self._get_refusal = get_refusal
         self._quorums = quorums
-        self._stream = stream
+        self._group = group
         self._request = request
         self._reply_type = reply_type
         self._loop = asyncio.get_running_loop()
@@ -98,7 +111,7 @@ class _Gathering(Generic[Q]):
     async def run(self, known_replies: Mapping[str, Q]) -> dict[str, Q]:
         self._replies.update(known_replies)
         self._check_replies()
-        for node in self._stream.replicas:
+        for node in self._group.replicas:
             if node not in known_replies:
                 self._send(node)
         if not self._outcome.done():
@@ -114,15 +127,15 @@ class _Gathering(Generic[Q]):
 
     def _check_silence(self) -> None:
         """Probe the replicas that have not answered, even if a majority has."""
-        liveness, stream = self._quorums.liveness, self._stream
-        for node in stream.replicas:
+        liveness, group = self._quorums.liveness, self._group
+        for node in group.replicas:
             if node in self._waiting_nodes:
                 liveness.probe_endpoint(Endpoint(node))
         if self._outcome.done():
             return
-        unreachable = set(liveness.list_unreachable(stream.replicas)) & self._waiting_nodes
+        unreachable = set(liveness.list_unreachable(group.replicas)) & self._waiting_nodes
         has_waited = self._loop.time() - self._started_at >= MIN_WAIT_SECONDS
-        if has_waited and len(stream.replicas) - len(unreachable) < stream.majority:
+        if has_waited and len(group.replicas) - len(unreachable) < group.majority:
             self._expire(IsolatedError)
         elif has_waited and self._has_damaged_majority(unreachable):
             self._expire(DamagedMajorityError)
@@ -130,8 +143,8 @@ class _Gathering(Generic[Q]):
             self._schedule_check()
 
     def _has_damaged_majority(self, unreachable: set[str]) -> bool:
-        available_count = len(self._stream.replicas) - len(unreachable | self._errors.keys())
-        return available_count < self._stream.majority and any(
+        available_count = len(self._group.replicas) - len(unreachable | self._errors.keys())
+        return available_count < self._group.majority and any(
             isinstance(error, ForklineError) and error.details.get("needs_operator")
             for error in self._errors.values()
         )
@@ -171,12 +184,12 @@ class _Gathering(Generic[Q]):
             if not self._quorums.epochs.is_current(node, reply):
                 del self._replies[node]
                 self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
-        if len(self._replies) >= self._stream.majority:
+        if len(self._replies) >= self._group.majority:
             self._outcome.set_result(self._replies)
 
     def _check_errors(self) -> None:
         full = [node for node, error in self._errors.items() if isinstance(error, StorageFullError)]
-        if len(self._stream.replicas) - len(full) < self._stream.majority:
+        if len(self._group.replicas) - len(full) < self._group.majority:
             message = f"no quorum has disk space: {self._errors[full[0]]}"
             self._outcome.set_exception(StorageFullError(message))
 
@@ -185,7 +198,7 @@ class _Gathering(Generic[Q]):
             return
         errors = {
             node: self._errors.get(node, UnavailableError(f"{node} did not reply"))
-            for node in self._stream.replicas
+            for node in self._group.replicas
             if node not in self._replies
         }
         causes = list(dict.fromkeys(map(str, errors.values())))

@@ -12,12 +12,13 @@ from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.history import includes_node, includes_run
+from forkline.metadata.layout import Layout, LayoutId
 from forkline.metadata.model import Node, NodeRestartError, Run, decode_value, encode_value
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
     GENERATION_KEY,
+    LAYOUT_KEY,
     NODES_PREFIX,
-    PAGE_SIZE,
     RUNS_PREFIX,
     decode_generation,
     get_revision,
@@ -26,6 +27,7 @@ from forkline.replication.streams import StreamTable
 from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_store import (
     ClockReading,
+    Completeness,
     RunCopy,
     WitnessDamagedError,
     WitnessStore,
@@ -43,12 +45,13 @@ logger = logging.getLogger(__name__)
 
 
 class Witness:
-    """Stores each value of this node's runs, and every node's entry, before the replica uses it.
+    """Stores the layout, every node's entry, and the runs of which this node is a home or replica.
 
     Invariants:
         All copies come from one history of the store: before each write, the store must still
         include the anchor, which is the newest write that this node has stored.
         A copy is replaced only by a value that includes it, so no run is sealed twice.
+        The same holds for the layout.
 
     Calls that overlap share one comparison with the store and one fsync.
     """
@@ -62,11 +65,29 @@ class Witness:
         self._pending_runs: list[Run] = []
         self._is_check_pending = False
         self.has_all_runs = False  # whether this process has compared every run with the disk
+        self.is_admitted = False  # whether its home group has checked the store for this process
         self._epoch = 0
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
         self._uptime_read_at = asyncio.get_running_loop().time()
+
+    @property
+    def layout(self) -> Layout:
+        return self.copies.header.layout
+
+    @property
+    def may_vote(self) -> bool:
+        """Whether the disk has every value for which this node has voted in its home group."""
+        is_refilled = self.has_all_runs and self.is_admitted
+        return is_refilled or self.copies.header.completeness == "complete"
+
+    async def adopt_layout(self, layout_id: LayoutId) -> bool:
+        """Store the store's layout if a caller has read a later one. Returns whether it is that."""
+        if layout_id != self.layout.layout_id and layout_id.version >= self.layout.version:
+            self._is_check_pending = True
+            await self._commits.get(None)
+        return layout_id == self.layout.layout_id
 
     async def record_runs(self, runs: Iterable[Run]) -> list[str]:
         """Wait until the disk holds `runs` or later values. Returns the IDs of the latter.
@@ -117,19 +138,21 @@ class Witness:
 
     async def iterate_and_record_runs(self) -> AsyncIterator[Run]:
         """Yield every run of the store. At the end, the disk has a copy of each of this node's."""
-        page: list[Run] = []
         # With a complete copy, the comparison goes on when the disk is full.
         record = self.observe_runs if self.copies.header.is_complete else self.record_runs
-        async for run in self._registry.iterate_runs():
-            yield run
-            page.append(run)
-            if len(page) == PAGE_SIZE:
-                await record(page)
-                page = []
-        await record(page)
+        async for page in self._registry.iterate_pages():
+            for run in page:
+                yield run
+            await record(page)
         await self.check_store()  # a stale store's list would be incomplete
         self.has_all_runs = True
         await self.check_store()  # stores that
+
+    async def copy_runs(self) -> None:
+        """Make the disk hold the runs that the layout assigns to this node, and no others."""
+        async for page in self._registry.iterate_pages():
+            await self.record_runs(page)
+        await self.check_store()
 
     async def record_active_runs(self, runs: list[Run], revision: int, table: StreamTable) -> None:
         """Record this node's part of the list of active runs at `revision`, before `table` does.
@@ -166,7 +189,7 @@ class Witness:
     def build_copy(self, run: Run, previous: RunCopy | None) -> RunCopy | None:
         """Return what replaces `previous` on this node's disk."""
         if not run.has_replica(self._name):
-            return None
+            return RunCopy(run, None) if self.layout.is_home(self._name, run.run_id) else None
         if run.result is None:
             return RunCopy(run, None)
         return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
@@ -207,12 +230,13 @@ class Witness:
             (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
         ]
         if changes or is_check:
-            nodes = await self._compare_store() if is_check else None
+            nodes, layout = await self._compare_store() if is_check else (None, self.layout)
             if not is_check:
                 await self._require_anchors()
-            await self._write(changes, latest.values(), nodes)
+            await self._write(changes, latest.values(), nodes, layout)
         for run_id, copy in copies.items():
-            self.copies.cache_copy(run_id, copy)
+            is_polled = latest[run_id].is_active and latest[run_id].has_replica(self._name)
+            self.copies.cache_copy(run_id, copy, is_polled=is_polled)
         return latest
 
     async def _write(
@@ -220,6 +244,7 @@ class Witness:
         changes: list[tuple[RunCopy | None, RunCopy | None]],
         runs: Iterable[Run],
         nodes: dict[str, Node] | None,
+        layout: Layout,
     ) -> None:
         stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
         changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
@@ -232,14 +257,24 @@ class Witness:
             anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
         header = replace(
             stored,
+            layout=layout,
             anchor=anchor,
             late_anchor=late_anchor,
-            completeness="complete" if self.has_all_runs else stored.completeness,
+            completeness=self._judge_completeness(nodes or {}),
         )
         nodes = None if nodes == self.copies.nodes else nodes
         is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
         if changes or nodes or is_due or header != stored:
             await self.copies.write(replace(header, uptime_seconds=uptime_seconds), changes, nodes)
+
+    def _judge_completeness(self, nodes: Mapping[str, Node]) -> Completeness:
+        if self.has_all_runs and self.may_vote:
+            return "complete"
+        own, stored = nodes.get(self._name), self.copies.nodes.get(self._name)
+        # The node may have been removed and added again, and quorums have not counted it since.
+        has_rejoined = own and stored and own.membership_version > stored.membership_version + 1
+        header = self.copies.header
+        return "outdated" if has_rejoined and header.is_complete else header.completeness
 
     async def _require_outdated(self, run: Run, latest: Run, stored: RunCopy | None) -> None:
         """Raise unless `run`, which does not include `latest`, was merely read before it."""
@@ -260,12 +295,13 @@ class Witness:
             if not _includes_anchor(current, anchor):
                 await self._refuse_run(current, anchor)
 
-    async def _compare_store(self) -> dict[str, Node]:
-        """Raise unless the store includes everything on the disk. Returns its nodes."""
+    async def _compare_store(self) -> tuple[dict[str, Node], Layout]:
+        """Raise unless the store includes everything on the disk. Returns its nodes and layout."""
+        layout_read = asyncio.ensure_future(self._registry.read_layout())
         listing = asyncio.ensure_future(self._registry.store.list_prefix(NODES_PREFIX))
         # Concurrently, because confirmations wait for this.
         checks = (self._require_generation(), self._require_anchors())
-        for outcome in await asyncio.gather(*checks, listing, return_exceptions=True):
+        for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome
         entries = listing.result().entries
@@ -275,12 +311,15 @@ class Witness:
                 key = NODES_PREFIX + name
                 evidence = {key: next((e.revision for e in entries if e.key == key), 0)}
                 await self._refuse(f"it lacks a start or a drain of node {name!r}", evidence)
+        layout, revision = layout_read.result()
+        if not layout.includes(self.layout):
+            await self._refuse(f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision})
         if _get_epoch(nodes, self._name) < self._epoch:
             raise NodeRestartError("the metadata store was replaced during the start")
         if self.refusal:
             logger.info("the metadata store includes this node's disk again")
             self.refusal = None
-        return {name: replace(node, shutdown_marker=None) for name, node in nodes.items()}
+        return {name: replace(node, shutdown_marker=None) for name, node in nodes.items()}, layout
 
     async def _require_generation(self) -> dict[str, int]:
         """Raise unless the store has the disk's generation. Returns the revision of that key."""

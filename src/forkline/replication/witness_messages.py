@@ -3,6 +3,7 @@
 import msgspec
 
 from forkline.errors import UnavailableError
+from forkline.metadata.layout import Layout, LayoutId
 from forkline.metadata.model import Node, Run
 from forkline.replication.messages import QuorumReply
 from forkline.replication.witness_store import Completeness
@@ -15,29 +16,55 @@ class StaleMetadataError(UnavailableError):
     code = "stale_metadata"
 
 
+class HomeReply(QuorumReply, frozen=True):
+    has_layout: bool  # False: the node has stored another layout, and the reply is no vote
+
+
 class WitnessRuns(Request, frozen=True):
     """Store `runs` durably. Reply: `WitnessReply`. Fails if the store is behind the disk."""
 
     runs: list[Run]
     replicas: tuple[str, ...]
+    layout_id: LayoutId | None = None  # None: `replicas` are those of a stream, not a home group
 
 
-class WitnessReply(QuorumReply, frozen=True):
+class WitnessReply(HomeReply, frozen=True):
     outdated_run_ids: list[str]  # the node has later values of these
 
 
 class CheckStore(Request, frozen=True):
-    """Reply: None, after a new comparison. Fails if the store is behind the node's disk."""
+    """Adopt `epochs`, and fail if a new comparison finds the store behind the node's disk.
+
+    Reply: whether the node may vote in its home group.
+    """
+
+    epochs: dict[str, int]
+
+
+class AuditHome(Request, frozen=True):
+    """Like `CheckStore`, as a vote of a home group. Reply: `HomeReply`."""
+
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+
+
+class CopySlots(Request, frozen=True):
+    """Copy the node's slots from the store. Reply: `HomeReply`. Fails until they are copied."""
+
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
 
 
 class ReadCopy(Request, frozen=True):
-    """Reply: `CopyReply`. Needs no metadata store."""
+    """Reply: `CopyReply`. Needs no metadata store if the node has stored the layout."""
 
     run_id: str
-    replicas: tuple[str, ...] = ()
+    needs_sweep: bool  # fail unless this process has compared every run with its disk
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
 
 
-class CopyReply(QuorumReply, frozen=True):
+class CopyReply(HomeReply, frozen=True):
     run: Run | None
 
 
@@ -69,3 +96,4 @@ class ListCopies(Request, frozen=True):
 class CopyPage(msgspec.Struct, frozen=True):
     runs: list[Run]  # in run ID order
     completeness: Completeness
+    layout: Layout

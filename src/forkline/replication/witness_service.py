@@ -1,59 +1,94 @@
 """A replica's answers to requests about its copy of the metadata."""
 
+import functools
+
 from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
+from forkline.metadata.layout import LayoutId
 from forkline.metadata.model import Run
-from forkline.replication.quorum import Quorums
+from forkline.replication.homes import HomeGroups
+from forkline.replication.messages import Refusal
+from forkline.replication.quorum import build_recovery_error
 from forkline.replication.replica import Replica
 from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import (
+    AuditHome,
     CheckStore,
     CopyReply,
+    HomeReply,
     ReadCopy,
     RecallRun,
     Recollection,
     WitnessReply,
     WitnessRuns,
 )
-from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.transport import Handlers
 
 COPY_TIMEOUT_SECONDS = 0.75
 
 
 class WitnessService:
-    def __init__(self, replica: Replica, witness: Witness, quorums: Quorums) -> None:
+    def __init__(self, replica: Replica, witness: Witness, homes: HomeGroups) -> None:
         self._replica = replica
         self._witness = witness
-        self._quorums = quorums
+        self._homes = homes
         self._recalls = Coalescer(self._recall_run)
 
     def get_handlers(self) -> Handlers:
         return {
             WitnessRuns: self.witness_runs,
             CheckStore: self.check_store,
+            AuditHome: self.audit_home,
             ReadCopy: self.read_copy,
             RecallRun: self.recall_run,
         }
 
     async def witness_runs(self, request: WitnessRuns) -> WitnessReply:
-        outdated_run_ids = await self._witness.record_runs(request.runs)
-        self._apply_fences(request.runs)
-        return WitnessReply(self._replica.get_epochs(request.replicas), outdated_run_ids)
+        layout_id, outdated_run_ids = request.layout_id, []
+        if has_layout := layout_id is None or await self._prepare_vote(layout_id):
+            outdated_run_ids = await self._witness.record_runs(request.runs)
+            self._apply_fences(request.runs)
+            has_layout = layout_id in (None, self._witness.layout.layout_id)
+        epochs = self._replica.get_epochs(request.replicas)
+        return WitnessReply(epochs, has_layout, outdated_run_ids)
 
-    async def check_store(self, request: CheckStore) -> None:
+    async def check_store(self, request: CheckStore) -> bool:
+        self._replica.epochs.observe(request.epochs)
         await self._witness.check_store()
+        return self._witness.may_vote
+
+    async def audit_home(self, request: AuditHome) -> HomeReply:
+        await self._witness.check_store()
+        has_layout = await self._prepare_vote(request.layout_id)
+        return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
     async def read_copy(self, request: ReadCopy) -> CopyReply:
-        if not self._witness.has_all_runs:  # the disk may be empty or old
+        witness = self._witness
+        if request.needs_sweep and not witness.has_all_runs:  # the disk may be old
             raise UnavailableError(f"{self._replica.name} is still copying the metadata")
-        copy = await self._witness.read_copy(request.run_id)
-        return CopyReply(self._replica.get_epochs(request.replicas), copy.run if copy else None)
+        if witness.refusal and not request.needs_sweep:
+            await witness.check_store()
+        await self._prepare_vote(request.layout_id)
+        copy = await witness.read_copy(request.run_id)
+        epochs = self._replica.get_epochs(request.replicas)
+        has_layout = request.layout_id == witness.layout.layout_id
+        return CopyReply(epochs, has_layout, copy.run if copy else None)
 
     async def recall_run(self, request: RecallRun) -> Recollection:
         run = await self._recalls.get(request.run_id)
         nodes = self._replica.context.directory.nodes
         return Recollection(run, [nodes[name] for name in run.streams[0].replicas if name in nodes])
+
+    async def _prepare_vote(self, layout_id: LayoutId) -> bool:
+        """Raise if this node may not vote. Returns whether it has stored the layout."""
+        has_layout = await self._witness.adopt_layout(layout_id)
+        if has_layout and not self._witness.may_vote:
+            reason = (
+                f"{self._replica.name} has a new or old disk, and votes once it has copied the "
+                "metadata and reached the other nodes of its group"
+            )
+            raise build_recovery_error(Refusal(reason, needs_operator=False))
+        return has_layout
 
     def _apply_fences(self, runs: list[Run]) -> None:
         """Obey each stored fence. A replica that only lists forgets it on a restored store."""
@@ -63,31 +98,18 @@ class WitnessService:
 
     async def _recall_run(self, run_id: str) -> Run:
         """Return a seal or a tombstone that is confirmed, and that no confirmed value follows."""
-        run = await self._find_any_copy(run_id)
-        if run is not None:
-            stream = run.streams[0]
-            request = ReadCopy(run_id, stream.replicas)
-            replies = await self._quorums.gather(stream, request, CopyReply, COPY_TIMEOUT_SECONDS)
-            copies = [reply.run for reply in replies.values()]
-            run = max([run, *filter(None, copies)], key=lambda copy: copy.version)
+        layout = self._witness.layout
+        build_request = functools.partial(ReadCopy, run_id, True)
+        replies = await self._homes.gather_groups(
+            layout, layout.list_homes(run_id), build_request, CopyReply, COPY_TIMEOUT_SECONDS
+        )
+        copies = [reply.run for reply in replies]
+        run = max(filter(None, copies), key=lambda copy: copy.version, default=None)
+        if run is not None and run.state in ("sealed", "deleted"):
             is_on_majority = all(copy and _has_same_outcome(copy, run) for copy in copies)
-            if (
-                run.state in ("sealed", "deleted")
-                and run.streams[0].replicas == stream.replicas
-                and (is_on_majority or not run.is_unconfirmed)
-            ):
+            if is_on_majority or not run.is_unconfirmed:
                 return run
-        raise UnavailableError(f"no majority of replicas has a sealed result of run {run_id!r}")
-
-    async def _find_any_copy(self, run_id: str) -> Run | None:
-        if copy := await self._witness.read_copy(run_id):
-            return copy.run
-        context = self._replica.context
-        names = context.directory.nodes.keys() - context.directory.list_removed_names()
-        requests = dict.fromkeys(sorted(names), ReadCopy(run_id))
-        replies = await call_replicas(context.transport, requests, CopyReply, COPY_TIMEOUT_SECONDS)
-        runs = [reply.run for reply in replies.values() if reply.run]
-        return max(runs, key=lambda run: run.version, default=None)
+        raise UnavailableError(f"no majority of its home group has a result of run {run_id!r}")
 
 
 def _has_same_outcome(left: Run, right: Run) -> bool:

@@ -4,8 +4,8 @@ Keys of the table:
 
     header                   `WitnessHeader`
     nodes                    every `Node` of the cluster
-    runs/RUN_ID              `RunCopy`, for each run of which this node is a replica
-    expiry/UPTIME/RUN_ID     empty; the sealed, unpinned runs in the order of their seals
+    runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
+    expiry/UPTIME/RUN_ID     empty; the replica's sealed, unpinned runs in the order of their seals
 """
 
 import functools
@@ -16,6 +16,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from forkline.errors import CorruptDataError
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import Generation, Node, Run
 from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
@@ -26,7 +27,7 @@ T = TypeVar("T")
 Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 has no layout
 MAX_RECENT_COPIES = 1024
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
@@ -54,13 +55,14 @@ class ClockReading(msgspec.Struct, frozen=True, array_like=True):
 
 class RunCopy(msgspec.Struct, frozen=True, array_like=True):
     run: Run
-    seal_seen_at: ClockReading | None  # when this node first stored the run's seal
+    seal_seen_at: ClockReading | None  # when this node, as a replica, first stored the run's seal
 
 
 class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     cluster_id: bytes
     generation: Generation
+    layout: Layout = Layout()
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
     # The oldest copy of the last write, if it arrived after a newer one: it could be from another
@@ -85,7 +87,7 @@ class WitnessStore:
         self.nodes: dict[str, Node] = {}
         self._disk = disk
         self._table = table
-        # Durable copies by run ID: those of active runs, and those of the last others in use.
+        # Durable copies by run ID: those that each poll compares, and the last others in use.
         self._active_copies: dict[str, RunCopy] = {}
         self._recent_copies: dict[str, RunCopy] = {}
 
@@ -95,12 +97,13 @@ class WitnessStore:
         if HEADER_KEY not in values:
             return False
         version = msgspec.msgpack.decode(values[HEADER_KEY])["format_version"]
-        if version != FORMAT_VERSION:
+        if version > FORMAT_VERSION:
             raise WitnessFormatError(
                 f"{self._disk.get_absolute_path(WITNESS_FILE_NAME)} has format version {version}, "
-                f"expected {FORMAT_VERSION}"
+                f"expected at most {FORMAT_VERSION}"
             )
-        self.header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
+        header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
+        self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
         return True
@@ -108,12 +111,12 @@ class WitnessStore:
     def get_cached_copy(self, run_id: str) -> RunCopy | None:
         return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
 
-    def cache_copy(self, run_id: str, copy: RunCopy | None) -> None:
+    def cache_copy(self, run_id: str, copy: RunCopy | None, *, is_polled: bool) -> None:
         """Remember the durable copy of a run. Only the task that may call `write` calls this."""
         self._active_copies.pop(run_id, None)
         self._recent_copies.pop(run_id, None)
         if copy is not None:
-            (self._active_copies if copy.run.is_active else self._recent_copies)[run_id] = copy
+            (self._active_copies if is_polled else self._recent_copies)[run_id] = copy
         if len(self._recent_copies) > MAX_RECENT_COPIES:
             del self._recent_copies[next(iter(self._recent_copies))]
 

@@ -9,8 +9,10 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
+from forkline.metadata.layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
 from forkline.replication.confirmation import StoreAudit
+from forkline.replication.handoff import describe_handoff
 from forkline.replication.messages import GetStatus, ListObstacles, Obstacle, StartScrub
 from forkline.replication.obstacles import (
     advise_start,
@@ -52,9 +54,11 @@ class ClusterService:
         self._contact_checks = Coalescer(self._require_contact)
 
     async def get_status(self) -> ClusterStatus:
-        is_metadata_available = True
+        is_metadata_available, layout = True, Layout()
         try:
-            await asyncio.wait_for(self._context.directory.refresh(), METADATA_TIMEOUT_SECONDS)
+            async with asyncio.timeout(METADATA_TIMEOUT_SECONDS):
+                await self._context.directory.refresh()
+                layout, _ = await self._context.registry.read_layout()
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
         nodes = self._list_nodes()
@@ -65,6 +69,7 @@ class ClusterService:
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems = refusals[:1] + await self._describe_obstacles(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
+        problems += describe_handoff(self._context, layout) if is_metadata_available else []
         return ClusterStatus(
             nodes=statuses,
             problems=problems,

@@ -1,6 +1,6 @@
 """Transitions of a run: create, seal, open a late stream, delete.
 
-Each step is a compare-and-swap that any node can repeat or finish. A majority of the run's replicas
+Each step is a compare-and-swap that any node can repeat or finish. The run's home group
 confirms it before the next step or the reply.
 """
 
@@ -29,7 +29,7 @@ from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.rpc.transport import Endpoint
 from forkline.schema import MissingWorkers, ReplicaStatus, RunConfig
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS, broadcast
-from forkline.service.placement import choose_replicas
+from forkline.service.placement import choose_replicas, list_replica_groups
 
 HEALTH_CACHE_SECONDS = 2.0
 MAX_NAMED_WORKER_COUNT = 5
@@ -69,8 +69,6 @@ class Lifecycle:
         run = await self._registry.find_run(run_id)
         if run is None:
             run = await self._place_run(run_id, config, created_at)
-        if len(self.context.directory.nodes) > len(run.streams[0].replicas) and run.state == "open":
-            await self.runs.require_absence_known()  # the commit may have outlasted a restore
         run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
             stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
@@ -276,8 +274,6 @@ class Lifecycle:
             revision: int | None = await self._registry.get_placement_revision()
             stream = await self._plan_stream(run_id, 0)
             has_choice = len(self.context.directory.nodes) > len(stream.replicas)
-            if has_choice:
-                await self.runs.require_absence_known()
             if not has_choice or loop.time() > deadline:
                 revision = None
             roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))
@@ -302,9 +298,9 @@ class Lifecycle:
         if len(members) > replication_factor or any(n.damaged_before_epoch for n in members):
             await self._refresh_health([node.name for node in members])
         loads = Counter(name for stream in open_streams for name in stream.replicas)
-        replicas = choose_replicas(
-            members, self._healthy_names, loads, replication_factor, self.context.rng
-        )
+        layout = await self.runs.homes.get_layout()
+        groups = list_replica_groups(members, replication_factor, layout)
+        replicas = choose_replicas(groups, self._healthy_names, loads, self.context.rng)
         return Stream(
             stream_id=format_stream_id(run_id, index),
             replicas=replicas,

@@ -5,35 +5,49 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 from forkline.errors import UnavailableError
+from forkline.metadata.layout import Layout, plan_groups
 from forkline.metadata.model import Node
 from forkline.replication.obstacles import format_nodes
 
 
-def choose_replicas(
-    members: list[Node],
-    healthy_names: Collection[str],
-    loads: Mapping[str, int],
-    replication_factor: int,
-    rng: random.Random,
-) -> tuple[str, ...]:
-    """Return the least loaded group of healthy nodes that spans the most zones.
+def list_replica_groups(
+    members: list[Node], replication_factor: int, layout: Layout
+) -> list[list[Node]]:
+    """Return the groups on which a stream can be placed. They depend on no node's health.
 
-    Groups are windows on a ring, disjoint if the node count allows. With few distinct groups, runs
-    share requests to their replicas, and few combinations of lost disks can destroy a majority.
+    They are the layout's disjoint groups. Nodes that are left over form a ring with the last one,
+    and each window on that ring is a group. With few distinct groups, runs share requests to their
+    replicas, and few combinations of lost disks can destroy a majority.
     """
     if len(members) < replication_factor:
         raise UnavailableError(
             f"the cluster has {len(members)} nodes; replication factor {replication_factor} "
             "needs more"
         )
-    healthy = [n for n in members if n.name in healthy_names and not n.damaged_before_epoch]
-    healthy_names = {node.name for node in healthy}
-    ring = _interleave_zones(healthy if len(healthy) >= replication_factor else members)
-    stride = 1 if len(ring) % replication_factor else replication_factor
-    groups = [(ring * 2)[i : i + replication_factor] for i in range(0, len(ring), stride)]
-    rng.shuffle(groups)
+    unused = {node.name: node for node in sorted(members, key=lambda node: node.name)}
+    planned = plan_groups(members, replication_factor, layout.group_names if layout.version else ())
+    groups = [[unused.pop(name) for name in names] for names in planned]
+    if unused:
+        ring = _interleave_zones([*groups.pop(), *unused.values()])
+        groups += [(ring * 2)[start : start + replication_factor] for start in range(len(ring))]
+    return groups
+
+
+def choose_replicas(
+    groups: list[list[Node]],
+    healthy_names: Collection[str],
+    loads: Mapping[str, int],
+    rng: random.Random,
+) -> tuple[str, ...]:
+    """Return the least loaded of the healthiest `groups` that span the most zones."""
+    healthy_names = {
+        node.name
+        for group in groups
+        for node in group
+        if node.name in healthy_names and not node.damaged_before_epoch
+    }
     best_group = min(
-        groups,
+        rng.sample(groups, len(groups)),
         key=lambda group: (
             sum(node.name not in healthy_names for node in group),
             -len({node.zone for node in group}),

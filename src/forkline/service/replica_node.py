@@ -13,6 +13,7 @@ from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
 from forkline.replication.archiver import Archiver
 from forkline.replication.checkpoints import Checkpointer
+from forkline.replication.handoff import Handoffs
 from forkline.replication.hosts import Host
 from forkline.replication.metadata_recovery import open_witness
 from forkline.replication.reconciler import Reconciler
@@ -105,17 +106,15 @@ async def _serve_and_maintain(
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
-        archiver = Archiver(replica, lifecycle.quorums, reducers)
+        archiver = Archiver(replica, lifecycle.quorums, lifecycle.runs, reducers)
         reconciler = Reconciler(replica, archiver, witness, group)
         retention = Retention(lifecycle, replica, witness)
-        parts = (
-            replica,
-            reconciler,
-            retention,
-            WitnessService(replica, witness, lifecycle.quorums),
-        )
         await retry_until_available(lambda: _load_first_metadata(reconciler))
+        homes = lifecycle.runs.homes
+        handoffs = Handoffs(homes, replica, witness, Jobs(group))
+        parts = (replica, reconciler, retention, handoffs, WitnessService(replica, witness, homes))
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
+            group.create_task(handoffs.run())
             group.create_task(retention.run())
             group.create_task(Maintenance(lifecycle, replica, reconciler, Jobs(group)).run())
             await reconciler.run()

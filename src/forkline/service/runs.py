@@ -85,10 +85,10 @@ class RunService:
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
         async def find_complete_page() -> tuple[list[Run], str | None]:
             # A store that lacks runs can be put in place, or be taken away, during the read.
-            audit = self._lifecycle.runs.audit
-            await audit.require_majority()
+            homes = self._lifecycle.runs.homes
+            await homes.audit_homes()
             page = await find_runs(self._context.registry, run_filter, limit, cursor)
-            await audit.require_majority()
+            await homes.audit_homes()
             return page
 
         runs, next_cursor = await self._retry(find_complete_page)
