@@ -105,6 +105,4 @@ frees a segment.
 
 - Every start still compares all runs with the disk in the background, and a replica answers reads during
   an outage only after that.
-- With more nodes than replicas, an ingress asks the other nodes before a creation only if it has not
-  created a run within a second. That relies on a restore taking longer. A third party that reads the
-  second run within the half second before the next poll can still confirm it.
+- Nobody witnessed an unused ID, which [home groups](home-groups.md) have since fixed.
