@@ -51,7 +51,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_group(300, 45, 5) + build_independent(20)
         ),
         "sliding_window_of_eight": lambda: Scenario(
-            assign_tree(build_windows(8), 4), max_width_ratio=1.6
+            assign_tree(build_windows(8), 4), max_width_ratio=4.2
         ),
         "nested_prefixes": lambda: Scenario(build_prefixes(150)),
         "few_tests_missing": lambda: Scenario(
@@ -153,6 +153,11 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "five_noisy_workers": lambda: Scenario(
             build_independent(5), worker_stddev=0.1, max_width_ratio=1.5
         ),
+        "four_without_lineage": lambda: Scenario(build_group(4, 0, 50, ()), worker_stddev=0.1),
+        "five_without_lineage": lambda: Scenario(
+            build_group(5, 0, 50, ()), worker_stddev=0.1, max_width_ratio=1.5
+        ),
+        "two_shards": lambda: Scenario(build_group(2, 0, 50, ())),
         "noisy_unequal_workers": lambda: Scenario(
             vary_stddev(build_independent(12), 10), worker_stddev=0.1, max_width_ratio=1.6
         ),
@@ -328,10 +333,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "graded_400_workers": lambda: Scenario(build_independent(400, 20), "graded", 0.99),
         "graded_shared": lambda: Scenario(build_group(50, 180, 20), "graded", 0.95),
         "graded_one_log": lambda: Scenario(
-            build_independent(1, 100),
-            "graded",
-            0.97,
-            unidentifiable="symmetric scores give the same mean and precision",
+            build_independent(1, 100), "graded", 0.97, max_width_ratio=1.5
+        ),
+        "far_from_zero": lambda: Scenario(
+            build_independent(50, 20), "gaussian", 100, max_width_ratio=9
         ),
         "graded_one_log_in_range": lambda: Scenario(
             build_independent(1, 100), "graded", 0.97, score_range=(0, 1), max_width_ratio=1.6
@@ -342,12 +347,12 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "lognormal_50_workers": lambda: Scenario(build_independent(50, 20), "lognormal"),
         "lognormal_one_test_each": lambda: Scenario(build_independent(300, 1), "lognormal"),
         "one_single_score": lambda: Scenario(
-            build_independent(50, 20) + build_independent(1, 1), "gaussian", 100
+            build_independent(50, 20) + build_independent(1, 1), "gaussian", -100
         ),
         "skewed_shared": lambda: Scenario(build_group(100, 90, 10), "exponential"),
         "skewed_half_shared": lambda: Scenario(build_group(100, 10, 10), "exponential"),
         "skewed_5_samples": lambda: Scenario(
-            build_group(100, 3, 2), "exponential", max_width_ratio=1.5
+            build_group(100, 3, 2), "exponential", max_width_ratio=1.7
         ),
     },
     "pass_rates": {

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-METHOD_VERSION = "forkline/2"  # the method for runs in which some record has only a mean
+METHOD_VERSION = "forkline/3"  # the method for runs in which some record has only a mean
 SCORE_METHOD_VERSION = "forkline-scores/2"  # the method for runs whose records all have scores
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]

@@ -92,14 +92,14 @@ def test_skewed_statistics_select_weights_by_sample_count() -> None:
 
 @pytest.mark.parametrize("shard_count", [2, 3, 4])
 @pytest.mark.parametrize("order", [np.arange(600), np.argsort(PASSES)], ids=["random", "outcome"])
-def test_few_shards_give_the_interval_of_one_log(
+def test_declared_shards_give_the_interval_of_one_log(
     order: NDArray[np.int64], shard_count: int
 ) -> None:
     shards = np.array_split(order, shard_count)
 
-    interval = get_interval(
-        build_record(worker, tests, PASSES[tests], ()) for worker, tests in enumerate(shards)
-    )
+    records = [build_record(i, tests, PASSES[tests], ()) for i, tests in enumerate(shards)]
+
+    interval = forkline.pool(records, branch_depth=0).interval
 
     expected = stats.binomtest(int(PASSES.sum()), 600).proportion_ci()
     assert (interval.lower, interval.upper) == pytest.approx(expected, rel=1e-4)

@@ -10,7 +10,7 @@ import numpy as np
 from forkline.pooling import replay
 from forkline.pooling.arrays import Array
 from forkline.pooling.evidence_index import ID_COUNT, KINDS, RECORD_KINDS, ROW, SIZE, EvidenceIndex
-from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, Query
+from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, OwnerQuery, Query
 from forkline.records.layout import ALL_KINDS_MASK
 
 # Each thread replays every split but only its share of the held classes.
@@ -37,6 +37,8 @@ class EvidenceSnapshot:
 
     def answer_query(self, query: Query) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""
+        if isinstance(query, OwnerQuery):
+            return self._count_owned_ids(self._check_column(query.ranks), query.is_exclusive)
         assert isinstance(query, OverlapQuery | DistinctQuery)
         positions = self._get_view_positions(query.view)
         if isinstance(query, DistinctQuery):
@@ -62,6 +64,19 @@ class EvidenceSnapshot:
         """Return whether any record holds each class under a kind in `kind_mask`."""
         positions = np.where(self._segments[:, KINDS] & kind_mask, self._positions, -1)
         return self._scatter_maxima(positions, np.zeros(self._record_count, np.int64)) >= 0
+
+    def _count_owned_ids(self, ranks: Array, is_exclusive: bool) -> Integers:
+        if is_exclusive:
+            # Each holder adds a number between 1 and 2 times `base`, so only one stays below 2.
+            base, parts = self._record_count, self._split_segments(self._positions)
+            weights = np.where(ranks < 0, 0, base + ranks)
+            owners = _add_outputs(lambda part: self._scatter_weights(part, weights), parts) - base
+        else:
+            owners = self._scatter_maxima(self._positions, ranks)
+        bins = np.clip(owners, -1, self._record_count) + 1
+        counts = np.bincount(bins, self._class_sizes, self._record_count + 2).astype(np.int64)
+        counts[-1] = counts[1:].sum()
+        return counts[1:]
 
     def _check_column(self, column: Array) -> Array:
         if column.shape != (self._record_count,):

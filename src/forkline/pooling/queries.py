@@ -67,9 +67,21 @@ class DistinctQuery:
     It covers the IDs in `view` that at least `min_holder_count` records hold.
     """
 
-    values: Integers  # (record_count,), non-negative
+    values: Integers  # (record_count,); a record with -1 is left out
     view: int = ALL_KINDS_MASK
     min_holder_count: int = 1
+
+
+@dataclass(frozen=True)
+class OwnerQuery:
+    """answer[r] = IDs whose holders' highest rank is r. answer[-1] = number of distinct IDs.
+
+    Records of rank -1 are left out. With `is_exclusive`, an ID counts for r only if it has no
+    other holder.
+    """
+
+    ranks: Integers  # (record_count,), below record_count
+    is_exclusive: bool
 
 
 T = TypeVar("T")
@@ -96,7 +108,7 @@ class MergedQuery(abc.ABC):
         """Combine one answer from each partition. No bit depends on how the IDs were split."""
 
 
-Query: TypeAlias = OverlapQuery | DistinctQuery | MergedQuery
+Query: TypeAlias = OverlapQuery | DistinctQuery | OwnerQuery | MergedQuery
 # Each yield is one round of the reduce: queries go down the tree and their answers come back.
 Rounds: TypeAlias = Generator[list[Query], list[Any], T]
 

@@ -33,9 +33,9 @@ def test_empty_run_has_no_statistics() -> None:
 
 @pytest.mark.parametrize(("sample_count", "expected"), [(1, Z_95), (5, stats.t.ppf(0.975, 4))])
 def test_one_record_gives_its_own_interval(sample_count: int, expected: float) -> None:
-    result = forkline.pool([build_record("w", 0.7, sample_count=sample_count)])
+    result = forkline.pool([build_record("w", -0.7, sample_count=sample_count)])
 
-    assert result.estimate == 0.7
+    assert result.estimate == -0.7
     assert get_half_width(result) == pytest.approx(0.1 * expected)
     assert (result.disagreement.q, result.disagreement.expected_q) == (0, 0)
 

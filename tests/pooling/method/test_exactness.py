@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/2": "22fa0d0e13599c93dee7a5dce5a2978eb98398d171817100229872370c64ca0e"
+    "forkline/3": "357faae9e94236b46d43e2e34c4336e3e1f5f351c6f2b2b00251d0d128b1769b"
 }
 
 

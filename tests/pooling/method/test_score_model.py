@@ -82,7 +82,8 @@ def test_round_numbers_follow_a_shift(
         for shift in (0, 3)
     )
 
-    assert get_half_width(shifted) == pytest.approx(get_half_width(original))
+    assert shifted.score_model == original.score_model == "unbounded"
+    assert shifted.interval.upper - 3 == pytest.approx(original.interval.upper)
 
 
 def summarize_shards(
@@ -112,7 +113,7 @@ def test_costs_give_the_same_interval_in_any_unit(scale: float, shard_count: int
 
     result, cents = (forkline.pool(summarize_shards(dollars * s, shards)) for s in (scale, 100))
 
-    assert (result.method, result.score_model) == ("forkline/2", "unbounded")
+    assert (result.method, result.score_model) == ("forkline/3", "unbounded")
     assert get_half_width(result) / scale == pytest.approx(get_half_width(cents) / 100, rel=1e-6)
     assert get_half_width(result) / scale == pytest.approx(Z_95 * stats.sem(dollars), rel=0.3)
 
@@ -154,7 +155,7 @@ def test_shards_by_outcome_give_the_mean_of_the_tests() -> None:
 
 
 def test_sorted_shards_of_one_branch_keep_the_variance_of_all_tests() -> None:
-    scores = np.sort(np.random.default_rng(0).normal(100, 1, 500))
+    scores = np.sort(np.random.default_rng(0).normal(-100, 1, 500))
     records = summarize_shards(scores, np.split(np.arange(500), 10))
 
     result = forkline.pool(records, branch_depth=0)

@@ -4,11 +4,12 @@ The units of a branch may share an effect, and so may units that share evidence.
 are crossed, so their cluster-robust (CR2) variances add, less the part that both count.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from forkline.pooling.method.arithmetic import (
+    compute_chi_squared_ratio,
     compute_critical_value,
     compute_inflation,
     compute_mean,
@@ -26,6 +27,8 @@ from forkline.records.layout import KIND_MASKS
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
 _NEGLIGIBLE_FRACTION = 0.02  # of the variance, and so 1% of the width
+_SHARD_DEGREES_OF_FREEDOM = 4.0  # where t is 1.42 times z at 95%
+_DISAGREEMENT_CONFIDENCE = 0.9
 
 
 @dataclass(frozen=True)
@@ -60,6 +63,19 @@ def measure_branch_effect(moments: Moments) -> Effect | None:
         expected=sum_ordered(leverages * null_variances),
         degrees_of_freedom=degrees_of_freedom,
     )
+
+
+def allow_for_shards(effect: Effect, variance: float) -> tuple[Effect, Effect | None]:
+    """Limit the allowance for few workers, as far as their `variance` lies on private samples.
+
+    The second value is the unlimited `effect`, if the workers disagree beyond their evidence.
+    """
+    lowest = 1 + (_SHARD_DEGREES_OF_FREEDOM - 1) * min(1.0, round(effect.expected / variance, 6))
+    if effect.degrees_of_freedom >= lowest - 1e-6:
+        return effect, None
+    ratio = compute_chi_squared_ratio(_DISAGREEMENT_CONFIDENCE, effect.degrees_of_freedom)
+    is_significant = effect.observed > ratio * effect.expected
+    return replace(effect, degrees_of_freedom=lowest), effect if is_significant else None
 
 
 def measure_sample_effect(design: Design, moments: Moments) -> Rounds[Effect | None]:

@@ -63,7 +63,8 @@ def _describe_branches(
     columns: RecordColumns, fit: Fit, branch_indexes: list[int], confidence: float
 ) -> list[Branch]:
     moments = fit.moments
-    record_counts = np.bincount(fit.design.branches[fit.units.record_units])
+    units = fit.units.record_units
+    record_counts = np.bincount(fit.design.branches[units], fit.units.worker_counts[units])
     critical_value = compute_critical_value(confidence)
     lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
     branches = []
@@ -84,18 +85,20 @@ def _describe_branches(
 
 
 def _list_influential_records(columns: RecordColumns, fit: Fit) -> list[InfluentialRecord]:
-    weights = fit.moments.weights[fit.units.record_units] * fit.units.record_shares
-    contributions = weights * (columns.estimates - fit.moments.mean)
+    units = fit.units
+    weights = fit.moments.weights[units.record_units] * units.record_shares
+    contributions = weights * (columns.estimates[units.records] - fit.moments.mean)
     influences = contributions / np.maximum(1 - weights, np.finfo(np.float64).eps)
     return [
         InfluentialRecord(
             record_id=columns.record_ids[row].tobytes().hex(),
             worker_id=columns.node_names[columns.node_indexes[row]],
             estimate=float(columns.estimates[row]),
-            weight=float(weights[row]),
-            influence=float(influences[row]),
+            weight=float(weights[index]),
+            influence=float(influences[index]),
         )
-        for row in _find_largest(np.abs(influences), _MAX_RECORD_COUNT)
+        for index in _find_largest(np.abs(influences), _MAX_RECORD_COUNT)
+        for row in [units.records[index]]
     ]
 
 

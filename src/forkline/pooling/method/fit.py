@@ -12,11 +12,13 @@ from forkline.pooling.method.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.method.branches import compute_sample_relevance
+from forkline.pooling.method.branches import compute_sample_relevance, find_branch_nodes
+from forkline.pooling.method.copies import list_readings
 from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.discount import compute_discounts
 from forkline.pooling.method.effects import (
     Effect,
+    allow_for_shards,
     measure_branch_effect,
     measure_kind_effect,
     measure_sample_effect,
@@ -33,7 +35,7 @@ from forkline.pooling.method.score_model import (
     select_score_model,
 )
 from forkline.pooling.method.undeclared import Agreement, measure_agreement
-from forkline.pooling.method.units import Units, assign_branch_nodes, build_units
+from forkline.pooling.method.units import Units
 from forkline.pooling.method.views import GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.method.weighting import choose_weights
 from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, gather_rounds
@@ -59,16 +61,23 @@ class Fit:
     degrees_of_freedom: float  # of `agreement.total_variance`
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
     branch_effect: Effect | None
+    worker_effect: Effect | None  # replaces it if workers that may be shards are draws
     sample_effect: Effect | None
     kind_effects: dict[str, Effect]
     suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
+    readings: tuple["Fit", ...] = ()  # of the records that the others may be copies of
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     """Fit the method to at least one record."""
-    units = yield from build_units(columns)
+    unit_sets = yield from list_readings(columns, options.branch_depth)
+    fit, *readings = yield from gather_rounds(_fit_units(columns, u, options) for u in unit_sets)
+    return replace(fit, readings=tuple(readings))
+
+
+def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> Rounds[Fit]:
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
     views, loads = yield from select_views(columns, units, masks)
@@ -79,7 +88,8 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     variances = score_variances.used / units.sample_counts
     weights, suspected_bias = choose_weights(units, variances, discounts)
 
-    unit_nodes = assign_branch_nodes(columns, units, loads, options.branch_depth)
+    nodes, parents = columns.node_indexes[units.rows], columns.node_parents
+    unit_nodes = find_branch_nodes(nodes, parents, options.branch_depth, units.sample_counts)
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
     relevance = compute_sample_relevance(
@@ -90,7 +100,7 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     leveled = yield from level_branches(design, moments)
     kinds = [kind for kind in GROUPING_KINDS if KIND_MASKS[kind] != moments.view.mask]
     tasks: list[Rounds[Any]] = [
-        _count_distinct_evidence(columns, score_variances, scale.width, masks[0]),
+        _count_distinct_evidence(columns, units.records, score_variances, scale.width, masks[0]),
         measure_sample_effect(design, leveled),
         *(measure_kind_effect(columns, kind, design, leveled) for kind in kinds),
     ]
@@ -100,6 +110,9 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         # A group of copies is one more replicate, which the many light branches do not show.
         degrees_of_freedom = max(branch_effect.degrees_of_freedom, sample_effect.degrees_of_freedom)
         branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
+    worker_effect = None
+    if branch_effect and options.branch_depth is None and not parents[nodes].any():
+        branch_effect, worker_effect = allow_for_shards(branch_effect, leveled.variance)
 
     agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
     # Scores that are all equal have no measured variance for their spread to fall short of.
@@ -129,11 +142,16 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
         suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,
+        worker_effect=worker_effect,
     )
 
 
 def _count_distinct_evidence(
-    columns: RecordColumns, score_variances: ScoreVariances, scale_width: float, sample_mask: int
+    columns: RecordColumns,
+    rows: Integers,
+    score_variances: ScoreVariances,
+    scale_width: float,
+    sample_mask: int,
 ) -> Rounds[DistinctEvidence]:
     """Give each ID the largest precision per ID of its holders, rounded down.
 
@@ -141,17 +159,20 @@ def _count_distinct_evidence(
     replaces them where it gives a larger one. It is the variance of a sample, so the IDs of other
     kinds then have no share in it.
     """
-    precisions, mask = columns.precisions, ALL_KINDS_MASK
-    is_derived = find_derived_precisions(columns, scale_width) & score_variances.is_placeholder
+    precisions, mask = columns.precisions[rows], ALL_KINDS_MASK
+    is_derived = (
+        find_derived_precisions(columns, scale_width)[rows] & score_variances.is_placeholder
+    )
     if 2 * np.count_nonzero(is_derived) > len(precisions):
-        pooled = columns.sample_counts / score_variances.pooled * is_derived
+        pooled = columns.sample_counts[rows] / score_variances.pooled * is_derived
         precisions, mask = np.maximum(precisions, pooled), sample_mask
-    view = build_view(columns, mask, np.arange(len(precisions)))
+    view = build_view(columns, mask, rows)
     # The sum over distinct IDs is at most the sum of all precisions, if the sizes are exact.
     scale = compute_fixed_point_scale(
-        sum_ordered(precisions * (columns.view_sizes[ALL_KINDS_MASK] / view.sizes))
+        sum_ordered(precisions * (columns.view_sizes[ALL_KINDS_MASK][rows] / view.sizes))
     )
-    values = (precisions / view.sizes * scale).astype(np.int64)
+    values = np.full(view.record_count, -1)
+    values[rows] = precisions / view.sizes * scale
     answers = yield [DistinctQuery(values, each) for each in dict.fromkeys((ALL_KINDS_MASK, mask))]
     count, total = int(answers[0][0]), int(answers[-1][1])
     return DistinctEvidence(count=count, standard_error=math.sqrt(scale / total))

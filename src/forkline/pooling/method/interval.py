@@ -1,7 +1,7 @@
 """Step 10: turn a fit into an interval."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -50,11 +50,31 @@ def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
 
 
 def compute_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
-    """Return the evidence margins widened for effects. `variance` replaces that of the evidence."""
-    inner = (
-        compute_margins(fit, confidence) if variance else compute_evidence_margins(fit, confidence)
+    """Return the evidence margins widened for effects and for copies.
+
+    `variance` replaces that of the evidence.
+    """
+    margins = [_compute_effect_margins(each, confidence) for each in (fit, *fit.readings)]
+    if variance:
+        margins.append(_compute_effect_margins(fit, confidence, variance))
+    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
+    below = min(max(each.below for each in margins), fit.moments.mean - lowest)
+    above = min(max(each.above for each in margins), highest - fit.moments.mean)
+    return Margins(max(margins[0].below, below), max(margins[0].above, above))
+
+
+def compute_worker_effect_margins(fit: Fit, confidence: float) -> Margins:
+    """Return the margins if workers without a lineage are draws, and not shards."""
+    fit, *readings = (
+        replace(each, branch_effect=each.worker_effect or each.branch_effect)
+        for each in (fit, *fit.readings)
     )
+    return compute_margins(replace(fit, readings=tuple(readings)), confidence)
+
+
+def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
     variance = variance or fit.agreement.total_variance
+    inner = _compute_margins(fit, confidence, fit.moments.mean, variance, 0.0)
     variance += max(0.0, fit.leveled.variance - fit.moments.variance)
     mean, term = fit.moments.mean, compute_effect_terms(fit, confidence).total
     margins = _compute_margins(fit, confidence, mean, variance, term)
@@ -67,9 +87,9 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
     lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
     below, above = min(below, mean - lowest), min(above, highest - mean)
-    if fit.relevance < 1:
-        below = inner.below + fit.relevance * fit.relevance * (below - inner.below)
-        above = inner.above + fit.relevance * fit.relevance * (above - inner.above)
+    if (fraction := fit.relevance * fit.relevance) < 1:
+        below = inner.below + fraction * (below - inner.below)
+        above = inner.above + fraction * (above - inner.above)
     return Margins(max(inner.below, below), max(inner.above, above))
 
 
@@ -126,7 +146,15 @@ def _compute_margins(
     # One very imprecise worker can suggest any bias, so it adds at most one margin.
     bias = min(margin, max(-margin, fit.suspected_bias))
     shifts = (math.copysign(extension, fit.variance_slope), bias, 0.0)
-    return Margins(margin - min(shifts), margin + max(shifts))
+    below = margin - min(shifts)
+    if fit.degrees_of_freedom < math.inf and fit.units.estimates.min() >= 0 and mean > 0:
+        # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
+        highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
+        rate, error = mean / highest, math.sqrt(variance) / highest
+        lower, _ = compute_bounded_interval(rate, error * error, count, confidence)
+        reach = (rate - lower) * highest
+        below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
+    return Margins(below, margin + max(shifts))
 
 
 def build_interval(estimate: float, margins: Margins, confidence: float) -> Interval:

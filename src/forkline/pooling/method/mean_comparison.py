@@ -1,12 +1,16 @@
 """The difference between two runs that are pooled as means."""
 
-import math
-
 import numpy as np
 
+from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.fit import Fit, fit_records
-from forkline.pooling.method.interval import Margins, build_interval, compute_margins
+from forkline.pooling.method.interval import (
+    Margins,
+    build_interval,
+    compute_margins,
+    compute_worker_effect_margins,
+)
 from forkline.pooling.method.pairing import Side, compute_covariance
 from forkline.pooling.method.statistics import build_result
 from forkline.pooling.queries import (
@@ -18,7 +22,7 @@ from forkline.pooling.queries import (
     route_queries,
 )
 from forkline.records.layout import KIND_MASKS
-from forkline.results import ComparedTestCounts, Comparison, Interval, Result, Verdict
+from forkline.results import ComparedTestCounts, Comparison, Interval, Result
 from forkline.schema import MethodOptions
 
 _UNION_SIDE = 2
@@ -41,18 +45,24 @@ def compute_mean_comparison(
     covariance = yield from route_queries(
         _UNION_SIDE, compute_covariance(union, side_a, side_b, confidence)
     )
-    margins_a, margins_b = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
-    correlation = 0.0
-    if covariance and margins_a.half_width and margins_b.half_width:
-        critical_value = compute_critical_value(confidence)
-        scaled_covariance = critical_value * critical_value * covariance
-        correlation = min(1.0, scaled_covariance / (margins_a.half_width * margins_b.half_width))
-    margins = Margins(
-        _combine_margins(margins_a.below, margins_b.above, correlation),
-        _combine_margins(margins_a.above, margins_b.below, correlation),
-    )
     difference = fit_a.moments.mean - fit_b.moments.mean
-    interval = build_interval(difference, margins, confidence)
+    margins = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
+    correlation = 0.0
+    if covariance and margins[0].half_width and margins[1].half_width:
+        critical_value = compute_critical_value(confidence)
+        ratio = critical_value * critical_value * covariance / margins[0].half_width
+        correlation = min(1.0, ratio / margins[1].half_width)
+
+    def subtract_margins(a: Margins, b: Margins) -> Interval:
+        below = combine_margins(a.below, b.above, correlation)
+        above = combine_margins(a.above, b.below, correlation)
+        return build_interval(difference, Margins(below, above), confidence)
+
+    interval, wider = subtract_margins(*margins), None
+    if result_a.worker_effects_interval or result_b.worker_effects_interval:
+        wider = subtract_margins(
+            *(compute_worker_effect_margins(fit, confidence) for fit in (fit_a, fit_b))
+        )
     return Comparison(
         a=result_a,
         b=result_b,
@@ -61,6 +71,7 @@ def compute_mean_comparison(
         verdict=get_verdict(interval),
         shared_evidence_count=common_id_count,
         correlation=correlation,
+        worker_effects_interval=wider,
         test_counts=ComparedTestCounts(
             common=common_test_count,
             only_a=int(counts_a[1]) - common_test_count,
@@ -85,15 +96,3 @@ def _build_side(union: RecordColumns, columns: RecordColumns, fit: Fit) -> Side:
     unit_ids = columns.record_ids[fit.units.rows]
     union_ids = np.ascontiguousarray(union.record_ids)
     return Side(fit, np.searchsorted(union_ids.view("S32")[:, 0], unit_ids.view("S32")[:, 0]))
-
-
-def _combine_margins(first: float, second: float, correlation: float) -> float:
-    """Combine one-sided margins by the method of variance estimates recovery (MOVER)."""
-    return math.sqrt((first - second) * (first - second) + 2 * (1 - correlation) * first * second)
-
-
-def get_verdict(interval: Interval) -> Verdict:
-    """Return which run is higher, if the `interval` of their difference excludes 0."""
-    if interval.lower > 0:
-        return "a_higher"
-    return "b_higher" if interval.upper < 0 else "inconclusive"

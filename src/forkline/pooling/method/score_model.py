@@ -89,6 +89,7 @@ def estimate_score_variances(
     is_placeholder = find_derived_precisions(columns, scale.width)
     if scale.bounds:
         is_placeholder |= np.isin(columns.estimates, scale.bounds)
+    is_placeholder = is_placeholder[units.records]
     lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
     observed = reported

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.method.arithmetic import (
     compute_critical_value,
     compute_mean,
@@ -16,10 +17,18 @@ from forkline.pooling.method.interval import (
     build_interval,
     compute_evidence_margins,
     compute_margins,
+    compute_worker_effect_margins,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.results import METHOD_VERSION, Disagreement, NaiveEstimate, Result, Sensitivity
+from forkline.results import (
+    METHOD_VERSION,
+    Disagreement,
+    NaiveEstimate,
+    Result,
+    ResultWarning,
+    Sensitivity,
+)
 from forkline.schema import MethodOptions
 
 # Below this fraction of the discounts' sum, the expected Q is rounding error.
@@ -72,6 +81,14 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
         mean_precision = compute_mean(fit.units.worker_counts, 1 / fit.design.variances)
     # At a confidence that rounds z to 0, every interval has zero width.
     ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
+    fits, wider = (fit, *fit.readings), None
+    if any(each.worker_effect for each in fits):
+        wider = build_interval(estimate, compute_worker_effect_margins(fit, confidence), confidence)
+    warnings: dict[ResultWarning, bool] = {
+        "unknown_spread": fit.score_variances.is_unknown,
+        "possible_worker_effects": wider is not None,
+        "informative_branch_size": any(_has_informative_sizes(each) for each in fits),
+    }
     return msgspec.structs.replace(
         build_empty_result(columns),
         estimate=estimate,
@@ -87,9 +104,16 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
         limiting_factor=find_limiting_factor(fit, shares),
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
-        warnings=("unknown_spread",) if fit.score_variances.is_unknown else (),
+        warnings=tuple(name for name, applies in warnings.items() if applies),
+        worker_effects_interval=wider,
         sensitivity=_measure_sensitivity(fit, confidence),
     )
+
+
+def _has_informative_sizes(fit: Fit) -> bool:
+    sizes = np.bincount(fit.design.branches).astype(np.float64)
+    margin = compute_margins(fit, 0.95).half_width
+    return is_size_informative(sizes, fit.moments.branch_residuals, margin)
 
 
 def _measure_sensitivity(fit: Fit, confidence: float) -> Sensitivity:

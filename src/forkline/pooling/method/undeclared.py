@@ -15,7 +15,7 @@ from forkline.pooling.method.arithmetic import (
 )
 from forkline.pooling.method.covariance import build_covariance_product, evaluate_products
 from forkline.pooling.method.moments import Design, Moments
-from forkline.pooling.method.units import Units, rank_worker_ids
+from forkline.pooling.method.units import Units, rank_names
 from forkline.pooling.queries import Floats, RecordColumns, Rounds
 
 _TEST_LEVEL = 0.001
@@ -80,7 +80,7 @@ def _estimate_squared_trace(
     # Neither a change of units nor a clone under a new name changes these ranks.
     distances = np.abs(units.estimates - moments.mean)
     levels = np.rint(distances / (distances.max() or 1.0) / _RANK_RESOLUTION)
-    ranks = np.argsort(np.lexsort((rank_worker_ids(columns, units.rows), levels)))
+    ranks = np.argsort(np.lexsort((rank_names(columns, columns.node_indexes[units.rows]), levels)))
     probes = [np.sqrt(weights) * signs for signs in generate_signs(ranks, _PROBE_COUNT)]
     images = yield from evaluate_products(
         [

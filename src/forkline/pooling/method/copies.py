@@ -1,0 +1,154 @@
+"""Step 1: find the records that may be copies, and list the runs that may have been copied.
+
+A mean does not show which of two overlapping records came first. Each *reading* is therefore one
+choice of originals, and no margin of a run is smaller than that of any of its readings.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkline.pooling.arrays import Array
+from forkline.pooling.method.branches import find_branch_nodes
+from forkline.pooling.method.units import Units, build_units, find_first_rows, rank_names
+from forkline.pooling.queries import Integers, OwnerQuery, RecordColumns, Rounds, gather_rounds
+from forkline.records.layout import ALL_KINDS_MASK
+
+Mask = NDArray[np.bool_]
+
+# Discrete scores are multiples of this. Means of fewer of them tie by chance in any evidence set.
+_SCORE_STEP, _MIN_UNTIED_SAMPLE_COUNT = 0.25, 10
+# Ties are chance if either is reached by the pairs of replicates that differ by one point.
+_NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
+# Evidence sets that hold the average ID more often than this are samples of a pool.
+_MAX_HOLDER_COUNT = 32
+
+
+def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[list[Units]]:
+    """Return the units of the estimate, then those of each reading that differs from them."""
+    sets, nodes = columns.evidence_set_indexes, columns.node_indexes
+    set_rows = find_first_rows(sets)
+    sizes = columns.view_sizes[ALL_KINDS_MASK][set_rows]
+    evidence = _EvidenceSets(set_rows, sizes, len(sets))
+    private_counts, id_count = yield from evidence.count_owned_ids(np.arange(len(sizes)), True)
+    is_repeated = np.bincount(sets)[sets] > 1
+    outcomes, may_be_chance = _find_clones(columns, np.flatnonzero(is_repeated))
+    clone_counts = np.bincount(outcomes)[outcomes]
+    is_cloned, is_original = clone_counts > 1, private_counts > 0
+
+    covers: list[Mask] = []
+    if not is_original.all():
+        is_partition, covered_count = yield from evidence.check_partition(is_original)
+        is_pool = sizes.sum() > _MAX_HOLDER_COUNT * id_count
+        if covered_count == id_count:
+            covers = [is_original]
+        elif not is_pool and (is_partition or is_original.sum() < 3):
+            orders = _list_orders(columns, np.arange(len(sets)), branch_depth)
+            covers = yield from gather_rounds(
+                evidence.find_partition(sets[order], is_original) for order in orders
+            )
+
+    readings = [np.arange(len(sets))]
+    if covers or is_cloned.any():
+        orders = _list_orders(columns, np.flatnonzero(is_cloned), branch_depth)
+        # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
+        # branch. Ties that may be chance all stay, because dropping them would bias it.
+        forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
+        order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
+        readings = [_drop_clones(outcomes, each) for each in (order, *orders)]
+        readings += [rows[cover[sets[rows]]] for cover in covers for rows in readings[1:]]
+        # Readings that differ only in the names of workers have the same interval.
+        workers = columns.worker_indexes
+        is_named = np.isin(nodes, columns.node_parents) | (np.bincount(workers)[workers] > 1)
+        labels = np.where(is_named, -nodes, forks) * len(nodes) + outcomes
+        distinct: dict[bytes, Integers] = {}
+        for rows in filter(len, readings):
+            distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
+        readings = [*distinct.values()]
+    clone_counts[may_be_chance] = 1
+    private_fractions = (private_counts / sizes)[sets] * ~is_repeated
+    return [build_units(columns, rows, clone_counts, private_fractions) for rows in readings]
+
+
+def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask]:
+    """Group the `rows` that agree in evidence and statistics, unless chance explains that.
+
+    Returns the first row of each record's group, and whether its ties may still be chance.
+    """
+    sets = columns.evidence_set_indexes
+    outcomes, may_be_chance = np.arange(len(sets)), np.zeros(len(sets), np.bool_)
+    if not len(rows):
+        return outcomes, may_be_chance
+    keys: list[Array] = [columns.sample_counts, columns.precisions, columns.estimates, sets]
+    rows = rows[np.lexsort([key[rows] for key in keys])]
+    counts, _, estimates, sets = keys = [key[rows] for key in keys]
+    is_first = np.r_[True, np.any([np.diff(key) != 0 for key in keys], axis=0)]
+    totals = estimates * counts
+    is_fraction = np.abs(totals - np.rint(totals / _SCORE_STEP) * _SCORE_STEP) > 1e-6
+    is_discrete = np.bincount(sets, is_fraction)[sets] == 0
+    may_be_chance[rows] = is_discrete & (np.bincount(sets, is_first)[sets] > 1)
+    # Independent replicates differ by one point about twice as often as they tie.
+    sizes = np.diff(np.flatnonzero(np.r_[is_first, True]))
+    is_near = (np.diff(sets[is_first]) == 0) & (np.diff(totals[is_first]) < 1.5)
+    near_count = (sizes[1:] * sizes[:-1])[is_near & is_discrete[is_first][1:]].sum()
+    tie_count = (sizes * (sizes - 1)).sum() // 2
+    pair_count = (np.bincount(sets)[sets] - 1).sum() // 2
+    is_chance = near_count >= min(tie_count * _NEAR_PAIRS_PER_TIE, pair_count * _NEAR_PAIR_FRACTION)
+    if may_be_chance.any():
+        is_first |= is_discrete & (is_chance | (counts < _MIN_UNTIED_SAMPLE_COUNT))
+    outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
+    return outcomes, may_be_chance
+
+
+def _list_orders(
+    columns: RecordColumns, rows: Integers, branch_depth: int | None
+) -> list[Integers]:
+    """Sort `rows` by branch size, by sample count and by worker ID, and in reverse."""
+    nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
+    branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
+    sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
+    names, branch_names = rank_names(columns, nodes[rows]), rank_names(columns, branches[rows])
+    keys = columns.estimates[rows], names, counts, branch_names, counts * (sizes == 1), sizes
+    orders = [rows[np.lexsort((*keys, first_key))] for first_key in (sizes, counts, names)]
+    return orders + [order[::-1] for order in orders]
+
+
+def _drop_clones(outcomes: Integers, order: Integers) -> Integers:
+    """Return all rows except those that follow one of their clones in `order`."""
+    _, first_indexes = np.unique(outcomes[order], return_index=True)
+    return np.delete(np.arange(len(outcomes)), np.delete(order, first_indexes))
+
+
+@dataclass(frozen=True)
+class _EvidenceSets:
+    """The distinct evidence sets of a run. Arguments and results are indexed by set."""
+
+    rows: Integers  # one record of each set
+    sizes: Integers
+    record_count: int
+
+    def count_owned_ids(self, order: Integers, is_exclusive: bool) -> Rounds[tuple[Integers, int]]:
+        """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
+        ranks = np.full(self.record_count, -1)
+        ranks[self.rows[order]] = np.arange(len(order))
+        [answer] = yield [OwnerQuery(ranks, is_exclusive)]
+        counts = np.zeros(len(self.rows), np.int64)
+        counts[order] = answer[: len(order)]
+        return counts, int(answer[-1])
+
+    def check_partition(self, is_kept: Mask) -> Rounds[tuple[bool, int]]:
+        """Return whether the sets share only IDs that all of them hold, and their ID count."""
+        counts, id_count = yield from self.count_owned_ids(np.flatnonzero(is_kept), True)
+        shared_counts, common_count = (self.sizes - counts)[is_kept], id_count - counts.sum()
+        # Any two sets share only what both hold.
+        is_trivial = len(shared_counts) == 2 and common_count > 0
+        return bool((shared_counts == common_count).all()) and not is_trivial, id_count
+
+    def find_partition(self, order: Integers, is_original: Mask) -> Rounds[Mask]:
+        """Return the sets that first hold an ID in `order` if they are a partition, else none."""
+        order = order[np.sort(np.unique(order, return_index=True)[1])]
+        order = order[np.argsort(~is_original[order], kind="stable")]
+        counts, _ = yield from self.count_owned_ids(order[::-1], False)
+        is_partition, _ = yield from self.check_partition(counts > 0)
+        return (counts > 0) & is_partition
