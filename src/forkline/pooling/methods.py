@@ -16,6 +16,7 @@ from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
 from forkline.pooling.per_test.scored_run import PooledRun, pool_scores
 from forkline.pooling.queries import RecordColumns, Rounds, route_queries
+from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.scores import select_default_metric
 from forkline.results import (
@@ -73,11 +74,13 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
         )
     if _is_scored(columns):
         pooled = yield from _pool_by_test(columns, options, metric)
-        return (yield from explain_scores(pooled))
-    means = _get_means(columns, options)
-    explanation = yield from method.compute_explanation(means, options)
-    result = _label_means(explanation.result, columns, options, metric)
-    return msgspec.structs.replace(explanation, result=result)
+        explanation = yield from explain_scores(pooled)
+        result = explanation.result
+    else:
+        explanation = yield from method.compute_explanation(_get_means(columns, options), options)
+        result = _label_means(explanation.result, columns, options, metric)
+    references = compute_reference_intervals(result)
+    return msgspec.structs.replace(explanation, result=result, reference_intervals=references)
 
 
 def check_metric(result: Result) -> None:

@@ -10,7 +10,6 @@ from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, merge_answers
 from forkline.pooling.record_chunk import CHUNK_BYTES
-from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest
@@ -99,10 +98,7 @@ def explain_stored(
     check_metric(explanation.result)
     candidates = [item for part in reduction.partitions for item in find_shared_evidence(*part)]
     most_shared = merge_shared_evidence(candidates, buffers)
-    references = compute_reference_intervals(explanation.result)
-    return msgspec.structs.replace(
-        explanation, most_shared_evidence=most_shared, reference_intervals=references
-    )
+    return msgspec.structs.replace(explanation, most_shared_evidence=most_shared)
 
 
 class LocalReduction:
