@@ -325,14 +325,38 @@ def test_gate_refuses_a_subset_of_records_without_scores(run_command, write_reco
     assert "a.jsonl lacks" in run_command("compare", *paths, "--at-least", -1, exit_code=4).stderr
 
 
-@pytest.mark.parametrize("fail_on_error", [True, False])
-def test_gate_refuses_a_failed_or_partial_log(run_command, write_log, fail_on_error):
+def test_gate_refuses_a_failed_log(run_command, write_log):
     samples = make_samples(["C"], ["C"], [ERROR])
-    path = write_log(samples, fail_on_error=fail_on_error, eval_options={"max_samples": 1}).location
+    path = write_log(samples, eval_options={"max_samples": 1}).location
     for gate in (["check", path, "--at-least", 0], ["compare", path, path, "--at-least", -1]):
         assert "--allow-incomplete" in run_command(*gate, exit_code=4).stderr
         run_command(*gate, "--allow-incomplete")
     assert run_command("pool", path, "--json").parse_json()["is_incomplete"]
+
+
+def test_errored_samples_and_empty_cells_cannot_cause_a_pass(run_command, write_log, get_source):
+    log = write_log(make_samples(*[["C"]] * 10, *[[ERROR]] * 10), fail_on_error=False)
+    table = write_table("a.csv", {f"t{index}": 1 if index < 10 else None for index in range(20)})
+    for path in (log.location, table):
+        assert run_command("pool", path, "--json").parse_json()["missing_scores"]["count"] == 10
+    run_command("check", table, "--at-least", 0.6, exit_code=3)
+    source = get_source(log.location)
+    run_command("check", source, "--at-least", 0.6, exit_code=3)
+    run_command("check", source, "--at-least", 0.2)
+
+
+def test_sides_with_different_metrics_or_unused_options_are_refused(run_command, write_log):
+    log = write_log(make_samples(["C"], ["I"])).location
+    samples = write_samples("a.jsonl", 1, 2)
+    table = write_table("a.csv", {"t": 1})
+    assert "--reducer" in run_command("compare", log, table, "--reducer", "max", exit_code=2).stderr
+    assert (
+        "--test-id" in run_command("compare", table, table, "--test-id", "name", exit_code=2).stderr
+    )
+    run_command("compare", log, table, "--test-column", "test_id")
+    Path(samples).write_text(Path(samples).read_text().replace('"acc", "f1"', '"acc"'))
+    assert "--metric score" in run_command("compare", log, samples, exit_code=2).stderr
+    run_command("compare", log, samples, "--metric", "score")
 
 
 def test_gate_refuses_an_empty_file_among_others(run_command, write_records):
@@ -345,10 +369,11 @@ def test_gate_refuses_an_empty_file_among_others(run_command, write_records):
 def test_partial_log_stays_partial_in_a_run(run_on_cluster, run_id, exists):
     if exists:
         run_on_cluster("runs", "create", run_id)
-    submit = ["runs", "submit", run_id, write_table("a.csv", {"a": 1, "b": None}), "--create"]
+    table = write_table("a.csv", {"a": 1}, forkline_incomplete="3 of 4 workers")
+    submit = ["runs", "submit", run_id, table, "--create"]
     run_on_cluster(*submit, exit_code=4)
     run_on_cluster(*submit, "--seal", "--allow-incomplete")
-    assert "line 3" in run_on_cluster("check", run_id, "--at-least", 0, exit_code=4).stderr
+    assert "3 of 4" in run_on_cluster("check", run_id, "--at-least", 0, exit_code=4).stderr
     run_on_cluster("check", run_id, "--at-least", 0, "--allow-incomplete")
 
 

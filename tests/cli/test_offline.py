@@ -108,7 +108,7 @@ def test_compare_equals_the_library_and_gates_only_on_request(run_command, write
     ("arguments", "message"),
     [
         ("pool empty.jsonl", "empty.jsonl"),
-        ("pool . ", "directory"),
+        ("pool . ", "no records in ."),
         ("pool x --confidence 95", "0.95"),
         ("pool x --fixed-kind model", "base_model"),
         ("check r1", "--at-least"),

@@ -69,6 +69,18 @@ def pass_rate():
     return compute
 
 
+@metric
+def rule_rates():
+    def compute(scores: list[SampleScore]) -> dict[str, float]:
+        values = [item.score.value for item in scores]
+        return {
+            "all_rules_rate": statistics.mean(value["all_rules"] for value in values),
+            "rule_rate": sum(value["rules_met"] for value in values) / (3 * len(values)),
+        }
+
+    return compute
+
+
 @score_reducer(name="last_epoch")
 def last_epoch():
     return lambda scores: scores[-1]
@@ -149,11 +161,20 @@ def test_reducer_that_the_log_does_not_describe_is_applied(write_log, reducer, e
     assert get_accuracy(log) == pytest.approx(expected)
 
 
-def test_sample_that_the_reducer_leaves_unscored_is_left_out(write_log):
+def test_sample_that_the_reducer_leaves_unscored_is_null(write_log):
     samples = make_samples(["C", "C"], ["C", ERROR], ["C", "I"])
     log = write_log(samples, epochs=Epochs(2, "pass_k_2"), fail_on_error=False)
     record, _ = import_log(log)
     assert (record.estimate, record.sample_count) == (get_accuracy(log), 2) == (0.5, 2)
+    assert {item["scripted"] for item in record.scores.values()} == {1, None, 0}
+
+
+def test_errored_epoch_is_null_or_else_a_gap(write_log):
+    samples = make_samples([ERROR, "I"])
+    log = write_log(samples, epochs=Epochs(2, ["mean", "max"]), fail_on_error=False)
+    assert list(import_log(log, reducer="mean")[0].scores.values()) == [{"scripted": [None, 0]}]
+    assert open_logs(log, reducer="mean").gaps == []
+    assert "reducer 'max' leaves them out" in open_logs(log, reducer="max").gaps[0]
 
 
 def test_labels_with_another_meaning_are_refused_until_they_are_declared(write_log):
@@ -243,6 +264,37 @@ def test_aggregate_of_a_key_is_checked(write_log):
         import_log(log, metric="b")
 
 
+def test_custom_metric_of_an_object_is_checked(write_log):
+    values = [[{"all_rules": float(count == 3), "rules_met": count}] for count in (3, 1, 1, 1)]
+    log = write_log(make_samples(*values), metrics=[rule_rates()])
+    assert import_log(log, score_key="all_rules")[0].estimate == 0.25
+    for options, message in [
+        ({"score_key": "rules_met", "metric": "rule_rate"}, r"1\.5, .* rule_rate is 0\.5"),
+        ({"score_key": "all_rules", "metric": "rule_rate"}, r"0\.25, .* rule_rate is 0\.5"),
+        ({"metric": "rules_met"}, r"is 1\.5, "),
+        ({"metric": "rules_met", "reducer": "max"}, r"is 1\.5, "),
+    ]:
+        with pytest.raises(InvalidRecordError, match=message):
+            import_log(log, **options)
+    assert import_log(log, metric="rules_met", ignore_reported_score=True)[0].estimate == 1.5
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"metric": "stderr"}, "the log's stderr is"),
+        ({"score_key": "a"}, "--score-key 'a' does not apply"),
+        ({"filter": "strict"}, "--filter applies only"),
+        ({"test_columns": ["id"]}, "--test-column applies to none"),
+        ({"score_values": {"A": 4}, "ignore_reported_score": True}, "no numeric meaning: C; "),
+    ],
+    ids=["spread", "key", "filter", "column", "own-scale"],
+)
+def test_option_is_never_ignored(write_log, options, message):
+    with pytest.raises(ValueError, match=message):
+        import_log(write_log(make_samples(["A"], ["C"], ["C"])), **options)
+
+
 def test_clusters_range_and_metadata_are_declared(write_log):
     samples = [
         make_sample([value], str(index), passage=index // 2, note="n" * 65)
@@ -280,7 +332,7 @@ def test_logs_over_the_same_samples_overlap(write_log):
     ]
     second = [
         Sample(input="choose", choices=["y", "x"], target="B", metadata=metadata),
-        Sample(input=[ChatMessageUser(content=long_text)], metadata={"values": ["I"]}),
+        Sample(input=[ChatMessageUser(content=long_text)], metadata=metadata),
     ]
     assert len(list_test_ids(write_log(first), write_log(second, "json"))) == 3
 
@@ -296,6 +348,38 @@ def test_samples_with_equal_content_are_distinct_tests(write_log):
     assert len(list_test_ids(*logs)) == 2
 
 
+@pytest.mark.parametrize(
+    ("second_id", "second_program"), [(2, "b"), (2, "a"), (1, "b")], ids=["both", "id", "metadata"]
+)
+def test_equal_prompts_in_separate_logs_need_a_choice(write_log, second_id, second_program):
+    logs = [
+        write_log([make_sample([1], "Fix the bug", sample_id, program=program)])
+        for sample_id, program in [(1, "a"), (second_id, second_program)]
+    ]
+    with pytest.raises(ConflictError, match=r"same input and target.*--test-id name"):
+        open_logs(*logs)
+    assert len(list_test_ids(*logs, test_id="name")) == second_id
+    assert len(list_test_ids(*logs, test_id="content")) == 1
+
+
+def test_logs_of_different_agents_or_scorers_are_not_repeats(write_log):
+    samples = make_samples(["C"], ["I"])
+    log = write_log(samples)
+    assert len(list_test_ids(log, write_log(samples, eval_options={"seed": 1}))) == 2
+    for other, message, options in [
+        (write_log(samples, solver=[]), "differ in solver", {"allow_mixed_models": True}),
+        (
+            write_log(samples, eval_options={"temperature": 1}),
+            r"config\.temperature",
+            {"allow_mixed_models": True},
+        ),
+        (write_log(samples, scorer=always_correct()), "--metric score", {"metric": "score"}),
+    ]:
+        with pytest.raises(ConflictError, match=message):
+            open_logs(log, other)
+        assert len(list_test_ids(log, other, **options)) == 2
+
+
 @pytest.mark.parametrize("sample_id", ["q1", None])
 def test_sample_whose_text_is_randomized_needs_a_choice(write_log, sample_id):
     variants = [("Which? A) x B) y", "A"), ("Which? A) y B) x", "B")]
@@ -306,7 +390,7 @@ def test_sample_whose_text_is_randomized_needs_a_choice(write_log, sample_id):
     assert len(list_test_ids(*logs, test_id="content")) == 2
 
 
-def test_errored_and_unscored_samples_count_as_in_the_log_and_are_gaps(write_log):
+def test_errored_and_unscored_samples_count_as_in_the_log_and_are_null(write_log):
     samples = make_samples(["C"], ["C"], ["ungraded"], [math.nan], [ERROR])
     log = write_log(samples, fail_on_error=False)
     record, notices = import_log(log)
@@ -314,10 +398,11 @@ def test_errored_and_unscored_samples_count_as_in_the_log_and_are_gaps(write_log
     assert record.metadata["left_out_count"] == 2
     assert [notice.removeprefix(f"{log.location}: 1 of 5 samples ") for notice in notices] == [
         "have a label with no numeric meaning, and count as they do in the log: 3 (epoch 1)",
-        "have no score and are left out: 4 (epoch 1)",
-        "errored and are left out: 5 (epoch 1)",
+        "have no score and count as missing: 4 (epoch 1)",
+        "errored and count as missing: 5 (epoch 1)",
     ]
-    assert len(open_logs(log).gaps) == 2
+    assert [item["scripted"] for item in record.scores.values()].count(None) == 2
+    assert open_logs(log).gaps == []
     with pytest.warns(UserWarning, match="1 of 5 samples"):
         list(read_records(log.location))
 

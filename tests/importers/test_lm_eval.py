@@ -204,12 +204,14 @@ def test_corpus_level_metric_is_refused(write_values, metric, values, aggregatio
         import_samples(path)
 
 
-def test_sample_without_a_score_is_a_gap_if_the_harness_reports_no_score(write_values):
-    path, _ = write_values([1, math.nan, 0], "mean")
-    assert open_files(path).gaps == [
-        f"{path}: 1 of 3 samples have no m and are left out, by doc_id: 1"
-    ]
-    assert open_files(path, score_values={"nan": None}).gaps == []
+@pytest.mark.parametrize("aggregation", ["mean", "nanmean"])
+def test_sample_without_a_score_is_null_unless_it_is_skipped(write_values, aggregation):
+    path, _ = write_values([1, math.nan, 0], aggregation)
+    notices = []
+    record = import_samples(path, notices.append)
+    assert {item["m"] for item in record.scores.values()} == {1, None, 0}
+    assert notices == [f"{path}: 1 of 3 samples have no m and count as missing, by doc_id: 1"]
+    assert len(import_samples(path, score_values={"nan": None}).scores) == 2
 
 
 def test_flags_are_clustered_by_document(write_values):
@@ -324,6 +326,34 @@ def test_files_of_different_models_are_not_pooled(write_samples):
     edit_results(paths[1], config={"model": "hf", "model_args": "pretrained=m,revision=step9"})
     with pytest.raises(ConflictError, match=r"'m' in .*'m@step9' in"):
         open_files(*paths)
+
+
+@pytest.mark.parametrize(
+    ("config", "message"),
+    [
+        ({"model_args": "pretrained=m,lora_local_path=tuned"}, "'m' in .*'m@tuned' in"),
+        ({"model_args": {"pretrained": "m", "gguf_file": "q4.gguf"}}, "'m@q4.gguf'"),
+        ({"model_args": "pretrained=m,load_in_4bit=True"}, "differ in model_args.load_in_4bit"),
+        ({"model_args": "pretrained=m,header=secret"}, r"differ in model_args\.header\. Use"),
+        ({"model_args": "pretrained=m", "gen_kwargs": "temperature=1"}, "gen_kwargs.temperature"),
+        ({"model_args": "pretrained=m,seed=2,tensor_parallel_size=8"}, None),
+    ],
+    ids=["adapter", "file", "quantization", "secret", "temperature", "runtime"],
+)
+def test_runs_with_different_settings_are_not_repeats(write_samples, config, message):
+    paths = [write_samples([answer])[0] for answer in ("yes", "no")]
+    edit_results(paths[0], config={"model_args": "pretrained=m"})
+    edit_results(paths[1], config=config)
+    if message:
+        with pytest.raises(ConflictError, match=f"{message}.*--allow-mixed-models"):
+            open_files(*paths)
+    assert count_tests(open_files(*paths, allow_mixed_models=bool(message))) == 1
+
+
+@pytest.mark.parametrize("option", ["reducer", "scorer", "worker_column"])
+def test_option_of_another_format_is_refused(write_samples, option):
+    with pytest.raises(ValueError, match=f"--{option.replace('_', '-')} applies"):
+        open_files(write_samples(["yes"])[0], **{option: "max"})
 
 
 def test_malformed_file_and_results_file_are_refused(write_samples):

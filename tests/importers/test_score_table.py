@@ -81,7 +81,12 @@ def test_options_name_the_columns(open_table):
             scores={"a/1": {"ok": 1, "usd": 0.5}},
             tags={"a/1": {"lang": "go"}},
         ),
-        Record("h2", lineage=["s", "f2"], scores={"b/1": {"ok": 0}}, tags={"b/1": {"lang": "c"}}),
+        Record(
+            "h2",
+            lineage=["s", "f2"],
+            scores={"b/1": {"ok": 0, "usd": None}},
+            tags={"b/1": {"lang": "c"}},
+        ),
     ]
 
 
@@ -113,10 +118,15 @@ def test_rows_of_different_models_are_not_pooled(open_table):
     assert len(list_records(open_table(text, allow_mixed_models=True))) == 2
 
 
-def test_row_without_a_score_is_a_gap(open_table):
-    files = open_table("test,score\na,1\nb,\nc,N/A\nd,skipped\n", score_values={"skipped": None})
-    assert list_records(files)[0].scores == {"a": 1}
-    assert files.gaps[0].endswith("left out: line 3, line 4")
+def test_row_without_a_score_is_null(tmp_path):
+    path, notices = tmp_path / "scores.csv", []
+    path.write_text("test,worker,score\na,w,1\nb,w,\nc,v,N/A\nd,w,skipped\n")
+    files = FileSet([path], ImportOptions(score_values={"skipped": None}), notices.append)
+    assert [record.scores for record in list_records(files)] == [{"a": 1, "b": None}, {"c": None}]
+    assert (files.gaps, notices) == (
+        [],
+        [f"{path}: rows have no score and count as missing: line 3, line 4"],
+    )
 
 
 def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
@@ -140,9 +150,9 @@ def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
         ("test,score,repo\na,1,x\nb,1", "line 3: the header has 3 cells"),
         ('test,score,note\na,1,"open\nb,0,x\n', "line 2: .*quot"),
         ("test;score\na;1,250\n", "line 2: .*decimal comma or a thousands separator"),
-        ("test,score\na,1\nb,1\nTotal,2\n", "line 4: the last row, 'Total', is a summary"),
-        ("task,sample_id,score\na,1,1\nb,1,0\n", "--test-column 'task' --test-column 'sample_id'"),
-        ("id,task,trial,score\n1,a,0,1\n2,a,1,0\n", "'id' has several rows.*--test-column"),
+        ("test,score\na,1\nb,1\nTotal,2\n", "line 4: .*'Total' looks like a summary"),
+        ("task,sample_id,score\na,1,1\nb,1,0\n", "--test-column task --test-column sample_id"),
+        ("id,task,trial,score\n1,a,0,1\n2,a,1,0\n", "'id' .* or 'task' .*--test-column"),
         (CLEAN.encode("cp1252"), "line 4: the text is not UTF-8"),
         (gzip.compress(CLEAN.encode())[:-9], "gzip stream is damaged"),
         (b"PAR1 truncated", "not a readable Parquet file"),

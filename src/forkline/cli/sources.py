@@ -28,7 +28,7 @@ from forkline.errors import (
     UnreachableError,
 )
 from forkline.importers import FileSet, ImportOptions
-from forkline.importers.file_set import check_consistency
+from forkline.importers.consistency import check_consistency
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.records.export_mark import read_export_mark
@@ -134,13 +134,20 @@ def _is_archive(path: Path) -> bool:
 class FileSource:
     """Files that are pooled in this process. Use it as a context manager."""
 
-    def __init__(self, paths: Sequence[str | Path], options: ImportOptions) -> None:
+    def __init__(
+        self,
+        paths: Sequence[str | Path],
+        options: ImportOptions,
+        allow_unused_options: bool = False,
+    ) -> None:
         self.name = format_names(paths)
         self._print_notice_once = functools.cache(print_notice)
-        self.files = FileSet(paths, options, self._print_notice_once)
+        self.files = FileSet(
+            paths, options, self._print_notice_once, allow_unused_options=allow_unused_options
+        )
         self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
-        for path in paths:
+        for path in self.files.paths:
             self._add_archive_description(path)
 
     def __enter__(self) -> "FileSource":
@@ -344,6 +351,11 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
         item.metric for item in results if item.metric and given_metric not in item.metrics
     }
     if names and len(names | run_names) > 1:
+        if len((names | run_names) - {DEFAULT_METRIC}) > 1 and given_metric is None:
+            raise InvalidRequestError(
+                f"the inputs have the metrics {format_names(sorted(names | run_names))}; choose "
+                f"with --metric, or pass --metric {DEFAULT_METRIC} if these are one metric"
+            )
         print_notice(f"the metrics {format_names(sorted(names | run_names))} are compared as one")
         for source in sources:
             if isinstance(source, FileSource):
@@ -395,11 +407,12 @@ def open_sources(
         run_arguments = resolve_arguments(arguments, list(runs.values()))
         options = selection.build_options(run_arguments, allow_incomplete)
         files = {
-            index: stack.enter_context(FileSource(names, options))
+            index: stack.enter_context(FileSource(names, options, allow_unused_options=True))
             for index, names in enumerate(sides)
             if index not in runs
         }
         sources = [runs.get(index) or files[index] for index in range(len(sides))]
+        options.check_options_used({kind for item in files.values() for kind in item.files.kinds})
         check_consistency(_list_logs(sources), options)
         _align_metrics(sources, arguments.get("metric"))
         yield sources

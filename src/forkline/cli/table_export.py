@@ -12,10 +12,10 @@ import msgspec
 
 from forkline.errors import InvalidRequestError
 from forkline.importers.table_cells import FORMULA_PATTERN
+from forkline.importers.table_columns import EXPORT_COLUMNS
 from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
-COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
 ROWS_PER_BATCH = 2**16
 
 
@@ -97,7 +97,7 @@ def write_score_table(
         omission = f"{counts[False]:,} records have no scores, and have no row in the table"
         on_notice(omission)
         gap = gap or omission
-    header = list(COLUMNS)
+    header = list(EXPORT_COLUMNS)
     for name in sorted(tag_names):
         column = name
         while column in (*header, INCOMPLETE_EXPORT_FIELD) or (

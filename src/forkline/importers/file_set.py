@@ -1,21 +1,25 @@
 """Files that are pooled together: which of them count, and the settings that they declare."""
 
 import contextlib
+import os
 import warnings
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
 
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
-from forkline.importers.import_options import ImportOptions, format_names
+from forkline.importers.consistency import check_consistency, check_replicates
+from forkline.importers.directories import expand_directory
+from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.imported_log import (
     ImportedLog,
     NoticeHandler,
     RepeatsByTest,
     check_reported_score,
     compute_mean,
+    list_present_scores,
 )
 from forkline.importers.reader import (
     ResultsFileError,
@@ -26,9 +30,6 @@ from forkline.importers.reader import (
 from forkline.records import Record, limits
 from forkline.records.layout import DEFAULT_METRIC
 
-# What Inspect AI and lm-evaluation-harness name their logs.
-_LOG_PATTERNS = ("*.eval", "????-??-??T*.json", "samples_*.jsonl", "samples_*.jsonl.gz")
-
 
 class FileSet:
     """Record files, eval logs and score tables, as the records of one run.
@@ -38,12 +39,14 @@ class FileSet:
     and no log is an earlier attempt of another. Use it as a context manager.
 
     Args:
-        paths: Files, directories of logs, or "-" for standard input.
+        paths: Files, directories of them, or "-" for standard input.
         options: Which score to import, and the overrides of the checks.
         on_notice: Receives a line of plain text for each irregularity. Default: `warnings.warn`.
+        allow_unused_options: Whether `options` may also be meant for files outside this set.
 
     Raises:
         InvalidRecordError: A file is invalid, or its mean is not the score that it reports.
+        InvalidRequestError: An option applies to none of the files.
         ConflictError: The logs are of different models, or contradict each other.
         OSError: A file cannot be read.
     """
@@ -53,15 +56,22 @@ class FileSet:
         paths: Iterable[str | Path],
         options: ImportOptions | None = None,
         on_notice: NoticeHandler | None = None,
+        *,
+        allow_unused_options: bool = False,
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
-        self._paths = [item for path in paths for item in _expand_directory(path)]
+        self.paths = [item for path in paths for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         with contextlib.ExitStack() as self._stack:
-            for path in self._paths:
-                self._add_file(path)
+            for path, label in zip(self.paths, _build_file_labels(self.paths), strict=True):
+                self._add_file(path, label)
+            if not allow_unused_options:
+                self._options.check_options_used(self.kinds)
+            for path, _ in self._record_files[:1] if self.logs else ():
+                with name_file_in_errors(get_file_name(path)):
+                    self._options.check_score_options("record file")
             self.logs = self._remove_superseded_logs()
             self._check_logs()
             self._stack = self._stack.pop_all()
@@ -73,8 +83,14 @@ class FileSet:
         self._stack.close()
 
     @property
+    def kinds(self) -> set[InputKind]:
+        """The formats of the files."""
+        kinds = {log.kind for log in self.logs}
+        return kinds | {"record file"} if self._record_files else kinds
+
+    @property
     def gaps(self) -> list[str]:
-        """Why the logs are incomplete: failures, and samples without a score."""
+        """Why the logs are incomplete, other than by the samples whose score is null."""
         return [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
 
     def get_pooling_arguments(self) -> dict[str, Any]:
@@ -90,7 +106,7 @@ class FileSet:
         fractional, unbounded = set[str](), set[str]()
         for log in self.logs:
             for metric, scores in log.scores.items():
-                if not {0, 1}.issuperset(chain.from_iterable(scores.values())):
+                if not {0, 1, None}.issuperset(chain.from_iterable(scores.values())):
                     (fractional if metric in log.unit_metrics else unbounded).add(metric)
         # Scores that are all 0 or 1 are pass/fail without a declaration.
         if ranges := dict.fromkeys(sorted(fractional - unbounded), (0.0, 1.0)):
@@ -123,21 +139,23 @@ class FileSet:
                     raise InvalidRecordError("the file changed while it was read")
                 if (first_record := next(content, None)) is not None:
                     yield from chain([first_record], content)
-                elif len(self._paths) > 1:
+                elif len(self.paths) > 1:
                     self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
 
-    def _add_file(self, path: str | Path) -> None:
+    def _add_file(self, path: str | Path, label: str) -> None:
         with contextlib.ExitStack() as stack:
             try:
-                content = stack.enter_context(open_file(path, self._options))
+                content = stack.enter_context(open_file(path, self._options, label))
             except ResultsFileError:
-                if len(self._paths) == 1:
+                if len(self.paths) == 1:
                     raise
                 return  # as in `DIRECTORY/*`; the samples files find it
             if isinstance(content, list):
                 for log in content:
                     log.file_name = get_file_name(path)
+                    if log.rows:
+                        log.rows.file_name = log.file_name
                 self.logs += content
             elif str(path) != "-" and Path(path).is_file():
                 # Opened again later, because a process may hold only so many open files.
@@ -184,6 +202,7 @@ class FileSet:
                 f"the scores are of different models: {listed}. Use `forkline compare`, select the "
                 "rows of a table with --where, or pass --allow-mixed-models to pool them"
             )
+        check_replicates(self.logs, self._options)
         check_consistency(self.logs, self._options)
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
@@ -214,7 +233,8 @@ class FileSet:
         scores: RepeatsByTest = defaultdict(list)
         for log in self.logs if groups else ():
             for test_id, repeats in log.scores[log.metric].items():
-                scores[test_id].append(compute_mean([repeats]))
+                if list_present_scores(repeats):
+                    scores[test_id].append(compute_mean([repeats]))
         mean = compute_mean(scores.values())
         if groups:
             group = min(groups, key=lambda item: abs(item.score - mean))
@@ -227,33 +247,14 @@ class FileSet:
             )
 
 
-def check_consistency(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
-    """Raise `ConflictError` if `logs` define a task's score or identify a sample differently."""
-    first_logs: dict[str | None, ImportedLog] = {}
-    for log in logs:
-        if log.reducer and log.reducer != (first := first_logs.setdefault(log.task, log)).reducer:
-            raise ConflictError(
-                f"{first.file_name} scores a sample by {first.reducer!r} and {log.file_name} by "
-                f"{log.reducer!r}; choose one with --reducer or --filter"
-            )
-    tests_by_key: dict[Hashable, tuple[str, ImportedLog]] = {}
-    for log in logs if options.test_id is None and len(logs) > 1 else ():
-        for key, test_id in log.test_ids_by_key.items():
-            first_id, first = tests_by_key.setdefault(key, (test_id, log))
-            if first_id != test_id:
-                raise ConflictError(
-                    f"sample {log.test_names.get(test_id, test_id)!r} has different content in "
-                    f"{first.file_name} and {log.file_name}. Pass --test-id name if it is one "
-                    "test, or --test-id content if they are two"
-                )
-
-
-def _expand_directory(path: str | Path) -> Collection[str | Path]:
-    if str(path) == "-" or not Path(path).is_dir():
-        return [path]
-    if paths := sorted(item for pattern in _LOG_PATTERNS for item in Path(path).rglob(pattern)):
-        return paths
-    raise InvalidRecordError(f"{path}: the directory has no file named {', '.join(_LOG_PATTERNS)}")
+def _build_file_labels(paths: list[str | Path]) -> list[str]:
+    """Return each path relative to the directory that holds all of them, without its suffix."""
+    absolute_paths = [Path(os.path.abspath(path)) for path in paths]
+    root = os.path.commonpath([path.parent for path in absolute_paths]) if paths else ""
+    return [
+        os.path.splitext(path.relative_to(root).as_posix().removesuffix(".gz"))[0]
+        for path in absolute_paths
+    ]
 
 
 def _encode_log(log: ImportedLog, test_ids: list[str]) -> Iterator[bytes]:

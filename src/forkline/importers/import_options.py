@@ -1,13 +1,32 @@
 """The options of an import, and the choice among the scores that a file offers."""
 
-from collections.abc import Collection, Mapping, Sequence
+import shlex
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, TypeAlias
 
-from forkline.errors import InvalidRecordError
+from forkline.errors import InvalidRecordError, InvalidRequestError
 from forkline.records.layout import DEFAULT_METRIC
 
 MAX_LISTED_NAMES = 10
+
+InputKind: TypeAlias = Literal["Inspect AI log", "harness samples file", "table", "record file"]
+
+# These define a test's score, so an input that ignored one would hold another quantity.
+_KINDS_BY_SCORE_OPTION: dict[str, InputKind] = {
+    "scorer": "Inspect AI log",
+    "score_key": "Inspect AI log",
+    "reducer": "Inspect AI log",
+    "filter": "harness samples file",
+}
+_LOG_KINDS: tuple[InputKind, ...] = ("Inspect AI log", "harness samples file")
+_KINDS_BY_OPTION: dict[str, tuple[InputKind, ...]] = {
+    **{name: (kind,) for name, kind in _KINDS_BY_SCORE_OPTION.items()},
+    **dict.fromkeys(("test_id", "ignore_reported_score"), _LOG_KINDS),
+    **dict.fromkeys(("score_values", "tag_columns"), (*_LOG_KINDS, "table")),
+    **dict.fromkeys(("test_columns", "score_columns", "repeat_columns"), ("table",)),
+    **dict.fromkeys(("worker_column", "lineage_columns", "no_summary_rows"), ("table",)),
+}
 
 
 @dataclass(frozen=True)
@@ -43,6 +62,36 @@ class ImportOptions:
         """Return `metric`. `DEFAULT_METRIC` stands for any metric, unless one has that name."""
         return None if self.metric == DEFAULT_METRIC and self.metric not in names else self.metric
 
+    def check_score_options(self, kind: InputKind) -> None:
+        """Raise an error if an option that defines the score does not apply to `kind`."""
+        for name, expected_kind in _KINDS_BY_SCORE_OPTION.items():
+            if getattr(self, name) is not None and kind != expected_kind:
+                hint = "; select rows with --where COLUMN=VALUE, or a column with --score-column"
+                raise InvalidRecordError(
+                    f"{_format_flag(name)} applies only to {expected_kind}s, and not to this {kind}"
+                    + (hint if kind == "table" and name != "reducer" else ""),
+                    field=name,
+                )
+
+    def check_options_used(self, kinds: Collection[InputKind]) -> None:
+        """Raise an error if an option applies to none of the inputs, which are of `kinds`."""
+        for name, expected_kinds in _KINDS_BY_OPTION.items():
+            if getattr(self, name) and set(kinds).isdisjoint(expected_kinds):
+                expected = ", ".join(f"{kind}s" for kind in expected_kinds)
+                raise InvalidRequestError(
+                    f"{_format_flag(name)} applies to none of the inputs; it is for {expected}"
+                )
+
+
+def _format_flag(field_name: str) -> str:
+    is_repeatable = field_name.endswith(("_columns", "_values"))
+    return "--" + (field_name[:-1] if is_repeatable else field_name).replace("_", "-")
+
+
+def format_options(option: str, values: Iterable[str]) -> str:
+    """Return `option` once for each of `values`, quoted for a shell."""
+    return " ".join(f"{option} {shlex.quote(value)}" for value in values)
+
 
 def format_names(names: Collection[object]) -> str:
     """Return the first `MAX_LISTED_NAMES` of `names`, and the count of the others."""
@@ -58,9 +107,9 @@ def select_choice(option: str, value: str | None, choices: Collection[str]) -> s
     if value is None and len(choices) == 1:
         return next(iter(choices))
     if value is None or value not in choices:
-        flag = "--" + option.replace("_", "-")
         problem = "the file has several" if value is None else f"got {value!r}"
         raise InvalidRecordError(
-            f"{option} ({flag}) must be one of {sorted(choices)}; {problem}", field=option
+            f"{option} ({_format_flag(option)}) must be one of {sorted(choices)}; {problem}",
+            field=option,
         )
     return value

@@ -6,20 +6,23 @@ import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
-from forkline.importers.import_options import ImportOptions, format_names
+from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.records import limits
 
+if TYPE_CHECKING:
+    from forkline.importers.table_repeats import TableRows
+
 NoticeHandler: TypeAlias = Callable[[str], None]
-RepeatsByTest: TypeAlias = dict[str, list[float]]
+RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
 
 MAX_AUTOMATIC_TAG_COUNT = 8
 MAX_AUTOMATIC_TAG_LENGTH = 64  # characters of a name or value
 # Covers the summation order and the float32 arithmetic of a harness.
 _REPORTED_SCORE_TOLERANCE = 1e-6
-_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
+BOOLEAN_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
 
 
 @dataclass
@@ -31,13 +34,18 @@ class ImportedLog:
     """
 
     worker_id: str
+    kind: InputKind
     metric: str  # the selected one
     scores: dict[str, RepeatsByTest]  # by metric
     tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
     lineage: Sequence[str] = ()
     metadata: dict[str, object] = field(default_factory=dict)
     model: str | None = None
+    # What else defines the system under test. Logs that share a test must agree on it.
+    settings: dict[str, object] = field(default_factory=dict)
     task: str | None = None
+    score_column: str | None = None  # of a table: the name of `metric` in the file
+    rows: "TableRows | None" = None  # of the whole table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
@@ -46,10 +54,29 @@ class ImportedLog:
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
+    origins: dict[str, "SampleOrigin"] = field(default_factory=dict)  # by test ID
     attempt: "Attempt | None" = None
     groups: Sequence["ReportedGroup"] = ()
     error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
     file_name: str = ""
+
+
+@dataclass(frozen=True)
+class SampleOrigin:
+    """What may tell two Inspect AI samples with equal content apart."""
+
+    sample_id: str
+    environment_hash: str  # of the metadata and sandbox files; a solver may change the metadata
+    has_own_content: bool  # whether its log has other samples, all with other content
+
+    def may_be_distinct(self, other: "SampleOrigin") -> bool:
+        """Return whether the two may be different tests, and not one that was renumbered."""
+        differences = (
+            self.sample_id != other.sample_id,
+            self.environment_hash != other.environment_hash,
+        )
+        is_identified = self.has_own_content and other.has_own_content
+        return all(differences) if is_identified else any(differences)
 
 
 @dataclass(frozen=True)
@@ -82,26 +109,60 @@ def describe_samples(sample_names: Collection[object], total_count: int, predica
     return f"{counts} samples {predicate}: {format_names(sample_names)}"
 
 
-def convert_score(value: object, score_values: Mapping[str, float | None]) -> float | None:
+def _parse_number(value: object) -> float | None:
+    try:
+        return float(value) if isinstance(value, str | int | float | Decimal) else None
+    except (ValueError, OverflowError):
+        return None
+
+
+def _find_declared_label(value: object, score_values: Mapping[str, float | None]) -> str | None:
+    """Return the key of `score_values` that has the text or the number of `value`."""
+    if not score_values or str(value) in score_values:
+        return str(value) if score_values else None
+    number = _parse_number(value)
+    labels = (label for label in score_values if _parse_number(label) == number)
+    return None if number is None else next(labels, None)
+
+
+def is_skipped(value: object, score_values: Mapping[str, float | None]) -> bool:
+    """Return whether `score_values` declares that `value` marks a metric that does not apply."""
+    label = _find_declared_label(value, score_values)
+    return label is not None and score_values[label] is None
+
+
+def has_own_scale(score_values: Mapping[str, float | None]) -> bool:
+    """Return whether `score_values` gives a word a number, which replaces the built-in words."""
+    return any(
+        number is not None and _parse_number(label) is None
+        for label, number in score_values.items()
+    )
+
+
+def convert_score(
+    value: object,
+    score_values: Mapping[str, float | None],
+    words: Mapping[str, float] = BOOLEAN_WORDS,
+) -> float | None:
     """Return a scalar as a number, NaN if it is no score, or None if it has no numeric meaning."""
+    if (label := _find_declared_label(value, score_values)) is not None:
+        return math.nan if (declared := score_values[label]) is None else declared
     if value is None:
         return math.nan
-    if not isinstance(value, str | int | float | Decimal):
-        return None
-    try:
-        number = float(_WORDS.get(value.lower(), value) if isinstance(value, str) else value)
-    except (ValueError, OverflowError):
-        number = None
-    if score_values:
-        for text in (str(value), *(() if number is None else (repr(number), f"{number:g}"))):
-            if text in score_values:
-                return math.nan if (declared := score_values[text]) is None else declared
+    if isinstance(value, str) and value.casefold() in words:
+        return None if has_own_scale(score_values) else words[value.casefold()]
+    number = _parse_number(value)
     return None if number is not None and math.isinf(number) else number
 
 
-def compute_mean(repeats_of_tests: Collection[Sequence[float]]) -> float:
-    """Return the mean over the tests of each test's mean, or NaN if there is no test."""
-    means = [sum(repeats) / len(repeats) for repeats in repeats_of_tests]
+def list_present_scores(repeats: Iterable[float | None]) -> list[float]:
+    """Return the scores of the attempts that did not error."""
+    return [score for score in repeats if score is not None]
+
+
+def compute_mean(repeats_of_tests: Collection[Sequence[float | None]]) -> float:
+    """Return the mean over the tests of each test's mean, or NaN if no test has a score."""
+    means = [sum(item) / len(item) for item in map(list_present_scores, repeats_of_tests) if item]
     return sum(means) / len(means) if means else math.nan
 
 

@@ -1,6 +1,7 @@
 """The importer for Inspect AI logs. It needs the optional extra `forkline[inspect]`."""
 
 import json
+import re
 from collections import Counter
 from collections.abc import Hashable
 from datetime import datetime
@@ -15,6 +16,7 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import (
     Attempt,
     ImportedLog,
+    SampleOrigin,
     describe_samples,
     hash_content,
     select_tags,
@@ -24,6 +26,11 @@ from forkline.importers.inspect_scores import LogScores
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
 _REMOVED_MEDIA = "<base64-data-removed>"  # what a log written with --no-log-images holds
+# Settings that choose the samples or say how fast they run. Any other may change the answers.
+_RUNTIME_SETTING = re.compile(
+    r"(.*_)?(seed|shuffle|shard|shards|epochs|trial|repeat|device|timeout|retries|connections"
+    r"|cache|batch|api_key|base_url)(_.*)?|limit|(hf_|auth_)?token"
+)
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
@@ -56,24 +63,50 @@ def _describe_question(sample: EvalSample) -> dict[str, object]:
     return {"input": messages, "target": sorted(targets)}
 
 
-def _compute_test_ids(samples: dict[str, EvalSample]) -> dict[str, str]:
-    """Return the test ID of each sample ID. Distinct samples of a log are distinct tests.
+def _identify_samples(
+    task: str, samples: dict[str, EvalSample]
+) -> dict[str, tuple[str, SampleOrigin]]:
+    """Return the test ID and origin of each sample ID.
 
-    Inspect AI numbers the samples that have no ID, so an integer may name another question after
-    a shuffle or in another shard. It is used only where the content does not identify the sample.
+    Distinct samples of a log are distinct tests. Inspect AI numbers the samples that have no ID,
+    so an integer may name another question after a shuffle or in another shard. It is used only
+    where the content does not identify the sample.
     """
     questions = {name: _describe_question(sample) for name, sample in samples.items()}
     hashes = {name: hash_content(question) for name, question in questions.items()}
     hash_counts = Counter(hashes.values())
-    test_ids = {}
+    identities = {}
     for name, content_hash in hashes.items():
-        if isinstance(samples[name].id, str):
-            test_ids[name] = f"{name:.200}#{content_hash[:12]}"
-        elif hash_counts[content_hash] > 1 or _REMOVED_MEDIA in json.dumps(questions[name]):
-            test_ids[name] = hash_content([content_hash, name])
-        else:
-            test_ids[name] = content_hash
-    return test_ids
+        sample = samples[name]
+        is_shared = hash_counts[content_hash] > 1 or _REMOVED_MEDIA in json.dumps(questions[name])
+        test_id = hash_content([content_hash, name]) if is_shared else content_hash
+        environment: object = [sample.metadata, sample.files, sample.setup]
+        if isinstance(sample.id, str):  # It identifies the sample within its task.
+            test_id, environment = f"{name:.200}#{content_hash[:12]}", task
+        has_own_content = len(samples) > 1 and not is_shared
+        identities[name] = test_id, SampleOrigin(name, hash_content(environment), has_own_content)
+    return identities
+
+
+def _get_settings(log: EvalLog) -> dict[str, object]:
+    """Return the agent and the settings that may change the model's answers."""
+    specification = log.eval
+    groups: dict[str, dict[str, object]] = {
+        "model_args": specification.model_args,
+        "task_args": specification.task_args,
+        "config": log.plan.config.model_dump(exclude_none=True),
+        "model_roles": {
+            role: [model.model for model in (item if isinstance(item, list) else [item])]
+            for role, item in (specification.model_roles or {}).items()
+        },
+        **{f"solver[{index}]": step.params for index, step in enumerate(log.plan.steps)},
+    }
+    return {"solver": [step.solver for step in log.plan.steps]} | {
+        f"{group}.{name}": value
+        for group, values in groups.items()
+        for name, value in values.items()
+        if not _RUNTIME_SETTING.fullmatch(name)
+    }
 
 
 def _build_sample_key(log: EvalLog, sample: EvalSample) -> Hashable:
@@ -103,10 +136,15 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
         raise InvalidRecordError("the log has no samples; run the task without --no-log-samples")
     samples = {str(sample.id): sample for sample in log.samples}
     names = {name: f"{log.eval.task}/{name}" for name in samples}
-    test_ids = names if options.test_id == "name" else _compute_test_ids(samples)
+    test_ids = names
+    if options.test_id != "name":
+        identities = _identify_samples(log.eval.task, samples)
+        test_ids = {name: test_id for name, (test_id, _) in identities.items()}
+        imported.origins = dict(identities.values())
     planned_count = max(_count_planned_samples(log), len(log.samples))
     log_scores = LogScores(log, options, is_truncated=len(log.samples) < planned_count)
     selected = log_scores.selected
+    log_scores.check_declared_reducer()
     for source in log_scores.sources:
         try:
             scores = log_scores.compute_scores(source)
@@ -116,13 +154,18 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
             imported.notices.append(f"metric {source.metric!r} is not imported: {error}")
             continue
         imported.scores[source.metric] = {test_ids[name]: item for name, item in scores.items()}
+        if source == selected and (epochs := log_scores.find_partly_reduced_samples(scores)):
+            predicate = f"have no score, and reducer {log_scores.reducer!r} leaves them out"
+            imported.gaps.append(describe_samples(epochs, planned_count, predicate))
         if log_scores.has_unit_range(source):
             imported.unit_metrics.add(source.metric)
     imported.metric, imported.reducer = selected.metric, log_scores.reducer
     imported.cluster_by = log_scores.find_cluster_key()
     imported.notices += log_scores.describe_irregular_samples()
-    left_out = log_scores.find_left_out_samples()
-    imported.gaps += [describe_samples(item, planned_count, key) for key, item in left_out.items()]
+    left_out = log_scores.find_missing_samples()
+    imported.notices += [
+        describe_samples(item, planned_count, key) for key, item in left_out.items()
+    ]
     imported.metadata = {
         "model": log.eval.model,
         "scorer": selected.scorer,
@@ -150,9 +193,11 @@ def import_log(
     is_success, planned_count = log.status == "success", _count_planned_samples(log)
     imported = ImportedLog(
         worker_id=f"{log.eval.task}/{task_id}",
+        kind="Inspect AI log",
         metric="",
         scores={},
         model=log.eval.model,
+        settings=_get_settings(log),
         task=log.eval.task,
         attempt=Attempt(
             task_id,

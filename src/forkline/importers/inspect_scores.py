@@ -4,7 +4,7 @@ import math
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from inspect_ai.log import EvalLog, EvalMetric, EvalSample, EvalScore
 from inspect_ai.scorer import CORRECT, INCORRECT, NOANSWER, PARTIAL, Score, ScoreReducer
@@ -18,7 +18,9 @@ from forkline.importers.imported_log import (
     compute_mean,
     convert_score,
     describe_samples,
+    has_own_scale,
     is_same_score,
+    list_present_scores,
 )
 
 _GRADES = {CORRECT: 1.0, PARTIAL: 0.5, INCORRECT: 0.0, NOANSWER: 0.0}
@@ -44,6 +46,15 @@ class ScoreSource:
 
 def _get_score(sample: EvalSample, scorer: str) -> Score | None:
     return (sample.scores or {}).get(scorer)
+
+
+def _is_missing(sample: EvalSample, source: ScoreSource) -> bool:
+    """Return whether `sample` errored, was invalidated or was not scored."""
+    score = _get_score(sample, source.scorer)
+    if score is None or sample.invalidation is not None:
+        return True
+    # A NaN under one key of an object marks a metric that does not apply.
+    return isinstance(score.value, float) and math.isnan(score.value) and score.reason != "excluded"
 
 
 def _find_sources(samples: list[EvalSample]) -> list[ScoreSource]:
@@ -83,7 +94,10 @@ class LogScores:
     def __init__(self, log: EvalLog, options: ImportOptions, is_truncated: bool) -> None:
         self._log, self._options, self._samples = log, options, log.samples or []
         self._is_truncated = is_truncated or any(item.invalidation for item in self._samples)
-        self._score_values = {**_GRADES, **options.score_values}
+        # Only the reported score can confirm a built-in grade beside the caller's own labels.
+        self._has_own_scale = has_own_scale(options.score_values) and (
+            options.ignore_reported_score or not log.results
+        )
         self._results: list[EvalScore] = log.results.scores if log.results else []
         names = list(dict.fromkeys(item.reducer for item in self._results if item.reducer))
         self._declared_reducers = names or log.eval.config.epochs_reducer or ["mean"]
@@ -95,18 +109,20 @@ class LogScores:
         """Return the scores by sample ID, after checking them against the reported score."""
         epochs: RepeatsByTest = defaultdict(list)
         for sample in self._samples:
-            if sample.invalidation is None:
+            if _is_missing(sample, source):
+                epochs[str(sample.id)].append(None)
+            else:
                 epochs[str(sample.id)] += self._convert_value(self._get_value(sample, source))
         scores = self._reduce_epochs(source, epochs)
         values = [self._get_value(sample, source) for sample in self._samples]
         labels = sorted({str(value) for value in values if self._is_unknown_label(value)})
         has_number = any(self._convert_value(value, unknown=math.nan) for value in values)
-        if labels and not has_number and not any(map(any, scores.values())):
+        if labels and (self._has_own_scale or not (has_number or any(map(any, scores.values())))):
             raise InvalidRecordError(
                 f"the scores are labels with no numeric meaning: {format_names(labels)}; "
                 "give each a number with --score-value LABEL=NUMBER"
             )
-        if not scores:
+        if not any(map(list_present_scores, scores.values())):
             raise InvalidRecordError(f"no sample has a numeric score from scorer {source.scorer!r}")
         has_text = any(isinstance(value, str) for value in values)
         remedy = "give each label its number with --score-value LABEL=NUMBER, or "
@@ -121,6 +137,12 @@ class LogScores:
             )
         return scores
 
+    def check_declared_reducer(self) -> None:
+        """If the log has no score for `reducer`, check the selected metric under its own."""
+        if self.reducer not in self._declared_reducers and not self._options.ignore_reported_score:
+            options = replace(self._options, reducer=self._declared_reducers[0])
+            LogScores(self._log, options, self._is_truncated).compute_scores(self.selected)
+
     def has_unit_range(self, source: ScoreSource) -> bool:
         """Return whether the type of the scores, or the reducer, confines them to [0, 1]."""
         if _PASS_REDUCER.fullmatch(self.reducer):
@@ -134,7 +156,14 @@ class LogScores:
 
     def find_cluster_key(self) -> str | None:
         """Return the metadata key by which the task clusters its standard error, if it does."""
-        parameters = [metric.params for metric in self._list_reported_metrics(self.selected)]
+        parameters = [
+            metric.params
+            for result in self._results
+            if result.scorer == self.selected.scorer
+            and (self.selected.key is None or result.name in (result.scorer, self.selected.key))
+            for metric in result.metrics.values()
+            if metric.params.get("key") in (None, self.selected.key)
+        ]
         if not parameters:  # A failed log has only the definitions.
             definitions = self._log.eval.model_dump(include={"scorers", "metrics"})
             parameters = [definitions["metrics"] or definitions["scorers"]]
@@ -143,21 +172,23 @@ class LogScores:
             return self._options.cluster_by or select_choice("cluster_by", None, keys)
         return next(iter(keys), None)
 
-    def find_left_out_samples(self) -> dict[str, list[str]]:
+    def find_missing_samples(self) -> dict[str, list[str]]:
         """Return the sample epochs that lack the selected score, by a description of the cause."""
         names_by_cause: dict[str, list[str]] = defaultdict(list)
         for sample in self._samples:
-            score = _get_score(sample, self.selected.scorer)
-            # A NaN under one key of an object marks a metric that does not apply.
-            is_unscored = score is None or (
-                isinstance(score.value, float) and math.isnan(score.value)
-            )
-            if sample.invalidation is not None:
-                names_by_cause["were invalidated and are left out"].append(_format_sample(sample))
-            elif is_unscored and not (score and score.reason == "excluded"):
+            if _is_missing(sample, self.selected):
                 cause = "errored" if sample.error else "have no score"
-                names_by_cause[f"{cause} and are left out"].append(_format_sample(sample))
+                cause = "were invalidated" if sample.invalidation else cause
+                names_by_cause[f"{cause} and count as missing"].append(_format_sample(sample))
         return names_by_cause
+
+    def find_partly_reduced_samples(self, scores: RepeatsByTest) -> list[str]:
+        """Return the missing epochs that no null in the selected `scores` stands for."""
+        return [
+            _format_sample(sample)
+            for sample in self._samples
+            if _is_missing(sample, self.selected) and None not in scores.get(str(sample.id), ())
+        ]
 
     def describe_irregular_samples(self) -> list[str]:
         """Return notices about the samples that count although they errored or have no number."""
@@ -192,6 +223,12 @@ class LogScores:
         scorer = select_choice("scorer", options.scorer, {item.scorer for item in sources})
         sources_by_key = {item.key: item for item in sources if item.scorer == scorer}
         if None in sources_by_key:
+            if options.score_key is not None:
+                raise InvalidRecordError(
+                    f"--score-key {options.score_key!r} does not apply: the values of scorer "
+                    f"{scorer!r} are not objects",
+                    field="score_key",
+                )
             return sources_by_key[None]
         keys = list(map(str, sources_by_key))
         return sources_by_key[select_choice("score_key", options.score_key, keys)]
@@ -210,13 +247,19 @@ class LogScores:
         return source.get_value(_get_score(sample, source.scorer))
 
     def _is_unknown_label(self, value: object) -> bool:
-        return isinstance(value, str) and convert_score(value, self._score_values) is None
+        return isinstance(value, str) and self._convert_scalar(value) is None
+
+    def _convert_scalar(self, value: object) -> float | None:
+        number = convert_score(value, self._options.score_values)
+        if number is None and isinstance(value, str) and not self._has_own_scale:
+            return _GRADES.get(value, convert_score(value, {}))
+        return number
 
     def _convert_value(self, value: object, unknown: float = 0.0) -> list[float]:
         """Return the numbers in a value. Inspect AI counts a label that it does not know as 0."""
         numbers = []
         for item in value if isinstance(value, list) else [value]:
-            number = convert_score(item, self._score_values)
+            number = self._convert_scalar(item)
             numbers.append(number if number is not None else unknown)
         return [number for number in numbers if not math.isnan(number)]
 
@@ -247,40 +290,53 @@ class LogScores:
             reduce = _create_reducer(self.reducer)
             reductions = {
                 name: self._convert_value(reduce([Score(value=item) for item in numbers]).value)
-                for name, numbers in scores.items()
+                for name, repeats in scores.items()
+                if (numbers := list_present_scores(repeats))
             }
-        for name, numbers in list(scores.items()):
+        for name, repeats in list(scores.items()):
             if not (reduced := reductions.get(name)):
-                del scores[name]
+                scores[name] = [None]
             elif self.reducer != "mean" or not is_same_score(
-                compute_mean([numbers]), compute_mean([reduced])
+                compute_mean([repeats]), compute_mean([reduced])
             ):
-                scores[name] = reduced
+                scores[name] = list(reduced)
         return scores
 
     def _list_reported_metrics(self, source: ScoreSource) -> list[EvalMetric]:
-        return [
-            metric
+        """Return the metrics that the log computed from the values of `source`, or may have."""
+        pairs = [
+            (result.name, metric)
             for result in self._results
             if result.scorer == source.scorer and self._has_reducer(result.reducer)
             for metric in result.metrics.values()
-            # `aggregate(key=...)` reports one key of the values under the scorer's name.
-            if source.key in (None, result.name, metric.params.get("key"), metric.name)
         ]
+        # `aggregate(key=...)` reports one key of the values under the scorer's name.
+        own_metrics = [
+            metric
+            for name, metric in pairs
+            if source.key in (None, name, metric.params.get("key"), metric.name)
+        ]
+        # A custom metric gets the whole object, so the log does not say which key it reads.
+        custom_metrics = [
+            metric for name, metric in pairs if name == source.scorer and "key" not in metric.params
+        ]
+        if source == self.selected:
+            headline = self._log.eval.headline_metric
+            expected_name = self._options.metric or (headline and headline.metric)
+            for metrics in (own_metrics, custom_metrics):
+                if named := [
+                    item
+                    for item in metrics
+                    if expected_name in (item.name, item.name.rpartition("/")[2])
+                ]:
+                    return named
+        return _remove_spreads(own_metrics) or _remove_spreads(custom_metrics)
 
     def _pair_reported_scores(
         self, source: ScoreSource, scores: RepeatsByTest
     ) -> Iterator[tuple[str, float, float]]:
         """Yield the name of the headline metric, the mean that it should equal, and its value."""
-        metrics = [
-            metric
-            for metric in self._list_reported_metrics(source)
-            if not _SPREAD_METRIC.fullmatch(_get_function_name(metric))
-        ]
-        headline = self._log.eval.headline_metric
-        name = self._options.metric or (headline and headline.metric)
-        metrics = [item for item in metrics if item.name.rpartition("/")[2] == name] or metrics
-        if not metrics:
+        if not (metrics := self._list_reported_metrics(source)):
             return
         first, mean = metrics[0], compute_mean(scores.values())
         # A metric function that returns an object has one entry for each of its keys.
@@ -298,11 +354,15 @@ class LogScores:
             template = first.params.get("name_template", "{group_name}")
             groups: dict[str, RepeatsByTest] = defaultdict(dict)
             for sample in self._samples:
-                if repeats := scores.get(str(sample.id)):
+                if list_present_scores(repeats := scores.get(str(sample.id), [])):
                     name = template.replace("{group_name}", str(sample.metadata.get(key)))
                     groups[name][str(sample.id)] = repeats
             for name in groups.keys() & entries.keys():
                 yield f"score of group {name!r}", compute_mean(groups[name].values()), entries[name]
+
+
+def _remove_spreads(metrics: list[EvalMetric]) -> list[EvalMetric]:
+    return [item for item in metrics if not _SPREAD_METRIC.fullmatch(_get_function_name(item))]
 
 
 def _is_same_call(first: EvalMetric, second: EvalMetric) -> bool:

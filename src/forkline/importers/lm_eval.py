@@ -22,6 +22,8 @@ from forkline.importers.imported_log import (
     describe_samples,
     hash_content,
     is_same_score,
+    is_skipped,
+    list_present_scores,
     select_tags,
 )
 from forkline.importers.lm_eval_results import TaskResults
@@ -184,7 +186,9 @@ def _collect_scores(rows: list[_Row], metric: str, options: ImportOptions) -> Re
     """Return the numbers of each document. The value of a row may be a list of them."""
     scores: RepeatsByTest = defaultdict(list)
     for row in rows:
-        value = row.metrics.get(metric)
+        if metric not in row.metrics:
+            continue
+        value = row.metrics[metric]
         items = value if isinstance(value, list) else [value]
         numbers = [convert_score(item, options.score_values) for item in items]
         # A row's `perplexity` is a log-likelihood.
@@ -192,7 +196,9 @@ def _collect_scores(rows: list[_Row], metric: str, options: ImportOptions) -> Re
             error = build_field_error(metric, "a score that the harness averages", value)
             raise prefix_error(error, row.position)
         scores[row.test_id] += [
-            item for item in numbers if item is not None and not math.isnan(item)
+            None if number is None or math.isnan(number) else number
+            for item, number in zip(items, numbers, strict=True)
+            if not is_skipped(item, options.score_values)
         ]
     return {test_id: numbers for test_id, numbers in scores.items() if numbers}
 
@@ -209,7 +215,7 @@ def _split_lists(
     items = [item for row in rows for item in row.metrics[metric]]
     are_flags = all(str(item) in ("True", "False") for item in items)
     if reported_score is None:
-        is_averaged = not are_pairs and all(set(item) <= {0, 1} for item in scores.values())
+        is_averaged = not are_pairs and all(set(item) <= {0, 1, None} for item in scores.values())
     else:
         is_averaged = are_flags or not are_pairs
     if not is_averaged:
@@ -230,12 +236,13 @@ def _remove_sentinel(
     metric: str, scores: RepeatsByTest, reported_score: float | None, options: ImportOptions
 ) -> RepeatsByTest:
     """Drop a value such as -1 among fractions if the reported score shows that it is a marker."""
-    outliers = {number for numbers in scores.values() for number in numbers if not 0 <= number <= 1}
+    numbers = list_present_scores(chain.from_iterable(scores.values()))
+    outliers = {number for number in numbers if not 0 <= number <= 1}
     if len(outliers) != 1 or (sentinel := min(outliers)) > -1 or not sentinel.is_integer():
         return scores
     if sentinel in options.score_values.values():
         return scores
-    others = {test_id: numbers for test_id, numbers in scores.items() if sentinel not in numbers}
+    others = {test_id: repeats for test_id, repeats in scores.items() if sentinel not in repeats}
     mean, other_mean = compute_mean(scores.values()), compute_mean(others.values())
     if reported_score is not None:
         return others if is_same_score(other_mean, reported_score) else scores
@@ -254,7 +261,7 @@ def _compute_metric(
     scores = _collect_scores(rows, metric, options)
     scores = _split_lists(rows, metric, scores, reported_score)
     scores = _remove_sentinel(metric, scores, reported_score, options)
-    if not scores:
+    if not any(map(list_present_scores, scores.values())):
         raise InvalidRecordError(f"no sample has a score for metric {metric!r}")
     if reported_score is not None:
         subject = f"the {metric} of task {results.task!r} in {results.file_name}"
@@ -279,9 +286,11 @@ def import_samples(
     run_hash = hash_content(sorted({(row.content_hash, row.response_hash) for row in rows}))
     log = ImportedLog(
         worker_id=f"lm-eval/{run_hash[:16]}",
+        kind="harness samples file",
         metric=metric,
         scores={},
         model=results.get_model(),
+        settings=results.get_settings(),
         task=results.task,
         reducer=filter_name,
         groups=results.list_groups(metric, filter_name),
@@ -306,19 +315,20 @@ def import_samples(
                 raise
             log.notices.append(f"metric {name!r} is not imported: {error}")
     _describe_tests(log, rows_by_test, results, options)
-    scored = {_get_document(test_id, rows_by_test).test_id for test_id in log.scores[metric]}
-    unscored = [row for row in rows_by_test.values() if row.test_id not in scored]
-    if unscored:
-        predicate = f"have no {metric} and are left out, by doc_id"
-        text = describe_samples([row.document_id for row in unscored], len(rows_by_test), predicate)
-        # NaN or null is a failure to score, unless the reported score leaves the sample out too.
-        is_gap = results.get_score(metric, filter_name) is None and any(
-            str(value := row.metrics.get(metric, "")).lower() in ("none", "nan")
-            and str(value) not in options.score_values
-            for row in unscored
-        )
-        (log.gaps if is_gap else log.notices).append(text)
-    left_out_count = planned_count - len(scored)
+    is_scored_by_test: dict[str, bool] = defaultdict(bool)
+    for test_id, repeats in log.scores[metric].items():
+        document = _get_document(test_id, rows_by_test)
+        is_scored_by_test[document.test_id] |= bool(list_present_scores(repeats))
+    for state, outcome in ((None, "are left out"), (False, "count as missing")):
+        names = [
+            row.document_id
+            for key, row in rows_by_test.items()
+            if is_scored_by_test.get(key) is state
+        ]
+        if names:
+            predicate = f"have no {metric} and {outcome}, by doc_id"
+            log.notices.append(describe_samples(names, len(rows_by_test), predicate))
+    left_out_count = planned_count - sum(is_scored_by_test.values())
     log.metadata = {"metric": metric, "filter": filter_name, "left_out_count": left_out_count}
     log.metadata |= {"model": log.model} if log.model else {}
     return log

@@ -16,6 +16,23 @@ _SAMPLES_FILE_NAME = re.compile(
     r"(?:samples_(?=.))?(?P<task>.*?)(?:_(?P<date>\d{4}-\d\d-\d\dT[\d.:-]+?))?(?:\.jsonl?)?(?:\.gz)?",
     re.DOTALL,
 )
+_MODEL_ARGUMENTS = ("pretrained", "model", "path", "engine", "revision", "peft", "delta")
+_WEIGHTS_ARGUMENT = re.compile(
+    r"(lora|adapter|checkpoint|ckpt|gguf|model)_.*(path|dir|file|name)|adapter|subfolder"
+)
+# Arguments that say where and how fast a model runs. Any other may change its answers.
+_RUNTIME_ARGUMENT = re.compile(
+    r".*(seed|dtype|device|batch_size|parallel|memory|offload|cache_dir|retries|timeout|concurrent)"
+    r".*|trust_remote_code|enforce_eager|max_num_seqs|swap_space|base_url|api_key|(auth_)?token"
+)
+
+
+def _parse_arguments(arguments: object) -> dict[str, Any]:
+    """Return an object, or the harness's text form of one: NAME=VALUE,NAME=VALUE."""
+    if isinstance(arguments, dict):
+        return arguments
+    pairs = (item.strip().partition("=") for item in str(arguments or "").split(","))
+    return {name: value for name, _, value in pairs if name}
 
 
 class _ResultsDocument(msgspec.Struct):
@@ -25,6 +42,8 @@ class _ResultsDocument(msgspec.Struct):
     sample_counts: dict[str, dict[str, int | None]] = msgspec.field(default={}, name="n-samples")
     config: dict[str, Any] = {}
     model_name: str | None = None
+    system_instruction_sha: str | None = None
+    chat_template_sha: str | None = None
 
 
 @dataclass(frozen=True)
@@ -50,12 +69,30 @@ class TaskResults:
     def get_model(self) -> str | None:
         """Return the model's name, with its revision and adapter."""
         config = self._document.config
-        arguments = config.get("model_args") or {}
-        if not isinstance(arguments, dict):
-            arguments = dict(item.partition("=")[::2] for item in str(arguments).split(","))
-        keys = ("pretrained", "model", "path", "engine", "revision", "peft", "delta")
-        parts = [str(arguments[key]) for key in keys if arguments.get(key, "main") != "main"]
+        arguments = _parse_arguments(config.get("model_args"))
+        keys = [*_MODEL_ARGUMENTS, *sorted(filter(_WEIGHTS_ARGUMENT.fullmatch, arguments))]
+        parts = [str(arguments[key]) for key in keys if arguments.get(key) not in (None, "main")]
         return "@".join(parts) or self._document.model_name or config.get("model")
+
+    def get_settings(self) -> dict[str, object]:
+        """Return the settings that may change the model's answers, if they are known."""
+        document = self._document
+        task_config = document.configs.get(self.task or "", {})
+        groups = {
+            "model_args": document.config.get("model_args"),
+            "gen_kwargs": document.config.get("gen_kwargs"),
+            "generation_kwargs": task_config.get("generation_kwargs"),
+        }
+        settings: dict[str, object] = {
+            f"{group}.{name}": str(value)
+            for group, arguments in groups.items()
+            for name, value in _parse_arguments(arguments).items()
+            if name not in _MODEL_ARGUMENTS and not _RUNTIME_ARGUMENT.fullmatch(name)
+        }
+        settings["num_fewshot"] = task_config.get("num_fewshot") or 0
+        settings["system_instruction"] = document.system_instruction_sha
+        settings["chat_template"] = document.chat_template_sha
+        return settings if self.file_name else {}
 
     def list_filters(self) -> list[str]:
         """Return the task's filters in the order in which the harness wrote their samples."""

@@ -45,6 +45,7 @@ class ResultsFileError(InvalidRecordError):
 def _import_inspect_log(
     source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
 ) -> ImportedLog:
+    options.check_score_options("Inspect AI log")
     try:
         from forkline.importers.inspect_log import import_log
     except ImportError as error:
@@ -70,13 +71,14 @@ def _is_text_table(head: bytes, path: Path | None) -> bool:
 
 
 def _read_text(
-    chunks: Iterator[bytes], path: Path | None, options: ImportOptions
+    chunks: Iterator[bytes], path: Path | None, options: ImportOptions, file_label: str
 ) -> list[ImportedLog] | Iterator[bytes]:
     head = next(chunks, b"")
     chunks = chain([head], chunks)
     if _is_text_table(head, path):
+        options.check_score_options("table")
         table = read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
-        return import_table(table, options)
+        return import_table(table, options, file_label)
     first_key = _FIRST_KEY.match(head)
     if first_key is not None and first_key[1].decode() not in FIELDS:
         if _INSPECT_FIELD.fullmatch(first_key[1]) and _INSPECT_KEY.search(head):
@@ -87,12 +89,13 @@ def _read_text(
                 "pass the samples_*.jsonl files that --log_samples writes"
             )
         if _LM_EVAL_KEY.search(head):
+            options.check_score_options("harness samples file")
             return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
     return files.parse_record_chunks(chunks)
 
 
 def _read_stream(
-    file: BinaryIO, path: Path | None, options: ImportOptions
+    file: BinaryIO, path: Path | None, options: ImportOptions, file_label: str
 ) -> list[ImportedLog] | Iterator[bytes]:
     head = file.read(files.CHUNK_SIZE)
     if is_compressed := head.startswith(_GZIP_MAGIC):
@@ -104,7 +107,8 @@ def _read_stream(
         head = file.read(files.CHUNK_SIZE)
     chunks = chain([head], files.iterate_file_chunks(file))
     if head.startswith(PARQUET_MAGIC):
-        return import_table(read_parquet_table(b"".join(chunks)), options)
+        options.check_score_options("table")
+        return import_table(read_parquet_table(b"".join(chunks)), options, file_label)
     if head.startswith(_ZIP_MAGIC):
         if _SPREADSHEET_MEMBER.search(head):
             raise InvalidRecordError("the file is a spreadsheet; save the table as CSV")
@@ -113,7 +117,7 @@ def _read_stream(
         return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)]
     if head.startswith((PARTIAL_MAGIC, ARCHIVE_MAGIC)):
         return _defer_parsing(chunks)
-    return _read_text(files.convert_to_utf8(chunks), path, options)
+    return _read_text(files.convert_to_utf8(chunks), path, options, file_label)
 
 
 def _defer_parsing(chunks: Iterator[bytes]) -> Iterator[bytes]:
@@ -140,11 +144,14 @@ def name_file_in_errors(name: str) -> Iterator[None]:
 
 @contextlib.contextmanager
 def open_file(
-    path: str | Path, options: ImportOptions
+    path: str | Path, options: ImportOptions, file_label: str = ""
 ) -> Iterator[list[ImportedLog] | Iterator[bytes]]:
-    """Yield the logs in a log or table, or a lazy iterator of another file's stored records."""
+    """Yield the logs in a log or table, or a lazy iterator of another file's stored records.
+
+    `file_label` names the file among those that are pooled with it.
+    """
     file_path = None if str(path) == "-" else Path(path)
     with open(file_path, "rb") if file_path else contextlib.nullcontext(sys.stdin.buffer) as file:
         with name_file_in_errors(get_file_name(path)):
-            content = _read_stream(file, file_path, options)
+            content = _read_stream(file, file_path, options, file_label)
         yield content

@@ -1,11 +1,12 @@
 """The importer for score tables: one row for each score of a test."""
 
+import dataclasses
+import functools
 import json
 import math
 import re
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Sequence
 from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
@@ -13,63 +14,22 @@ from forkline.importers.import_options import ImportOptions, format_names, selec
 from forkline.importers.imported_log import (
     ImportedLog,
     RepeatsByTest,
-    convert_score,
-    format_tag_value,
     hash_content,
+    is_skipped,
     select_tags,
     shorten_name,
 )
-from forkline.importers.table_cells import Table, normalize_column_name
-from forkline.importers.table_columns import REPEAT_NAMES, SCOPE_NAMES, TEST_NAMES, find_columns
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.importers.table_cells import Table, UnreadableCell, format_cell, normalize_cell
+from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns
+from forkline.importers.table_repeats import TableRows
+from forkline.importers.table_scores import SUMMARY_LABEL, find_summary_row, is_score, parse_score
+from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
 from forkline.records.validation import build_field_error, prefix_error
 
-_LABELS: dict[str, float] = {
-    **dict.fromkeys(("pass", "passed", "correct", "success", "resolved", "c", "y"), 1.0),
-    **dict.fromkeys(("fail", "failed", "incorrect", "failure", "unresolved", "i", "n"), 0.0),
-    **dict.fromkeys(("na", "n/a", "#n/a", "<na>", "null", "none", "-"), math.nan),
-}
-_SUMMARY_LABEL = re.compile(r"(grand |sub)?totals?:?|average:?|avg|mean:?|sum|overall", re.I)
-_COMMA_NUMBER = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
-_THOUSANDS_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
+_ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d\d")  # how a spreadsheet saves a long integer
 
-_Cells: TypeAlias = Mapping[int, object]
-_WorkerKey: TypeAlias = tuple[str | None, tuple[str, ...], str | None]  # ID, lineage and model
-
-
-@dataclass
-class _Worker:
-    scores: dict[str, RepeatsByTest] = field(default_factory=lambda: defaultdict(dict))
-    unscored_positions: dict[str, list[str]] = field(default_factory=lambda: defaultdict(list))
-
-
-def _format_cell(cell: object) -> str | None:
-    if isinstance(cell, str):
-        return cell
-    if isinstance(cell, bytes):
-        return cell.decode(errors="backslashreplace") or None
-    return format_tag_value(cell) if isinstance(cell, float | None) else str(cell)
-
-
-def _parse_score(cell: object, column: str, options: ImportOptions) -> float:
-    """Return the number in a cell, or NaN if the cell is empty."""
-    number = convert_score(cell, options.score_values)
-    if number is None and isinstance(cell, str):
-        text = cell.removesuffix("%").strip().replace("\N{MINUS SIGN}", "-")
-        if _THOUSANDS_NUMBER.fullmatch(text):
-            raise InvalidRecordError(
-                f"{column} {cell!r} has a decimal comma or a thousands separator; "
-                "save the table with decimal points and without thousands separators"
-            )
-        if _COMMA_NUMBER.fullmatch(text):
-            text = text.replace(",", ".")
-        number = _LABELS.get(text.casefold(), convert_score(text, {}))
-        if number is not None and cell.endswith("%"):
-            number /= 100
-    if number is None:
-        requirement = "a finite number, or a label with a --score-value LABEL=NUMBER"
-        raise build_field_error(column, requirement, cell)
-    return number
+# The worker ID, lineage and model, and in an export the number of the record.
+_WorkerKey: TypeAlias = tuple[str | None, tuple[str, ...], str | None, str | None]
 
 
 def _parse_lineage(cells: Sequence[object]) -> tuple[str, ...]:
@@ -82,165 +42,267 @@ def _parse_lineage(cells: Sequence[object]) -> tuple[str, ...]:
             raise build_field_error("lineage", "a JSON array or a path with /", cell) from None
         if isinstance(cells, str):
             cells = cells.split("/")
-    return tuple(text for cell in cells if (text := _format_cell(cell)))
+    return tuple(text for cell in cells if (text := format_cell(cell)))
+
+
+def _select_rows(table: Table, options: ImportOptions, file_label: str) -> Table:
+    """Return the rows that are not empty and that `where` selects, with the file's column."""
+    columns = list(map(table.read_column, range(len(table.header))))
+    indexes = [
+        index for index, row in enumerate(zip(*columns, strict=True)) if row.count(None) < len(row)
+    ]
+    header = TableHeader(table.header)
+    for name, value in options.where.items():
+        (column_index,) = header.require_columns("--where", [name])
+        cells, expected = columns[column_index], normalize_cell(value)
+        indexes = [index for index in indexes if normalize_cell(cells[index]) == expected]
+    names = list(table.header)
+    if FILE_COLUMN in (*options.test_columns, *options.repeat_columns):
+        names.append(FILE_COLUMN)
+        columns.append([file_label] * len(table.positions))
+    columns = [[cells[index] for index in indexes] for cells in columns]
+    positions = [table.positions[index] for index in indexes]
+    return Table(names, positions, columns.__getitem__, table.unquoted_rows)
 
 
 class _TableImport:
     """Groups the rows of one table by worker."""
 
     def __init__(self, table: Table, options: ImportOptions) -> None:
-        self._table, self._options = table, options
-        self._header = table.header
-        self._columns = columns = find_columns(table.header, options)
-        self._workers: dict[_WorkerKey, _Worker] = defaultdict(_Worker)
-        self._fields_by_test: dict[str, dict[int, str | None]] = {}
-        self._row_count = 0
-        self._varying_columns: set[int] = set()  # whose cell differs between a test's rows
-        self._field_columns = [*columns.tags.values(), *columns.others]
-        self._metrics = {index: self._header[index] for index in columns.scores}
+        self._table, self._options, self._header = table, options, TableHeader(table.header)
+        self._columns = columns = find_columns(table, options)
+        self._read_texts = functools.cache(self._format_column)
+        self._check_quotes()
+        test_columns = map(self._require_texts, columns.tests)
+        self._test_ids = [shorten_name("/".join(row)) for row in zip(*test_columns, strict=True)]
+        self._row_metrics: Sequence[str | None] = self._build_constant_column()
+        if columns.metric is not None:
+            self._row_metrics = self._require_texts(columns.metric)
+        self._metrics = {index: table.header[index] for index in columns.scores}
         if options.metric == DEFAULT_METRIC or (len(columns.scores) == 1 and not options.metric):
             self._metrics[columns.scores[0]] = DEFAULT_METRIC
 
     def read_logs(self) -> list[ImportedLog]:
         """Return one log for each worker."""
-        columns = self._columns
-        roles = {columns.metric, columns.worker, *columns.tests, *columns.scores, *columns.lineage}
-        indexes = sorted(index for index in {*roles, *self._field_columns} if index is not None)
-        position, test_id = "", None
-        for position, cells in self._table.read_rows(indexes):
+        keys = self._read_worker_keys()
+        workers: dict[_WorkerKey, dict[str, RepeatsByTest]] = {key: {} for key in keys}
+        unscored_positions: dict[str, list[str]] = defaultdict(list)
+        scored_metrics = set()
+        for row_index, metric, score in self._iterate_scores():
+            scores = workers[keys[row_index]].setdefault(metric, {})
+            repeats = scores.setdefault(self._test_ids[row_index], [])
+            repeats.append(None if math.isnan(score) else score)
+            if math.isnan(score):
+                unscored_positions[metric].append(self._table.positions[row_index])
+            else:
+                scored_metrics.add(metric)
+        metric = self._select_metric(scored_metrics)
+        rows, tags = self._describe_rows(keys), self._select_tags()
+        rows.content_hash = hash_content(list(workers.items()))
+        score_name = self._header.normalized_names[self._columns.scores[0]]
+        logs = [
+            ImportedLog(
+                # Named by content, so that a copy of the file counts once.
+                worker_id=worker_id or f"table/{hash_content([lineage, model, scores])[:16]}",
+                kind="table",
+                metric=metric,
+                scores=scores,
+                tags=tags,
+                lineage=lineage,
+                model=model,
+                score_column=score_name if self._columns.metric is None else None,
+                rows=rows,
+            )
+            for (worker_id, lineage, model, _), scores in workers.items()
+        ]
+        if positions := unscored_positions[metric]:
+            logs[0].notices.append(
+                f"rows have no score and count as missing: {format_names(positions)}"
+            )
+        return logs
+
+    def _build_constant_column(self) -> list[None]:
+        return [None] * len(self._table.positions)
+
+    def _build_error(self, row_index: int, problem: str) -> InvalidRecordError:
+        return InvalidRecordError(f"{self._table.positions[row_index]}: {problem}")
+
+    def _format_column(self, index: int) -> list[str | None]:
+        # The IDs of an export are text, and must match those of its run.
+        format_ = format_cell if self._header.is_export else normalize_cell
+        return list(map(format_, self._table.read_column(index)))
+
+    def _check_readable(self, index: int) -> None:
+        if any(isinstance(cell, UnreadableCell) for cell in self._table.read_column(index)[:1]):
+            raise InvalidRecordError(f"column {self._header.names[index]!r} has an unreadable type")
+
+    def _require_texts(self, index: int) -> list[str]:
+        """Return the cells of a column that identifies a test, a worker or a metric."""
+        self._check_readable(index)
+        name, texts = self._header.names[index], []
+        for row_index, text in enumerate(self._read_texts(index)):
+            if text is None:
+                raise self._build_error(row_index, f"column {name!r} is empty")
+            if text == name and index in self._columns.tests:
+                problem = f"{name!r} is also a cell of its column, so the table may lack a header"
+                raise self._build_error(row_index, problem)
+            if _ROUNDED_NUMBER.fullmatch(text) and not self._header.is_export:
+                problem = f"{name} {text!r} was rounded by a spreadsheet; save the column as text"
+                raise self._build_error(row_index, problem)
+            texts.append(text)
+        return texts
+
+    def _check_quotes(self) -> None:
+        """Refuse a quoted cell whose lines would be rows in a file that does not quote cells."""
+        index, score_values = self._columns.scores[0], self._options.score_values
+        for position, rows in self._table.unquoted_rows.items():
+            if all(is_score(row[index].strip() or None, score_values) for row in rows):
+                raise InvalidRecordError(
+                    f"{position}: a quote joins {len(rows):,} lines that each look like a row; "
+                    "save the table with quoted cells, or as Parquet"
+                )
+
+    def _read_worker_keys(self) -> list[_WorkerKey]:
+        columns, empty = self._columns, self._build_constant_column()
+        worker_ids = empty if columns.worker is None else self._require_texts(columns.worker)
+        for index in (*columns.lineage, *columns.tags.values()):
+            self._check_readable(index)
+        # A single column may hold lists.
+        lineage_columns: list[Sequence[object]] = [
+            self._read_texts(index) if len(columns.lineage) > 1 else self._table.read_column(index)
+            for index in columns.lineage
+        ]
+        model_columns = list(map(self._read_texts, columns.models))
+        header = self._header
+        executions = (
+            self._read_texts(header.names.index("execution")) if header.is_export else empty
+        )
+        keys: list[_WorkerKey] = []
+        for index, position in enumerate(self._table.positions):
             try:
-                test_id = self._add_row(position, dict(zip(indexes, cells, strict=True)))
+                lineage = _parse_lineage([cells[index] for cells in lineage_columns])
             except InvalidRecordError as error:
                 raise prefix_error(error, position) from None
-        if test_id is not None and _SUMMARY_LABEL.fullmatch(test_id):
-            raise InvalidRecordError(
-                f"{position}: the last row, {test_id!r}, is a summary of the others; delete it, "
-                "or move it up if it is a test"
-            )
-        metrics = {name for worker in self._workers.values() for name in worker.scores}
+            model = "@".join(filter(None, (texts[index] for texts in model_columns)))
+            keys.append((worker_ids[index], lineage, model or None, executions[index]))
+        return keys
+
+    def _iterate_scores(self) -> Iterator[tuple[int, str, float]]:
+        """Yield the row index, metric and value of each score. A missing score is NaN."""
+        score_values = self._options.score_values
+        # Only a test's first attempts are unbiased under a stopping rule, and rows may be sorted.
+        numbers = [
+            [int(text or 0) for text in texts]
+            for texts in map(self._read_texts, self._columns.attempt_numbers)
+            if all(text and text.isdecimal() and len(text) < 20 for text in texts)
+        ]
+        ranks = list(zip(*numbers, strict=True))
+        for index, column_metric in self._metrics.items():
+            self._check_readable(index)
+            name, is_first = self._header.names[index], index == self._columns.scores[0]
+            rows_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
+            for row_index, cell in enumerate(self._table.read_column(index)):
+                metric = column_metric
+                if (row_metric := self._row_metrics[row_index]) is not None:
+                    metric = row_metric if is_first else f"{row_metric}/{column_metric}"
+                for item in (cell or [None]) if isinstance(cell, list) else [cell]:
+                    try:
+                        score = parse_score(item, name, score_values)
+                    except InvalidRecordError as error:
+                        raise prefix_error(error, self._table.positions[row_index]) from None
+                    if not (math.isnan(score) and is_skipped(item, score_values)):
+                        rows_by_metric[metric].append((row_index, score))
+            for metric, rows in rows_by_metric.items():
+                self._check_summary_rows(rows)
+                if ranks:
+                    rows.sort(key=lambda row: ranks[row[0]])
+                yield from ((row_index, metric, score) for row_index, score in rows)
+
+    def _check_summary_rows(self, rows: list[tuple[int, float]]) -> None:
+        if self._options.no_summary_rows or self._header.is_export:
+            return
+        columns, scores = self._columns, [score for _, score in rows]
+        # A pivot table's margin is labelled in any column of the key.
+        key_columns = [*columns.tests, *columns.attempts, columns.worker]
+        for index in (item for item in key_columns if item is not None):
+            texts = self._read_texts(index)
+            labels = [texts[row_index] or "" for row_index, _ in rows]
+            is_test = index in columns.tests and self._header.names[index] != FILE_COLUMN
+            if not (is_test or any(map(SUMMARY_LABEL.fullmatch, set(labels)))):
+                continue
+            if (found := find_summary_row(labels, scores)) is not None:
+                raise self._build_error(
+                    rows[found][0],
+                    f"the row with the {self._header.names[index]} {labels[found]!r:.100} looks "
+                    "like a summary of other rows; delete it, or pass --no-summary-rows if it is "
+                    "a test",
+                )
+
+    def _select_metric(self, metrics: set[str]) -> str:
         if not metrics:
             selection = " that --where selects" if self._options.where else ""
             raise InvalidRecordError(f"no row{selection} has a score")
-        metric = self._metrics[columns.scores[0]]
-        if columns.metric is not None:
+        if self._columns.metric is not None:
             default = DEFAULT_METRIC if DEFAULT_METRIC in metrics else None
-            metric = select_choice(
-                "metric", self._options.get_requested_metric(metrics) or default, metrics
-            )
-        elif metric not in metrics:
+            requested = self._options.get_requested_metric(metrics)
+            return select_choice("metric", requested or default, metrics)
+        if (metric := self._metrics[self._columns.scores[0]]) not in metrics:
             raise InvalidRecordError(f"no row has a score in column {metric!r}")
-        self._check_test_column()
-        tags = self._select_tags()
-        return [self._build_log(key, item, metric, tags) for key, item in self._workers.items()]
+        return metric
 
-    def _get_text(self, cells: _Cells, index: int | None) -> str | None:
-        return None if index is None else _format_cell(cells[index])
-
-    def _require_text(self, cells: _Cells, index: int) -> str:
-        if (text := self._get_text(cells, index)) is None:
-            raise InvalidRecordError(f"column {self._header[index]!r} is empty")
-        return text
-
-    def _add_row(self, position: str, cells: _Cells) -> str | None:
-        """Add the scores of a row. Return its test ID, or None if `where` excludes the row."""
-        columns = self._columns
-        for name, value in self._options.where.items():
-            if self._get_text(cells, columns.tags[name]) != value:
-                return None
-        test_id = shorten_name(
-            "/".join(self._require_text(cells, index) for index in columns.tests)
+    def _describe_rows(self, keys: list[_WorkerKey]) -> TableRows:
+        columns, header = self._columns, self._header
+        names = {
+            index: name
+            if name and header.normalized_names.count(name) == 1
+            else f"column {index + 1}"
+            for index, name in enumerate(header.normalized_names)
+        }
+        tag_indexes = [*columns.tags.values(), *(columns.others if header.is_export else ())]
+        return TableRows(
+            positions=self._table.positions,
+            test_ids=self._test_ids,
+            metrics=list(self._row_metrics),
+            attempts=list(zip(keys, *map(self._read_texts, columns.attempts), strict=True)),
+            columns={
+                names[index]: self._read_texts(index)
+                for index in (*columns.tags.values(), *columns.others)
+            },
+            tag_names={names[index] for index in tag_indexes},
+            test_names=[header.names[index] for index in columns.tests],
+            alias_names=[names[index] for index in columns.aliases if index in columns.others],
+            is_identified=header.is_export or bool(columns.aliases),
         )
-        self._row_count += 1
-        self._add_fields(test_id, cells)
-        worker = self._workers[
-            None if columns.worker is None else self._require_text(cells, columns.worker),
-            _parse_lineage([cells[index] for index in columns.lineage]),
-            self._get_text(cells, columns.model),
-        ]
-        for index, metric in self._metrics.items():
-            if columns.metric is not None:
-                row_metric = self._require_text(cells, columns.metric)
-                metric = row_metric if index == columns.scores[0] else f"{row_metric}/{metric}"
-            cell = cells[index]
-            for item in cell if isinstance(cell, list) and cell else [cell]:
-                if not math.isnan(score := _parse_score(item, self._header[index], self._options)):
-                    worker.scores[metric].setdefault(test_id, []).append(score)
-                elif str(item) not in self._options.score_values:
-                    worker.unscored_positions[metric].append(position)
-        return test_id
-
-    def _add_fields(self, test_id: str, cells: _Cells) -> None:
-        fields = {index: _format_cell(cells[index]) for index in self._field_columns}
-        first_fields = self._fields_by_test.setdefault(test_id, fields)
-        for index, text in fields.items() if fields != first_fields else ():
-            if text is None or index in self._varying_columns:
-                continue
-            if (first_text := first_fields[index]) in (None, text):
-                first_fields[index] = text
-                continue
-            name = self._header[index]
-            is_scope = normalize_column_name(name) in SCOPE_NAMES and not self._options.test_columns
-            if is_scope or index in self._columns.tags.values():
-                test_name = self._header[self._columns.tests[0]]
-                raise InvalidRecordError(
-                    f"test {test_id!r} has the {name} {first_text!r:.100} and {text!r:.100}. If "
-                    f"these are two tests, pass --test-column {name!r} --test-column {test_name!r}"
-                    + (f"; if not, pass --test-column {test_name!r}" if is_scope else "")
-                )
-            self._varying_columns.add(index)
-
-    def _check_test_column(self) -> None:
-        """Refuse a default test column that numbers the rows of a table with repeats."""
-        if self._options.test_columns or self._row_count > len(self._fields_by_test):
-            return
-        if not any(
-            normalize_column_name(self._header[i]) in TEST_NAMES for i in self._columns.others
-        ):
-            return
-        for index in self._columns.others:
-            values = {fields[index] for fields in self._fields_by_test.values()}
-            if normalize_column_name(self._header[index]) in REPEAT_NAMES and len(values) > 1:
-                raise InvalidRecordError(
-                    f"column {self._header[index]!r} has several values, but no "
-                    f"{self._header[self._columns.tests[0]]!r} has several rows, so it may "
-                    "name attempts; pass --test-column with the column that names the test"
-                )
 
     def _select_tags(self) -> dict[str, dict[str, str]]:
-        columns = self._columns
+        columns, header = self._columns, self._header
         automatic = {
-            self._header[index]: index
+            header.names[index]: index
             for index in ([] if self._options.tag_columns else columns.others)
-            if index not in self._varying_columns
-            and index != columns.model
-            and normalize_column_name(self._header[index]) not in REPEAT_NAMES
+            if index not in columns.models and header.names.count(header.names[index]) == 1
         }
-        indexes = automatic | columns.tags
-        fields_by_test = {
-            test_id: {name: fields[index] for name, index in indexes.items()}
-            for test_id, fields in self._fields_by_test.items()
-        }
+        fields_by_test: dict[str, dict[str, object]] = {test_id: {} for test_id in self._test_ids}
+        for name, index in (automatic | columns.tags).items():
+            pairs = {
+                pair
+                for pair in zip(self._test_ids, self._read_texts(index), strict=True)
+                if pair[1]
+            }
+            # The rows of different metrics may differ in a column, such as a unit.
+            if len(texts_by_test := dict(pairs)) == len(pairs) or name in columns.tags:
+                for test_id, text in texts_by_test.items():
+                    fields_by_test[test_id][name] = self._options.where.get(name, text)
         # A column is a category only if its values repeat.
         return select_tags(fields_by_test, columns.tags, len(fields_by_test) // 2)
 
-    def _build_log(
-        self, key: _WorkerKey, worker: _Worker, metric: str, tags: dict[str, dict[str, str]]
-    ) -> ImportedLog:
-        worker_id, lineage, model = key
-        log = ImportedLog(
-            # Named by content, so that a copy of the file counts once.
-            worker_id=worker_id or f"table/{hash_content([lineage, model, worker.scores])[:16]}",
-            metric=metric,
-            scores=dict(worker.scores),
-            tags=tags,
-            lineage=lineage,
-            model=model,
-        )
-        if positions := worker.unscored_positions[metric]:
-            log.gaps.append(f"rows have no score and are left out: {format_names(positions)}")
-        return log
 
+def import_table(table: Table, options: ImportOptions, file_label: str) -> list[ImportedLog]:
+    """Return the scores of each worker in `table`. `check_repeats` must accept their `rows`.
 
-def import_table(table: Table, options: ImportOptions) -> list[ImportedLog]:
-    """Return the scores of each worker in `table`. Several rows of a test are its repeats."""
-    return _TableImport(table, options).read_logs()
+    `file_label` is the value of `FILE_COLUMN`.
+    """
+    table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
+    logs = _TableImport(_select_rows(table, options, file_label), options).read_logs()
+    for index in TableHeader(table.header).find_columns([INCOMPLETE_EXPORT_FIELD]):
+        logs[0].gaps += dict.fromkeys(filter(None, map(format_cell, table.read_column(index))))
+    return logs

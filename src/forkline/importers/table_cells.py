@@ -1,25 +1,26 @@
 """The header and cells of a CSV, TSV or Parquet file."""
 
+import contextlib
 import csv
 import io
 import re
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 from itertools import chain, islice
-from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
+from forkline.importers.imported_log import format_tag_value
 
 PARQUET_MAGIC = b"PAR1"
 MAX_TITLE_ROWS = 100
 _DELIMITERS = (",", "\t", ";", "|")
 _END_MARKER = "\ud800"  # No decoded text has a surrogate.
 _MAX_CELL_LENGTH = 2**30  # A column may hold whole transcripts; the module's default is 2**17.
+_WHOLE_NUMBER = re.compile(r"(-?(?:0|[1-9]\d*))[.,]0{1,2}|(-?(?:0|[1-9]\d*))\.0+")
+_NUMBER = re.compile(r"[-+]?[\d.,]*\d%?")
 # Text that a spreadsheet would run as a formula. An export puts an apostrophe before it.
 FORMULA_PATTERN = re.compile(r"'*\s*[-+=@]")
-
-Row: TypeAlias = tuple[str, Sequence[object]]  # a position such as "line 7", and the cells
 
 
 @dataclass(frozen=True)
@@ -27,12 +28,39 @@ class Table:
     """A header and the rows below it. Text cells are stripped, and an empty cell is None."""
 
     header: list[str]
-    read_rows: Callable[[Sequence[int]], Iterator[Row]]  # with the cells of these columns only
+    positions: list[str]  # of each row, such as "line 7"
+    read_column: Callable[[int], list[object]]
+    # For a row that spans lines, by position: the rows that they are if a quote is plain text.
+    unquoted_rows: dict[str, list[list[str]]] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class UnreadableCell:
+    """A Parquet value that has no Python form. It equals no other cell."""
+
+    row_index: int
 
 
 def normalize_column_name(name: str) -> str:
-    """Return `name` in a form in which "Task ID" equals "task_id"."""
-    return re.sub(r"[\s_-]+", "_", name.strip().casefold())
+    """Return `name` in a form in which "Task ID" and "taskId" equal "task_id"."""
+    words = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name.strip())
+    return re.sub(r"[\s_-]+", "_", words.casefold())
+
+
+def format_cell(cell: object) -> str | None:
+    """Return the text of a cell, or None if it is empty."""
+    if isinstance(cell, str):
+        return cell
+    if isinstance(cell, bytes):
+        return cell.decode(errors="backslashreplace") or None
+    return format_tag_value(cell) if isinstance(cell, float | None) else str(cell)
+
+
+def normalize_cell(cell: object) -> str | None:
+    """Return the text of a cell, with 7.0 as 7. One NaN makes pandas write integers as floats."""
+    text = format_cell(cell)
+    match = _WHOLE_NUMBER.fullmatch(text) if text and text[-1] == "0" else None
+    return match[1] or match[2] if match else text
 
 
 def _strip_cell(cell: object) -> object:
@@ -43,25 +71,39 @@ def _unguard_formula(cell: str) -> str | None:
     return cell[1:] if cell.startswith("'") and FORMULA_PATTERN.match(cell) else cell or None
 
 
-def _iterate_text_rows(text: str, delimiter: str) -> Iterator[tuple[int, list[str]]]:
-    """Yield the first line number and the cells of each row that is not empty."""
+def _iterate_text_rows(lines: list[str], delimiter: str) -> Iterator[tuple[range, list[str]]]:
+    """Yield the line indexes and the cells of each row that is not empty."""
     # The last line ends up inside a cell if a quote is still open.
-    lines = chain(io.StringIO(text, newline=""), [_END_MARKER])
-    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-    line_number = 1
+    reader = csv.reader(chain(lines, [_END_MARKER]), delimiter=delimiter, skipinitialspace=True)
+    start = 0
     for cells in reader:
         if cells and cells[-1].endswith(_END_MARKER):
             if cells != [_END_MARKER]:
-                yield line_number, [_END_MARKER]
+                yield range(start, reader.line_num), [_END_MARKER]
         elif any(cells := [cell.strip() for cell in cells]):
-            yield line_number, cells
-        line_number = reader.line_num + 1
+            yield range(start, reader.line_num), cells
+        start = reader.line_num
+
+
+def _iterate_header_candidates(lines: list[str], delimiter: str) -> Iterator[tuple[int, list[str]]]:
+    """Yield the line index and cells of the first row, and of each row that only titles precede.
+
+    A title is clearly narrower than the header, so a header that is not recognized never
+    passes for a title above one of its data rows.
+    """
+    title_width = 0
+    for indexes, cells in islice(_iterate_text_rows(lines, delimiter), MAX_TITLE_ROWS + 1):
+        width = sum(map(bool, cells))
+        is_wider = title_width < width and title_width <= max(2, width - 2)
+        if not title_width or (is_wider and not any(map(_NUMBER.fullmatch, cells))):
+            yield indexes.start, cells
+        title_width = max(title_width, width)
 
 
 def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]) -> Table:
-    """Return a delimited table. Its header is the first row that names the most known columns."""
+    """Return a delimited table. Its header is the candidate that names the most known columns."""
     try:
-        text = data.decode()
+        lines = io.StringIO(data.decode(), newline="").readlines()
     except UnicodeDecodeError as error:
         line_number = data.count(b"\n", 0, error.start) + 1
         raise InvalidRecordError(
@@ -69,51 +111,64 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
         ) from None
     csv.field_size_limit(max(csv.field_size_limit(), _MAX_CELL_LENGTH))
     candidates = [
-        (count_known_columns(cells), -line_number, len(cells), delimiter, cells)
+        (count_known_columns(cells), -line_index, len(cells), delimiter, cells)
         for delimiter in _DELIMITERS
-        for line_number, cells in islice(_iterate_text_rows(text, delimiter), MAX_TITLE_ROWS + 1)
+        for line_index, cells in _iterate_header_candidates(lines, delimiter)
     ]
     if not candidates:
         raise InvalidRecordError("the table is empty")
-    _, negated_line_number, _, delimiter, header = max(candidates)
+    known_count, negated_index, _, delimiter, header = max(candidates)
+    rows: list[list[str]] = []
+    table = Table(header, [], lambda index: [_unguard_formula(row[index]) for row in rows])
+    width = max(index for index, name in enumerate(header) if name) + 1
+    # The error about an unknown header is more useful than one about the rows below it.
+    for indexes, cells in _iterate_text_rows(lines, delimiter) if known_count == 2 else ():
+        # Concatenated files repeat the header.
+        if indexes.start <= -negated_index or cells == header:
+            continue
+        position = f"line {indexes.start + 1}"
+        if cells == [_END_MARKER]:
+            raise InvalidRecordError(f"{position}: a quote is not closed")
+        if len(cells) < width or any(cells[len(header) :]):
+            raise InvalidRecordError(
+                f"{position}: the header has {width} cells, but this row has "
+                f"{len(cells)}: {format_names(list(map(repr, cells)))}"
+            )
+        if len(indexes) > 1:
+            split_lines = [
+                lines[index].split(delimiter) for index in indexes if lines[index].strip()
+            ]
+            full_rows = [item for item in split_lines if len(item) == len(cells)]
+            if len(full_rows) > max(1, len(split_lines) / 2):
+                table.unquoted_rows[position] = full_rows
+        table.positions.append(position)
+        rows.append(cells + [""] * (len(header) - len(cells)))
+    return table
 
-    def read_rows(indexes: Sequence[int]) -> Iterator[Row]:
-        width = max(index for index, name in enumerate(header) if name) + 1
-        for line_number, cells in _iterate_text_rows(text, delimiter):
-            # Concatenated files repeat the header.
-            if line_number <= -negated_line_number or cells == header:
-                continue
-            if cells == [_END_MARKER]:
-                raise InvalidRecordError(f"line {line_number}: a quote is not closed")
-            if len(cells) < width or any(cells[len(header) :]):
-                raise InvalidRecordError(
-                    f"line {line_number}: the header has {width} cells, but this row has "
-                    f"{len(cells)}: {format_names(list(map(repr, cells)))}"
-                )
-            yield f"line {line_number}", [_unguard_formula(cells[index]) for index in indexes]
 
-    return Table(header, read_rows)
+@contextlib.contextmanager
+def _convert_parquet_errors() -> Iterator[None]:
+    try:
+        yield
+    except (KeyboardInterrupt, MemoryError):
+        raise
+    except BaseException as error:  # The library raises plain exceptions, and panics.
+        raise InvalidRecordError(f"not a readable Parquet file: {error!s:.500}") from error
 
 
 def read_parquet_table(data: bytes) -> Table:
     """Return a Parquet table."""
     from arro3.io import read_parquet
 
-    try:
+    with _convert_parquet_errors():
         table = read_parquet(io.BytesIO(data)).read_all()
-    except Exception as error:  # The library raises plain exceptions.
-        raise InvalidRecordError(f"not a readable Parquet file: {error!s:.500}") from error
 
     def read_column(index: int) -> list[object]:
-        try:
-            return list(map(_strip_cell, table.column(index).to_pylist()))
-        except Exception as error:
-            name = table.column_names[index]
-            raise InvalidRecordError(f"column {name!r} is not readable: {error!s:.500}") from error
+        with contextlib.suppress(InvalidRecordError), _convert_parquet_errors():
+            # The library panics on an interval, at any depth, and Rust prints the panic.
+            if "Interval(" not in str(table.column(index).type):
+                return list(map(_strip_cell, table.column(index).to_pylist()))
+        return list(map(UnreadableCell, range(table.num_rows)))
 
-    def read_rows(indexes: Sequence[int]) -> Iterator[Row]:
-        for number, cells in enumerate(zip(*map(read_column, indexes), strict=True), start=1):
-            if any(cell is not None for cell in cells):
-                yield f"row {number}", cells
-
-    return Table(list(table.column_names), read_rows)
+    positions = [f"row {index + 1}" for index in range(table.num_rows)]
+    return Table(list(table.column_names), positions, read_column)

@@ -1,31 +1,53 @@
-"""Which column of a score table holds the test, the scores, the worker and the tags."""
+"""Which column of a score table holds the test, the scores, the worker and the tags.
 
-from collections.abc import Sequence
+A column is chosen by its name only if it is the one candidate for its role.
+"""
+
+import re
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.import_options import ImportOptions, format_names
-from forkline.importers.table_cells import normalize_column_name
+from forkline.importers.import_options import ImportOptions, format_names, format_options
+from forkline.importers.table_cells import Table, normalize_cell, normalize_column_name
+from forkline.importers.table_scores import is_score
+from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
 
+EXPORT_COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
+FILE_COLUMN = ":file"  # the name by which options refer to the file of a row
+
+_NO_TEST_COLUMN = "no column is known to name the test; pass --test-column"
 _TEST_NOUNS = ("test", "test_case", "instance", "sample", "question", "problem", "doc", "example")
-# In order of precedence: beside `sample_id`, a `task` is a group of tests.
-TEST_NAMES = (
+# Of several that group the rows alike, the first gives the test IDs.
+_TEST_NAMES = (
     *(f"{noun}_id" for noun in (*_TEST_NOUNS, "case", "item", "task")),
     *("test", "test_case", "test_name", "id", "instance", "problem", "question", "task"),
+    "task_name",
 )
-_SCORE_NAMES = frozenset(
-    ("score", "reward", "correct", "is_correct", "resolved", "passed", "pass", "success", "solved")
-) | {"accuracy", "acc", "exact_match", "grade"}
+# Never chosen, but they may name the test in place of the column that would be.
+_OTHER_TEST_NAME = re.compile(
+    rf"({'|'.join(_TEST_NOUNS)}|case|item|task|challenge|scenario|puzzle)"
+    r"(_(id|name|idx|index|key|number|no|uid|uuid|hash|slug))?|prompt_id|qid"
+)
+# Some tools give these names to the ID of an attempt, and others to the ID of a test.
+_ROW_ID_NAME = re.compile(r"id|uuid|sample(_(id|idx|index|number|uuid))?")
+_ENTITY_NAME = re.compile(r"(.+_)?(id|name)|input|prompt|query")
+_ATTEMPT_NAME = re.compile(
+    r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|rollout|execution)"
+    r"(_(id|name|idx|index|number|num|no))?"
+)
+_INDEX_NAME = re.compile(r"|index|unnamed:_0|_index_level_0_")  # the row labels of pandas and R
+_SCORE_NAMES = (
+    *("score", "reward", "correct", "is_correct", "resolved", "passed", "pass", "success"),
+    *("solved", "accuracy", "acc", "exact_match", "grade"),
+)
 _FALLBACK_SCORE_NAMES = ("value", "result", "outcome")
-_MODEL_NAMES = ("model", "model_name", "model_id", "model_name_or_path", "agent", "checkpoint")
-# Columns that tell a test's repeats apart.
-REPEAT_NAMES = frozenset(
-    ("repeat", "trial", "epoch", "seed", "attempt", "run", "run_id", "execution")
+_OTHER_SCORE_NAME = re.compile(
+    r"em|f1|acc_norm|bleu|rouge.*|rating|pass(@|_at_)\d+|.+_(score|reward|accuracy)|score_.+"
 )
-# Columns within which a table may number its tests.
-SCOPE_NAMES = frozenset(
-    ("task", "task_id", "task_name", "subject", "benchmark", "dataset", "suite", "domain", "split")
-) | {"category", "repo", "language", "subset"}
+_MODEL_NAME = re.compile(
+    r"(model|agent|checkpoint|adapter|lora|scaffold)(_(name|id|path|version|name_or_path))?"
+)
 
 
 @dataclass(frozen=True)
@@ -33,90 +55,173 @@ class TableColumns:
     """Column indexes by role."""
 
     tests: list[int]  # their cells together identify a test
+    aliases: list[int]  # other candidates for the test, which group the rows alike
     scores: list[int]  # the selected one first
     metric: int | None  # in a table with a row for each metric
     worker: int | None
     lineage: list[int]
-    model: int | None
+    models: list[int]  # their cells together identify a model
+    attempts: list[int]  # in which the repeats of a test may differ
+    attempt_numbers: list[int]  # those of `attempts` that give the order of the repeats
     tags: dict[str, int]  # required, by tag name
-    others: list[int]  # tags if they describe the tests
+    others: list[int]  # in which the repeats of a test must agree
 
 
 def count_known_columns(cells: list[str], options: ImportOptions) -> int:
     """Return how many of the test column and the score column `cells` name, as a header would."""
-    names = set(map(normalize_column_name, cells))
-    score_names = [*_SCORE_NAMES, *_FALLBACK_SCORE_NAMES, options.metric or "score"]
+    names = {FILE_COLUMN, *map(normalize_column_name, cells)}
+    score_names = [*_SCORE_NAMES, *_FALLBACK_SCORE_NAMES, options.metric or DEFAULT_METRIC]
     return sum(
         not names.isdisjoint(map(normalize_column_name, expected))
-        for expected in (options.test_columns or TEST_NAMES, options.score_columns or score_names)
+        for expected in (options.test_columns or _TEST_NAMES, options.score_columns or score_names)
     )
 
 
-class _Header:
-    def __init__(self, names: list[str]) -> None:
-        self._names = names
-        self.normalized_names = list(map(normalize_column_name, names))
+class TableHeader:
+    """Looks up columns by name, whatever their case and spaces."""
 
-    def find_column(self, *candidates: str) -> int | None:
-        """Return the index of the first of `candidates` that the header has."""
-        for candidate in candidates:
-            name = normalize_column_name(candidate)
-            indexes = [index for index, item in enumerate(self.normalized_names) if item == name]
-            if len(indexes) > 1:
-                indexes = [index for index in indexes if self._names[index] == candidate]
-                if len(indexes) != 1:
-                    raise InvalidRecordError(f"the header has several columns named {candidate!r}")
-            if indexes:
-                return indexes[0]
-        return None
+    def __init__(self, names: list[str]) -> None:
+        self.names = names
+        self.normalized_names = list(map(normalize_column_name, names))
+        self.is_export = set(EXPORT_COLUMNS) <= set(names)  # which declares the columns' roles
+
+    def find_column(self, name: str) -> int | None:
+        """Return the index of the column `name`."""
+        indexes = self.match_columns(normalize_column_name(name).__eq__)
+        if len(indexes) > 1:
+            indexes = [index for index in indexes if self.names[index] == name]
+            if len(indexes) != 1:
+                raise InvalidRecordError(f"the header has several columns named {name!r}")
+        return indexes[0] if indexes else None
+
+    def find_columns(self, names: Iterable[str]) -> list[int]:
+        """Return the indexes of those of `names` that the header has."""
+        return [index for name in names if (index := self.find_column(name)) is not None]
+
+    def match_columns(self, predicate: Callable[[str], object]) -> list[int]:
+        """Return the indexes of the columns whose normalized name satisfies `predicate`."""
+        return [index for index, name in enumerate(self.normalized_names) if predicate(name)]
 
     def require_columns(self, option: str, names: Sequence[str]) -> list[int]:
         """Return the index of each of `names`."""
-        indexes = []
         for name in names:
-            if (index := self.find_column(name)) is None:
+            if self.find_column(name) is None:
                 raise self.build_error(f"{option} {name!r} is not a column")
-            indexes.append(index)
-        return indexes
+        return self.find_columns(names)
 
     def build_error(self, problem: str) -> InvalidRecordError:
         """Return an error that lists the columns."""
-        names = format_names([repr(name) for name in self._names if name])
+        names = format_names([repr(name) for name in self.names if name])
         return InvalidRecordError(f"{problem}; the table's header has {names}")
 
+    def format_columns(self, indexes: Iterable[int]) -> str:
+        """Return the names of `indexes` for a message."""
+        return format_names([repr(self.names[index]) for index in indexes])
 
-def _find_score_columns(header: _Header, options: ImportOptions, has_metric: bool) -> list[int]:
-    known = [index for index, name in enumerate(header.normalized_names) if name in _SCORE_NAMES]
+
+def _find_score_columns(
+    table: Table, header: TableHeader, options: ImportOptions, has_metric: bool, named: set[int]
+) -> list[int]:
+    def is_candidate(index: int) -> bool:
+        cells = table.read_column(index)
+        return any(cell is not None for cell in cells) and all(
+            is_score(cell, options.score_values) for cell in cells
+        )
+
     indexes = header.require_columns("--score-column", options.score_columns)
+    if header.is_export:
+        return indexes or header.find_columns([DEFAULT_METRIC])
+    known = [index for index in header.find_columns(_SCORE_NAMES) if index not in named]
     selected = None if has_metric or options.metric is None else header.find_column(options.metric)
     if selected is not None:
-        return list(dict.fromkeys([selected, *(indexes or known)]))
-    if not indexes and len(known) > 1:
-        raise header.build_error("several columns hold a score; choose with --score-column")
-    fallback = header.find_column(*_FALLBACK_SCORE_NAMES)
-    if not (indexes := indexes or known or ([] if fallback is None else [fallback])):
-        raise header.build_error("no column is known to hold the score; pass --score-column")
-    if options.metric not in (None, "score") and not has_metric:
+        return list(dict.fromkeys([selected, *(indexes or sorted(known))]))
+    if not indexes:
+        fallbacks = header.find_columns(_FALLBACK_SCORE_NAMES)
+        if not (indexes := known or fallbacks[:1]):
+            raise header.build_error("no column is known to hold the score; pass --score-column")
+        if header.normalized_names[indexes[0]] != DEFAULT_METRIC:
+            rivals = {*fallbacks, *header.match_columns(_OTHER_SCORE_NAME.fullmatch)}
+            indexes += filter(is_candidate, sorted(rivals - named - set(indexes)))
+        if len(indexes) > 1:
+            raise InvalidRecordError(
+                f"several columns hold a score: {header.format_columns(indexes)}; "
+                "choose with --score-column"
+            )
+    if options.metric not in (None, DEFAULT_METRIC) and not has_metric:
         raise header.build_error(f"--metric {options.metric!r} is not a column")
     return indexes
 
 
-def find_columns(names: list[str], options: ImportOptions) -> TableColumns:
+def _count_values(table: Table, *indexes: int | None) -> int:
+    columns = (map(normalize_cell, table.read_column(item)) for item in indexes if item is not None)
+    return len(set(zip(*columns, strict=True)))
+
+
+def _find_aliases(table: Table, header: TableHeader, test: int, excluded: set[int]) -> list[int]:
+    """Return the other candidates for the test column, which must group the rows as `test` does."""
+    is_row_id = bool(_ROW_ID_NAME.fullmatch(header.normalized_names[test]))
+    test_count, aliases = _count_values(table, test), []
+    for index, name in enumerate(header.normalized_names):
+        is_test_name = name in _TEST_NAMES or _OTHER_TEST_NAME.fullmatch(name)
+        is_candidate = is_test_name or (is_row_id and _ENTITY_NAME.fullmatch(name))
+        if not is_candidate or index == test or index in excluded:
+            continue
+        value_count = _count_values(table, index)
+        # A constant names the benchmark, unless the rows may be the attempts of a single test.
+        if value_count == 1 and not (is_row_id and is_test_name):
+            continue
+        if not test_count == value_count == _count_values(table, test, index):
+            first, second = header.names[test], header.names[index]
+            raise InvalidRecordError(
+                f"column {first!r} ({test_count:,} values) or {second!r} ({value_count:,}) may "
+                "name the test; choose with --test-column, or if both do together, pass "
+                + format_options("--test-column", [second, first])
+            )
+        aliases.append(index)
+    return aliases
+
+
+def _check_test_has_repeats(
+    table: Table, header: TableHeader, test: int, metric: int | None, attempts: list[int]
+) -> None:
+    """Refuse a table whose attempt numbers recur, although no value of `test` does."""
+    test_count = _count_values(table, test)
+    for index in attempts if _count_values(table, test, metric) == len(table.positions) else ():
+        if 1 < _count_values(table, index) < test_count:
+            raise InvalidRecordError(
+                f"column {header.names[index]!r} has several values, but no "
+                f"{header.names[test]!r} has several rows, so it may name attempts; pass "
+                "--test-column with the column that names the test"
+            )
+
+
+def _find_index_column(table: Table, header: TableHeader) -> list[int]:
+    """Return the column of row numbers. Several such columns are the levels of a key."""
+    indexes = [
+        index
+        for index in header.match_columns(_INDEX_NAME.fullmatch)
+        if any(cell is not None for cell in table.read_column(index))
+    ]
+    is_numbering = len(indexes) == 1 and all(
+        str(cell).isdigit() for cell in table.read_column(indexes[0])
+    )
+    return indexes if is_numbering else []
+
+
+def find_columns(table: Table, options: ImportOptions) -> TableColumns:
     """Return the columns that `options` name, and otherwise those with a conventional name."""
-    header = _Header(names)
+    header = TableHeader(table.header)
     tests = header.require_columns("--test-column", options.test_columns)
-    if not tests:
-        if (index := header.find_column(*TEST_NAMES)) is None:
-            raise header.build_error("no column is known to name the test; pass --test-column")
-        tests = [index]
-    metric = header.find_column("metric", "scorer")
-    scores = _find_score_columns(header, options, metric is not None)
-    worker = header.find_column("worker_id", "worker")
+    if not (tests or header.find_columns(_TEST_NAMES)):
+        raise header.build_error(_NO_TEST_COLUMN)
+    workers = header.find_columns(["worker_id"] if header.is_export else ["worker_id", "worker"])
     if options.worker_column is not None:
-        (worker,) = header.require_columns("--worker-column", [options.worker_column])
+        workers = header.require_columns("--worker-column", [options.worker_column])
+    if len(workers) > 1:
+        raise header.build_error("several columns name the worker; choose with --worker-column")
     lineage = header.require_columns("--lineage-column", options.lineage_columns)
-    if not lineage and (index := header.find_column("lineage")) is not None:
-        lineage = [index]
+    lineage = lineage or header.find_columns(["lineage"])
+    repeats = header.require_columns("--repeat-column", options.repeat_columns)
     tags: dict[str, int] = {}
     for option, tag_names in [
         ("--tag-column", options.tag_columns),
@@ -124,11 +229,46 @@ def find_columns(names: list[str], options: ImportOptions) -> TableColumns:
         ("--where", list(options.where)),
     ]:
         tags |= dict(zip(tag_names, header.require_columns(option, tag_names), strict=True))
-    used = {*tests, *scores, metric, worker, *lineage, *tags.values()}
-    others = [
+    metric = next(iter(header.find_columns(["metric", "metric_name", "scorer"])), None)
+    scores = _find_score_columns(table, header, options, metric is not None, {*tests, *repeats})
+    models = header.match_columns(_MODEL_NAME.fullmatch)
+    attempts = header.match_columns(_ATTEMPT_NAME.fullmatch)
+    used = {*scores, *workers, *lineage, *header.find_columns([INCOMPLETE_EXPORT_FIELD])}
+    used |= set() if metric is None else {metric}
+    aliases: list[int] = []
+    if not tests:
+        candidates = [
+            item for item in header.find_columns(_TEST_NAMES) if item not in used | {*repeats}
+        ]
+        if not candidates:
+            raise header.build_error(_NO_TEST_COLUMN)
+        # A column that the caller names as a tag is a group of tests, if another can be the test.
+        test = next((item for item in candidates if item not in tags.values()), candidates[0])
+        tests = [test]
+        if not header.is_export:
+            excluded = {*used, *repeats, *tags.values(), *models, *attempts}
+            aliases = _find_aliases(table, header, test, excluded)
+            _check_test_has_repeats(table, header, test, metric, attempts)
+    elif not header.is_export:
+        attempts += header.match_columns(_ROW_ID_NAME.fullmatch)
+    used |= {*tests, *tags.values()}
+    attempt_numbers = [
         index
-        for index, name in enumerate(header.normalized_names)
-        if name and index not in used and header.normalized_names.count(name) == 1
+        for index in attempts
+        if index not in used and "seed" not in header.normalized_names[index]
     ]
-    model = header.find_column(*_MODEL_NAMES)
-    return TableColumns(tests, scores, metric, worker, lineage, model, tags, others)
+    attempts = sorted({*attempts, *repeats, *(models if options.allow_mixed_models else ())} - used)
+    used |= {*attempts, *_find_index_column(table, header)}
+    return TableColumns(
+        tests=tests,
+        aliases=aliases,
+        scores=scores,
+        metric=metric,
+        worker=next(iter(workers), None),
+        lineage=lineage,
+        models=models,
+        attempts=attempts,
+        attempt_numbers=attempt_numbers,
+        tags=tags,
+        others=[index for index in range(len(header.names)) if index not in used],
+    )

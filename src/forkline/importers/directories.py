@@ -1,0 +1,53 @@
+"""The files that a directory argument stands for."""
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import format_names
+
+# A spreadsheet is listed so that it is refused, and not silently left out.
+DATA_SUFFIXES = (
+    *(".json", ".jsonl", ".ndjson", ".archive", ".eval"),
+    *(".csv", ".tsv", ".parquet", ".xlsx", ".ods"),
+)
+_DATE = r"\d{4}-\d\d-\d\dT"
+# What Inspect AI and lm-evaluation-harness name their logs, and the files beside them.
+_LOG_NAME = re.compile(rf"(.*\.eval|{_DATE}.*\.json|samples_.*\.jsonl)(\.gz)?")
+_SIDECAR_NAME = re.compile(rf"(logs|listing|eval-set|results.*|.*_{_DATE}.*)\.json")
+
+
+def _iterate_data_files(directory: Path) -> Iterator[Path]:
+    for name in sorted(os.listdir(directory)):
+        path = directory / name
+        if name.startswith((".", "~$")):  # checkpoints, buffers and lock files
+            continue
+        if path.is_dir():
+            yield from _iterate_data_files(path)
+        elif name.lower().removesuffix(".gz").endswith(DATA_SUFFIXES):
+            yield path
+
+
+def expand_directory(path: str | Path) -> list[str | Path]:
+    """Return the logs, or else the tables and record files, below `path`; or the file `path`."""
+    if str(path) == "-" or not Path(path).is_dir():
+        return [path]
+    paths = list(_iterate_data_files(Path(path)))
+    if not paths:
+        raise InvalidRecordError(
+            f"{path}: the directory has no file with the suffix {', '.join(DATA_SUFFIXES)}"
+        )
+    logs = [item for item in paths if _LOG_NAME.fullmatch(item.name)]
+    others = [
+        item
+        for item in paths
+        if not (_LOG_NAME.fullmatch(item.name) or _SIDECAR_NAME.fullmatch(item.name))
+    ]
+    if logs and others:
+        raise InvalidRecordError(
+            f"{path}: the directory has eval logs and also {format_names(others)}, which may hold "
+            "other scores or the same ones; pass the files to pool"
+        )
+    return [*(logs or paths)]

@@ -1,0 +1,135 @@
+"""The rule by which rows of one test are its repeats, within a table and across tables."""
+
+import re
+from collections import defaultdict
+from collections.abc import Hashable, Iterator, Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from itertools import combinations
+
+from forkline.errors import ConflictError, InvalidRecordError
+from forkline.importers.import_options import format_names, format_options
+from forkline.importers.table_columns import FILE_COLUMN
+
+_NUMBERED_ID = re.compile(r"(\D*)\d+")
+
+
+@dataclass(eq=False)
+class TableRows:
+    """What tells the rows of one table apart. Every list has one item for each row."""
+
+    positions: list[str]
+    test_ids: list[str]
+    metrics: list[str | None]
+    attempts: list[Hashable]  # the worker, and the cells in which repeats may differ
+    columns: dict[str, list[str | None]]  # in which repeats must agree, by normalized name
+    tag_names: set[str]  # of the columns in which an empty cell agrees with any other
+    test_names: list[str]  # of the test columns
+    alias_names: list[str]  # of the columns that could have been chosen as the test
+    is_identified: bool  # whether a test ID is known to name the same test in other files
+    content_hash: str = ""
+    file_name: str = ""
+    _ids: frozenset[str] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self._ids = frozenset(self.test_ids)
+
+    @cached_property
+    def counter_prefix(self) -> str | None:
+        """The text before the number, if every test ID is that text and a number."""
+        prefixes = {(match := _NUMBERED_ID.fullmatch(item)) and match[1] for item in self._ids}
+        return prefixes.pop() if len(prefixes) == 1 else None
+
+    def may_renumber(self, other: "TableRows") -> bool:
+        """Return whether this table and `other` may give the same ID to different tests."""
+        if self.content_hash == other.content_hash or self.is_identified or other.is_identified:
+            return False
+        prefix = self.counter_prefix
+        is_counter = prefix is not None and prefix == other.counter_prefix
+        return is_counter and (not prefix or self._ids != other._ids)
+
+    def format_position(self, index: int, other: "TableRows") -> str:
+        """Return the position of a row, for a message that begins with the file of `other`."""
+        return self.positions[index] + ("" if self is other else f" of {self.file_name}")
+
+
+def _iterate_differences(
+    tables: Sequence[TableRows], name: str
+) -> Iterator[tuple[TableRows, int, TableRows, int]]:
+    """Yield the table and index of two rows of a test that differ in the column `name`."""
+    first_rows: dict[Hashable, tuple[TableRows, int, str | None]] = {}
+    for table in tables:
+        is_tag = name in table.tag_names
+        for index, text in enumerate(table.columns.get(name, ())):
+            if text is None and is_tag:
+                continue
+            key = table.test_ids[index], None if is_tag else table.metrics[index]
+            first, first_index, first_text = first_rows.setdefault(key, (table, index, text))
+            if text != first_text:
+                yield first, first_index, table, index
+
+
+def _check_columns(tables: Sequence[TableRows]) -> None:
+    differences = {
+        name: difference
+        for name in dict.fromkeys(name for table in tables for name in table.columns)
+        if (difference := next(_iterate_differences(tables, name), None))
+    }
+    if not differences:
+        return
+    name, (first, first_index, table, index) = next(iter(differences.items()))
+    message = (
+        f"{first.file_name}: the rows of a test differ in {format_names(differences)}: test "
+        f"{table.test_ids[index]!r:.100} has the {name} {first.columns[name][first_index]!r:.100} "
+        f"at {first.positions[first_index]} and {table.columns[name][index]!r:.100} at "
+        f"{table.format_position(index, first)}. If these are two tests, pass "
+        f"{format_options('--test-column', [name, *table.test_names])}"
+    )
+    if name not in table.tag_names:
+        message += (
+            f"; if they are two runs, agents or metrics, select one with --where {name}=VALUE; if "
+            f"they are repeats, pass {format_options('--repeat-column', differences)}"
+        )
+    raise InvalidRecordError(message, field=name)
+
+
+def _check_numbering(tables: Sequence[TableRows]) -> None:
+    """Refuse rows that only their file tells apart, if the files may each count their own tests."""
+    tables_by_row: dict[Hashable, dict[TableRows, None]] = defaultdict(dict)
+    for table in tables:
+        for key in zip(table.test_ids, table.metrics, table.attempts, strict=True):
+            tables_by_row[key][table] = None
+    for group in dict.fromkeys(map(tuple, tables_by_row.values())):
+        for first, second in combinations(group, 2):
+            if first.may_renumber(second):
+                raise ConflictError(
+                    f"{first.file_name} and {second.file_name} use the same numbers in column "
+                    f"{first.test_names[-1]!r}. If each file numbers its own tests, pass "
+                    f"{format_options('--test-column', [FILE_COLUMN, *first.test_names])}; if they "
+                    f"repeat the same tests, pass --repeat-column {FILE_COLUMN}"
+                )
+
+
+def check_repeats(tables: Sequence[TableRows]) -> None:
+    """Raise an error unless the rows of each test differ only in what numbers attempts."""
+    test_ids = [test_id for table in tables for test_id in table.test_ids]
+    if len(set(test_ids)) < len(test_ids):
+        _check_columns(tables)
+        if len(tables) > 1:
+            _check_numbering(tables)
+
+
+def check_aliases(tables: Sequence[TableRows]) -> None:
+    """Raise `ConflictError` unless the candidates for the test column agree in all `tables`."""
+    first_rows: dict[Hashable, tuple[TableRows, Hashable]] = {}
+    for table in tables if len(tables) > 1 else ():
+        for name in table.alias_names:
+            for pair in zip(table.test_ids, table.columns[name], strict=True):
+                for key in enumerate(pair):
+                    first, first_pair = first_rows.setdefault((name, key), (table, pair))
+                    if pair != first_pair:
+                        raise ConflictError(
+                            f"columns {table.test_names[0]!r} and {name!r} both may name the test, "
+                            f"but {first.file_name} has {first_pair!r:.200} and {table.file_name} "
+                            f"has {pair!r:.200}; choose with --test-column"
+                        )

@@ -1,0 +1,99 @@
+"""The number in a table's score cell, and the rows whose number summarizes the other rows."""
+
+import math
+import re
+from collections.abc import Mapping, Sequence
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
+from forkline.records.validation import build_field_error
+
+_WORDS: dict[str, float] = {
+    **BOOLEAN_WORDS,
+    **dict.fromkeys(("pass", "passed", "correct", "success", "resolved", "c", "y"), 1.0),
+    **dict.fromkeys(("fail", "failed", "incorrect", "failure", "unresolved", "i", "n"), 0.0),
+    **dict.fromkeys(("na", "n/a", "#n/a", "<na>", "null", "none", "-"), math.nan),
+}
+_COMMA_NUMBER = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
+_THOUSANDS_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
+_SUMMARY_WORD = r"(sub|grand)?totals?|average|avg|mean|overall|summary"
+SUMMARY_LABEL = re.compile(
+    rf"\W*((\S+ ){{0,2}}({_SUMMARY_WORD})( \S+){{0,2}}|({_SUMMARY_WORD})_(score|accuracy|rate)"
+    r"|\w+[ _]rate|sum|all|median|count|std|accuracy)[\W_]*",
+    re.IGNORECASE,
+)
+_DIGIT = re.compile(r"\d")
+_MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known label
+_MIN_SUMMARIZED_ROW_COUNT = 5
+
+
+def parse_score(cell: object, column: str, score_values: Mapping[str, float | None]) -> float:
+    """Return the number in a cell, or NaN if the cell is empty."""
+    # A bool is a word in Parquet as it is in CSV.
+    number = convert_score(str(cell) if isinstance(cell, bool) else cell, score_values, _WORDS)
+    if number is None and isinstance(cell, str):
+        text = cell.removesuffix("%").strip().replace("\N{MINUS SIGN}", "-")
+        if _THOUSANDS_NUMBER.fullmatch(text):
+            raise InvalidRecordError(
+                f"{column} {cell!r} has a decimal comma or a thousands separator; "
+                "save the table with decimal points and without thousands separators"
+            )
+        if _COMMA_NUMBER.fullmatch(text):
+            text = text.replace(",", ".")
+        is_percentage = cell.endswith("%")
+        number = convert_score(text, {} if is_percentage else score_values, {})
+        if number is not None and is_percentage:
+            number /= 100
+    if number is None:
+        requirement = "a finite number, or a label with a --score-value LABEL=NUMBER"
+        raise build_field_error(column, requirement, cell)
+    return number
+
+
+def is_score(cell: object, score_values: Mapping[str, float | None]) -> bool:
+    """Return whether `parse_score` accepts `cell`."""
+    try:
+        parse_score(cell, "", score_values)
+    except InvalidRecordError:
+        return False
+    return True
+
+
+def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset: int) -> bool:
+    """Return whether `score`, `offset` rows from the table's edge, is an aggregate of `others`."""
+    others = [item for item in others if not math.isnan(item)]
+    values = set(others)
+    if len(others) < _MIN_SUMMARIZED_ROW_COUNT or score in values or score in (0, 1):
+        return False
+    total, is_pass_fail = sum(others), values <= {0, 1}
+    decimal_count = len(repr(score).partition(".")[2].rstrip("0"))
+    tolerance = 0.51 * 10.0**-decimal_count
+    if abs(score - total) < tolerance and score > max(values) + 2 * tolerance and min(values) >= 0:
+        return True
+    mean = total / len(others)
+    is_mean = abs(score - mean) < min(tolerance, 0.051) or abs(score - 100 * mean) < tolerance
+    # Each sign also occurs by chance. The more rows are tried, the closer a lone match must be.
+    is_exact_mean = is_mean and 1000 * tolerance * (1 + offset) ** 2 < max(values) - min(values)
+    return is_exact_mean or is_mean + is_pass_fail + has_unusual_id >= 2
+
+
+def find_summary_row(test_ids: Sequence[str], scores: list[float]) -> int | None:
+    """Return the index of a row that is a total or a mean, by its label or by its score."""
+    has_digit = [_DIGIT.search(test_id) is not None for test_id in test_ids]
+    are_numbered = 2 * sum(has_digit) > len(test_ids)
+    last_index = len(test_ids) - 1
+    for index, test_id in enumerate(test_ids):
+        if len(test_id) <= 64 and SUMMARY_LABEL.fullmatch(test_id):
+            # A benchmark of named functions may have a test called `sum`.
+            is_unusual = are_numbered and not has_digit[index]
+            if is_unusual or index == last_index or scores[index] not in (0, 1):
+                return index
+    for offset in range(min(_MAX_SUMMARY_ROW_COUNT, len(scores))):
+        end = last_index - offset
+        for index, others in ((end, scores[:end]), (offset, scores[offset + 1 :])):
+            is_unusual = are_numbered and not has_digit[index]
+            if (is_unusual or not offset or not are_numbered) and _is_summary(
+                scores[index], others, is_unusual, offset
+            ):
+                return index
+    return None
