@@ -111,6 +111,13 @@ async def store_records_without_third_node(cluster):
     await asyncio.sleep(1)
 
 
+async def archive_run_without_third_node(cluster):
+    await store_records_without_third_node(cluster)
+    document = await seal_run(cluster.machines[0])
+    await asyncio.sleep(4)
+    return document
+
+
 async def recover_store(cluster, image):
     cluster.replace_store(image)
     for machine in cluster.machines:
@@ -159,9 +166,7 @@ def test_list_fails_until_the_store_has_every_run(is_emptied):
 
 def test_disks_that_return_after_a_forced_recovery_restore_their_seal():
     async def steps(cluster):
-        await store_records_without_third_node(cluster)
-        original = await seal_run(cluster.machines[0])
-        await asyncio.sleep(4)
+        original = await archive_run_without_third_node(cluster)
         await recover_from_third_node(cluster)
         await start_machines(cluster.machines)
         for machine in cluster.machines:
@@ -190,9 +195,7 @@ def test_disks_that_return_after_a_forced_recovery_restore_their_tombstone():
 def test_disk_with_a_seal_that_the_cluster_has_replaced_is_left_untouched():
     async def steps(cluster):
         first, second, third = cluster.machines
-        await store_records_without_third_node(cluster)
-        await seal_run(first)
-        await asyncio.sleep(4)
+        await archive_run_without_third_node(cluster)
         await recover_from_third_node(cluster)
         volume, _ = (delete_files(machine, "") for machine in (first, second))
         await start_machines(cluster.machines)
@@ -216,9 +219,7 @@ def test_disk_with_a_seal_that_the_cluster_has_replaced_is_left_untouched():
 def test_archives_without_their_seal_are_kept_and_the_new_result_reports_the_loss():
     async def steps(cluster):
         first, second, third = cluster.machines
-        await store_records_without_third_node(cluster)
-        await seal_run(first)
-        await asyncio.sleep(4)
+        await archive_run_without_third_node(cluster)
         for machine in first, second:
             delete_files(machine, (WITNESS_FILE_NAME, "log/"))  # the segments were freed
         await recover_from_third_node(cluster)
