@@ -249,6 +249,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_metadata_available: bool
     # What keeps the cluster from full redundancy, with the nodes and the command that resolves it.
     problems: list[str] = []
+    is_healthy: bool = False  # no problem, every node ready, and the metadata store available
 
 
 class LossAcceptance(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

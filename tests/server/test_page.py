@@ -296,6 +296,7 @@ def test_several_metrics_are_named_and_none_is_called_better(cluster, page, run_
     summary = open_comparison(cluster, page, run_id)
     expect(summary).to_contain_text("A minus B in cost+1.99")
     expect(summary).to_contain_text("A is higherPaired on 600 tests")
+    expect(page.locator(".warning")).to_contain_text(["have several metrics"] * 2)
     expect(page.locator("main")).not_to_contain_text(re.compile("improved|regressed", re.I))
 
     changed_tests = get_card(page, "Higher in A (600)").locator(".identifier")
@@ -491,7 +492,9 @@ def test_tokens_are_honoured_and_a_lost_node_is_shown(start_cluster, page):
     page.get_by_role("link", name="Cluster").click()
     sign_in(create_token(SECRET, "read"))
     expect(page.get_by_text("3 of 3 nodes ready")).to_be_visible()
+    expect(page.locator("h1 .badge")).to_have_text("healthy")
     cluster.kill_node(2)
+    expect(page.locator("h1 .badge")).to_have_text("degraded")
     expect(page.locator("tr", has_text="node-2")).to_contain_text("unreachable")
 
     cluster.nodes[0].send_signal(signal.SIGSTOP)

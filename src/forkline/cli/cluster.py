@@ -24,8 +24,7 @@ def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
         print_json(status)
     else:
         print_sections(*render_cluster(status))
-    is_ready = status.is_metadata_available and all(node.state == "ready" for node in status.nodes)
-    if status.problems or not is_ready:
+    if not status.is_healthy:
         raise typer.Exit(ExitCode.CHECK_FAILED)
 
 

@@ -70,11 +70,14 @@ class ClusterService:
         problems = refusals[:1] + await self._describe_obstacles(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
         problems += describe_handoff(self._context, layout) if is_metadata_available else []
+        is_metadata_available &= not refusals
+        is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,
             problems=problems,
             replication_factor=get_replication_factor(self._context.settings, nodes),
-            is_metadata_available=is_metadata_available and not refusals,
+            is_metadata_available=is_metadata_available,
+            is_healthy=is_metadata_available and is_ready and not problems,
         )
 
     async def get_local_status(self) -> ReplicaStatus:

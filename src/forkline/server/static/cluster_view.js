@@ -43,12 +43,11 @@ function renderCluster(cluster, isStale) {
     ];
   }
   const readyCount = cluster.nodes.filter((node) => node.state === "ready").length;
-  const isHealthy = cluster.problems.length === 0 && cluster.is_metadata_available;
   const metadata = cluster.is_metadata_available
     ? "The metadata store is available."
     : "The metadata store is unavailable, so runs cannot be created or sealed.";
   return [
-    createElement("h1", {}, "Cluster", createBadge(isHealthy ? "healthy" : "degraded")),
+    createElement("h1", {}, "Cluster", createBadge(cluster.is_healthy ? "healthy" : "degraded")),
     cluster.problems.map((text) => createWarning(text)),
     createCard(
       "Nodes",
