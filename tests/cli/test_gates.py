@@ -237,7 +237,7 @@ def test_no_export_of_an_incomplete_run_passes(run_on_cluster, cluster, run_id, 
         client.submit_many(run_id, build_worker_records(range(11), 10))
         result = client.seal(run_id, allow_incomplete=True) if is_sealed else None
     run("check", run_id, "--at-least", 0.7, exit_code=3 if is_sealed else 4)
-    names = ["out.jsonl"]
+    names = ["out.jsonl", "out.csv", "out.tsv.gz", "out.parquet"]
     for name in names:
         run("runs", "export", run_id, "-o", name)
     lines = run("runs", "export", run_id).stdout.encode().splitlines(keepends=True)
@@ -256,7 +256,17 @@ def test_no_export_of_an_incomplete_run_passes(run_on_cluster, cluster, run_id, 
     assert reason in run("check", f"{run_id}-copy", "--at-least", 0.7, exit_code=4).stderr
 
 
-@pytest.mark.parametrize("name", ["out.jsonl"])
+def test_table_that_omits_records_without_scores_does_not_pass(
+    run_on_cluster, write_records, run_id
+):
+    records = [item.to_dict() for item in build_worker_records(range(10), 10)]
+    path = write_records(records + generate_records(10))
+    run_on_cluster("runs", "submit", run_id, path, "--create", "--seal")
+    run_on_cluster("runs", "export", run_id, "-o", "out.csv")
+    assert "no row" in run_on_cluster("check", "out.csv", "--at-least", 0.7, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("name", ["out.jsonl", "out.csv", "out.parquet"])
 def test_export_keeps_the_missing_scores_of_its_run(run_on_cluster, write_records, run_id, name):
     scores = [[1, 1], [1, None], [None, None], [0], [1, 0]]
     records = [
@@ -277,6 +287,15 @@ def test_export_keeps_the_missing_scores_of_its_run(run_on_cluster, write_record
     assert documents[0]["missing"]["parts"][0]["share"] == pytest.approx(0.5)
 
 
+def test_archive_of_an_open_run_does_not_pass(run_command):
+    description = ArchiveDescription(
+        run_id="r", content="records", config=RunConfig(), created_at=0
+    )
+    records = [record.to_stored() for record in build_worker_records(range(10), 10)]
+    write_archive("r.archive", records, msgspec.json.encode(description))
+    assert "not sealed" in run_command("check", "r.archive", "--at-least", 0.5, exit_code=4).stderr
+
+
 def test_archive_is_gated_as_its_run(run_command):
     tags = {f"t{index}": {"repo": str(index // 10)} for index in range(60)}
     record = forkline.Record(
@@ -295,6 +314,11 @@ def test_archive_is_gated_as_its_run(run_command):
     write_archive("r.archive", [record.to_stored()], msgspec.json.encode(description))
     gate = ["check", "r.archive", "--at-least", 0.3]
     assert "1 of 2 workers" in run_command(*gate, exit_code=4).stderr
+    archive = Path("r.archive").read_bytes()
+    Path("r.archive.gz").write_bytes(gzip.compress(archive))
+    for other in (["check", name, "--at-least", 0.3] for name in ("-", "r.archive.gz")):
+        assert "1 of 2 workers" in run_command(*other, stdin=archive, exit_code=4).stderr
+        run_command(*other, "--allow-incomplete", stdin=archive, exit_code=3)
     assert forkline.pool([record]).interval.lower > 0.3
     run_command(*gate, "--allow-incomplete", exit_code=3)
 

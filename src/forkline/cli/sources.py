@@ -32,7 +32,7 @@ from forkline.importers.consistency import check_consistency
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.records.export_mark import read_export_mark
-from forkline.records.layout import ARCHIVE_MAGIC, DEFAULT_METRIC
+from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
 from forkline.schema import GAP_LABEL, RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
@@ -124,13 +124,6 @@ def describe_run_gap(run: RunInfo) -> str | None:
     return _describe_gap(run.run_id, run, run.labels)
 
 
-def _is_archive(path: Path) -> bool:
-    if not path.is_file():  # A pipe can be read only once.
-        return False
-    with path.open("rb") as file:
-        return file.read(len(ARCHIVE_MAGIC)) == ARCHIVE_MAGIC
-
-
 class FileSource:
     """Files that are pooled in this process. Use it as a context manager."""
 
@@ -147,7 +140,7 @@ class FileSource:
         )
         self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
-        for path in self.files.paths:
+        for path in self.files.archive_paths:
             self._add_archive_description(path)
 
     def __enter__(self) -> "FileSource":
@@ -210,10 +203,8 @@ class FileSource:
         """Return `result`, marked as incomplete if there are `gaps`."""
         return msgspec.structs.replace(result, is_incomplete=bool(self.gaps))
 
-    def _add_archive_description(self, path: str | Path) -> None:
-        """If `path` is the archive of a run, adopt the run's options and its gap."""
-        if not _is_archive(Path(path)):
-            return
+    def _add_archive_description(self, path: Path) -> None:
+        """If the archive at `path` holds the records of a run, adopt its options and its gap."""
         from forkline.records.archive import read_description  # loads Numba
         from forkline.records.archive_description import decode_description
 

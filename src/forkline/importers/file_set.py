@@ -22,6 +22,7 @@ from forkline.importers.imported_log import (
     list_present_scores,
 )
 from forkline.importers.reader import (
+    ArchiveRecords,
     ResultsFileError,
     get_file_name,
     name_file_in_errors,
@@ -63,6 +64,7 @@ class FileSet:
         self.paths = [item for path in paths for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
+        self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         with contextlib.ExitStack() as self._stack:
             for path, label in zip(self.paths, _build_file_labels(self.paths), strict=True):
@@ -151,13 +153,17 @@ class FileSet:
                 if len(self.paths) == 1:
                     raise
                 return  # as in `DIRECTORY/*`; the samples files find it
+            is_reopenable = str(path) != "-" and Path(path).is_file()
+            if isinstance(content, ArchiveRecords):
+                self.archive_paths.append(content.path)
+                is_reopenable = content.path == Path(path)
             if isinstance(content, list):
                 for log in content:
                     log.file_name = get_file_name(path)
                     if log.rows:
                         log.rows.file_name = log.file_name
                 self.logs += content
-            elif str(path) != "-" and Path(path).is_file():
+            elif is_reopenable:
                 # Opened again later, because a process may hold only so many open files.
                 self._record_files.append((path, None))
             else:

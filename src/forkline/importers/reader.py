@@ -5,6 +5,7 @@ import gzip
 import io
 import re
 import sys
+import tempfile
 import zlib
 from collections.abc import Iterator
 from functools import partial
@@ -40,6 +41,16 @@ _LM_EVAL_RESULTS_KEY = re.compile(rb'"(?:n-shot|group_subtasks)"\s*:')
 
 class ResultsFileError(InvalidRecordError):
     """The file is a results file of lm-evaluation-harness, which has no per-sample scores."""
+
+
+class ArchiveRecords(Iterator[bytes]):
+    """The stored records of an archive. `path` is a regular file that holds it uncompressed."""
+
+    def __init__(self, path: Path, chunks: Iterator[bytes]) -> None:
+        self.path, self._records = path, _defer_parsing(chunks)
+
+    def __next__(self) -> bytes:
+        return next(self._records)
 
 
 def _import_inspect_log(
@@ -95,7 +106,11 @@ def _read_text(
 
 
 def _read_stream(
-    file: BinaryIO, path: Path | None, options: ImportOptions, file_label: str
+    file: BinaryIO,
+    path: Path | None,
+    options: ImportOptions,
+    file_label: str,
+    stack: contextlib.ExitStack,
 ) -> list[ImportedLog] | Iterator[bytes]:
     head = file.read(files.CHUNK_SIZE)
     if is_compressed := head.startswith(_GZIP_MAGIC):
@@ -115,7 +130,16 @@ def _read_stream(
         if path and path.is_file() and not is_compressed:
             return [_import_inspect_log(path.absolute(), "eval", options)]
         return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)]
-    if head.startswith((PARTIAL_MAGIC, ARCHIVE_MAGIC)):
+    if head.startswith(ARCHIVE_MAGIC):
+        if path and path.is_file() and not is_compressed:
+            return ArchiveRecords(path, chunks)
+        # The description of its run is found from its footer, and is needed before its records.
+        copy_path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "archive")
+        copy = stack.enter_context(copy_path.open("w+b"))
+        copy.writelines(chunks)
+        copy.seek(0)
+        return ArchiveRecords(copy_path, files.iterate_file_chunks(copy))
+    if head.startswith(PARTIAL_MAGIC):
         return _defer_parsing(chunks)
     return _read_text(files.convert_to_utf8(chunks), path, options, file_label)
 
@@ -151,7 +175,8 @@ def open_file(
     `file_label` names the file among those that are pooled with it.
     """
     file_path = None if str(path) == "-" else Path(path)
-    with open(file_path, "rb") if file_path else contextlib.nullcontext(sys.stdin.buffer) as file:
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(open(file_path, "rb")) if file_path else sys.stdin.buffer
         with name_file_in_errors(get_file_name(path)):
-            content = _read_stream(file, file_path, options, file_label)
+            content = _read_stream(file, file_path, options, file_label, stack)
         yield content
