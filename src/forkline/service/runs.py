@@ -250,17 +250,17 @@ class RunService:
 
 
 def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:
-    """Add the reference intervals, and the sealed result if `body` has another."""
+    """Add the sealed result and its reference intervals, if `body` has another result."""
+    if not run.result or options != run.config.get_pooling_options():
+        return body
     explanation = msgspec.json.decode(body, type=Explanation)
-    sealed = None
-    if run.result and options == run.config.get_pooling_options():
-        sealed = msgspec.json.decode(run.result, type=Result)
-    explanation = msgspec.structs.replace(
-        explanation,
-        sealed_result=None if sealed == explanation.result else sealed,
-        reference_intervals=compute_reference_intervals(sealed or explanation.result),
+    sealed = msgspec.json.decode(run.result, type=Result)
+    if sealed == explanation.result:
+        return body
+    references = compute_reference_intervals(sealed)
+    return msgspec.json.encode(
+        msgspec.structs.replace(explanation, sealed_result=sealed, reference_intervals=references)
     )
-    return msgspec.json.encode(explanation)
 
 
 def _get_state(run: Run) -> ResultState:
