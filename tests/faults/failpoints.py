@@ -47,7 +47,7 @@ def install_failpoints(directory: Path) -> None:
         return None
 
     def is_fence(stream, request, *_):
-        return stream.state == "fenced" and isinstance(request, ListBatches)
+        return isinstance(request, ListBatches) and stream.state == "fenced"
 
     def is_fenced(_, stream):
         return stream.state == "fenced"
