@@ -67,7 +67,7 @@ def test_groups_span_the_zones_even_if_one_zone_joins_first(node_count, size):
 
 def test_layout_of_another_history_is_no_successor():
     rng = random.Random(0)
-    initial = build_initial_layout(build_nodes(9), 3)
+    initial = build_initial_layout([node.name for node in build_nodes(9)], 3)
     assert initial.groups[0].quorum_size == 8
     first, other = (initial.begin_handoff([("n000", "n001", "n002")], 9, rng) for _ in range(2))
     second = first.finish_handoff(rng)

@@ -96,6 +96,19 @@ def test_id_is_not_created_again_right_after_a_restore():
     run_script(steps, node_count=9)
 
 
+def test_process_that_knows_no_node_lists_nothing_from_an_emptied_store():
+    async def steps(script: Script) -> None:
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        machine.kill_ingress()
+        machine.start()
+        cluster.replace_store(EMPTY_IMAGE)
+        assert await ClusterClient(cluster).list_runs(machine) == "unavailable"
+        assert await script.client.get_run(machine) == "unavailable"
+        require(await recover_store(cluster), "the recovery failed")
+
+    run_script(steps)
+
+
 def test_slot_without_a_majority_refuses_and_the_others_go_on():
     async def steps(script: Script) -> None:
         cluster = script.cluster

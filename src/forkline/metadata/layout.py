@@ -123,9 +123,9 @@ def get_slot(run_id: str) -> int:
     return xxh3_64_intdigest(run_id.encode()) % SLOT_COUNT
 
 
-def build_initial_layout(nodes: Collection[Node], min_replication_factor: int) -> Layout:
+def build_initial_layout(node_names: Collection[str], min_replication_factor: int) -> Layout:
     """Return version 0, whose quorums include a member of every majority of a run's replicas."""
-    names = tuple(sorted(node.name for node in nodes if node.membership != "removed"))
+    names = tuple(sorted(node_names))
     quorum_size = max(len(names) - min_replication_factor // 2, len(names) // 2 + 1)
     return Layout(groups=(HomeGroup(names, quorum_size),))
 

@@ -147,7 +147,7 @@ class ConfirmedRuns:
             try:
                 run = await self._registry.modify_run(run_id, change)
             except RunNotFoundError:
-                await self._require_absent(run_id)
+                await self.require_absent(run_id)
                 raise
             if await self._confirm_value(run, None):
                 return run
@@ -191,7 +191,7 @@ class ConfirmedRuns:
         try:
             run = await self._registry.get_run(run_id)
         except RunNotFoundError:
-            await self._require_absent(run_id)
+            await self.require_absent(run_id)
             raise
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
@@ -209,7 +209,8 @@ class ConfirmedRuns:
                 ) from None
             return current, False
 
-    async def _require_absent(self, run_id: str) -> None:
+    async def require_absent(self, run_id: str) -> None:
+        """Raise `UnavailableError` unless a majority of the home group has no copy of the run."""
         build_request = functools.partial(ReadCopy, run_id, False)
         if any(r.run for r in await self.homes.gather(run_id, build_request, CopyReply, None)):
             raise UnavailableError(f"run {run_id!r} is new, or the metadata store has lost it")

@@ -133,7 +133,9 @@ class HomeGroups:
             members = [node for node in nodes if node.membership == "member"]
             replication_factor = get_replication_factor(settings, members)
             min_replication_factor = settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT
-            layout = build_initial_layout(nodes, min_replication_factor)
+            # This node counts even if the store lacks it, as an emptied one does.
+            names = {settings.name, *(n.name for n in nodes if n.membership != "removed")}
+            layout = build_initial_layout(names, min_replication_factor)
             if len(members) < replication_factor:
                 break
             group_names = plan_groups(members, replication_factor, ())

@@ -151,7 +151,7 @@ class Reconciler:
             free_bytes=log.disk.get_free_bytes(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps),
-            has_metadata_copy=self._witness.copies.header.is_complete,
+            has_metadata_copy=self._witness.copies.header.is_complete or self._witness.has_all_runs,
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 

@@ -68,6 +68,9 @@ class Lifecycle:
         """Return the run, whose `created_at` tells whether this call created it."""
         run = await self._registry.find_run(run_id)
         if run is None:
+            if self._registry.generation.last_forced_number:
+                # A given-up disk may return with the run, and would contradict a second creation.
+                await self.runs.require_absent(run_id)
             run = await self._place_run(run_id, config, created_at)
         run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
