@@ -57,11 +57,73 @@ usually (reference, prediction) pairs, and are refused unless they are bools wit
 | DuckDB 2.0 | 67 MB |
 | arro3 0.9, bindings of the Apache arrow-rs crates (chosen) | 35 MB |
 
-Text goes through the standard library's `csv`. The separator is not sniffed: the header is the first
-row that, split by some separator, names a test column and a score column, which also skips titles. Of 98
-re-saved and damaged variants of two public tables, 86 gave the expected result, 10 were refused with the
-line or column named (total rows, unit rows, Markdown fences, missing scores), and 2 were empty files. An
-empty file among others then still passed a gate with a notice, and is now a refusal.
+arro3 cannot read a subset of the columns, and panics when it converts an interval, even inside a struct.
+A panic is no `Exception`, so a duration column that DuckDB wrote made a gate exit with 1. A column that
+does not convert now counts as one that differs in every row, and is an error only if it has a role.
 
-Rows are handled in Python: 300,000 rows took 13 CPU seconds, half of it in encoding the records.
-Large runs arrive as records, so this was left as it is.
+Text goes through the standard library's `csv`. The separator is not sniffed: it is the one by which a
+row names a test column and a score column.
+
+## From precedence to refusal
+
+The first table reader chose each column by a list of names in order of precedence, and took all rows of a
+test as repeats unless one of a few known columns differed. On 12 further cases with a known answer it gave
+none: 100 tests for 20, a token count averaged with an accuracy (55.1), two agents as one (0.5), total rows
+as tests (1.40 for 0.75). Every list of harmful columns was incomplete, so the lists were inverted.
+
+| Question | Tried or considered | Chosen |
+|---|---|---|
+| Which column is the test | Precedence: `id` beat `task_name`. The coarsest candidate: wrong where `task` is a group of tests. Refusing any two candidates: refuses the common `id,question` | Candidates that group the rows alike are one. Otherwise the caller chooses |
+| Which rows are repeats | A list of harmful columns. Allowing any column once `trial` tells the rows apart: wrong if two runs continue each other's trial numbers | Only known attempt columns and `--repeat-column` may differ. A table with a latency for each attempt now needs an option |
+| Files with the same IDs and no other column | Always replicates: 0.567 for 0.5. Always refused: breaks the plain use of one file for each seed | Refused for plain numbers, and for counters of different ranges. Equal ranges give the right mean under both readings |
+| Which row is the header | The row with the most known names: a data row with `test` and `success` won | Only a row below clearly narrower rows, and without a number |
+| Quotes in a TSV | `strict=True` accepts the damaged file, because its two stray quotes pair up. No quoting: breaks what pandas writes | Refused if most of a quoted cell's lines are rows with a valid score |
+| Settings of a model | A list of identifying arguments missed `lora_local_path` | Any argument may matter, except a list of those for speed and seeds. Values are compared but never stored or shown, as they may be secrets |
+
+The same inversion applies to options. Each names the formats to which it applies, and anything else is an
+error. Implementing `--reducer` for tables was the alternative, and would have been a second set of reducers.
+
+## Summary rows
+
+No rule on columns separates a total from a test, so this check stays a heuristic, which can only refuse.
+Labels alone miss other languages, and refuse a benchmark with a function named `sum`. So a row at an edge is
+also compared with the sum and the mean of the others, and a rounded mean needs a second sign: an ID without a
+digit among numbered ones, or a fraction among pass/fail scores.
+
+False refusals on tables without a summary, in the worst of 54 designs (9 score distributions, 3 styles of
+ID, 20 or 200 rows; 1,000 tables each):
+
+| Version | Worst design | Pass/fail scores |
+|---|--:|--:|
+| Any of the 8 rows at each edge; an ID stands out if most have a digit | 12.1% | 0 |
+| Summary rows must adjoin the edge; an ID stands out if 80% have a digit (chosen) | 1.3% | 0 |
+
+## Equal prompts in separate logs
+
+Eight one-sample logs of an agent task with one prompt became one test. Adding the metadata to the identity
+would split replicates, because a solver may write to it. Adding the ID would split shuffled data sets. So both
+only detect a conflict: either one if the log does not show that its prompts are distinct, and both together
+if it does.
+
+## Missing scores
+
+An errored sample used to be left out and to mark the whole file, so one error in 500 needed
+`--allow-incomplete`, which then accepted any number of them. It is now a null that a gate bounds. A sample
+whose other epochs went through `max` has one score and no slot for a null, so it still marks the file. A NaN
+that the harness's `nanmean` omits may be a failure or "does not apply"; it is a null unless the caller skips it.
+
+## Exit codes
+
+Typer exits with 1 after a broken pipe and an `EOFError`, and Python after a panic or a failed import. Now
+only a command's own `typer.Exit` may carry a gate's code. Under `ulimit -v` on 32 cores, OpenBLAS called C's
+`exit(1)` at every limit tried from 150 to 800 MB, while it reserved memory for its threads. With one thread the
+gate passes from 600 MB and exits with 2 or 70 below, except at 100 MB, where OpenBLAS still exits with 1. Only
+a parent process could translate that, which would slow every command.
+
+## Re-saved files and speed
+
+Of 172 re-saved and damaged variants of two tables, two record files and a samples file, 121 gave the expected
+result, 39 were refused with the cause named, 7 had a score removed and gave a null, and 5 were empty files.
+
+Rows are handled in Python. With the checks, 300,000 rows take 7.5 CPU seconds and 298 MB, against 5.2 s and
+195 MB before (one run each). Large runs arrive as records, so this was left as it is.

@@ -126,6 +126,18 @@ AMBIGUOUS_TABLES = {
             *(("id", "prompt"), ("sample_id", "id"), ("sample_id", "problem_id")),
         ]
     },
+    "random-id-beside-any-column": (
+        TRIALS.drop(columns="trial")
+        .rename(columns={"task_id": "kata"})
+        .assign(id=[f"{item[:-1]:0>8}" for item in ATTEMPT_IDS]),
+        "'id' .* or 'kata' .*--test-column",
+        {"test_columns": ["kata"]},
+    ),
+    "one-of-two-runs-in-files": (
+        {"a.csv": TESTS.assign(run="a"), "b.csv": FAILING.assign(run="b")},
+        "--where run=VALUE",
+        {"where": {"run": "a"}},
+    ),
     "attempt-id-beside-trial": (
         TRIALS.rename(columns={"task_id": "kata"}).assign(instance_id=ATTEMPT_IDS),
         "'trial' has several values, but no 'instance_id'.*--test-column",
@@ -311,6 +323,13 @@ REFUSED_TABLES = {
         "differ in column 1",
     ),
     "rounded-ids": ("id,score\n1.23457E+15,1\n1.23457E+15,0\n", {}, "rounded by a spreadsheet"),
+    "leading-zeros": ({"a.csv": "id,score\n007,1", "b.csv": "id,score\n7,0"}, {}, "'007'.*'7'"),
+    "composed-accent": (
+        {"a.csv": "id,score\n\xe9,1", "b.csv": "id,score\ne\u0301,0"},
+        {},
+        "spell them alike",
+    ),
+    "empty-selection": (TRIALS, {"where": {"trial": "9"}}, "--where selects no row"),
     "grade-c": (GRADES, {"score_values": {"A": 4, "B": 3}}, "line 4: .*--score-value.*'C'"),
     "none-beside-own-scale": ("id,score\na,low\nb,none\n", {"score_values": {"low": 1}}, "'none'"),
     "inverted-words": ("id,score\na,yes\nb,no\n", {"score_values": {"yes": 0}}, "'no'"),

@@ -69,6 +69,8 @@ class FileSet:
         with contextlib.ExitStack() as self._stack:
             for path, label in zip(self.paths, _build_file_labels(self.paths), strict=True):
                 self._add_file(path, label)
+            if self.paths and self._options.where and not (self.logs or self._record_files):
+                raise InvalidRecordError(f"{format_names(self.paths)}: --where selects no row")
             if not allow_unused_options:
                 self._options.check_options_used(self.kinds)
             for path, _ in self._record_files[:1] if self.logs else ():

@@ -7,6 +7,7 @@ import math
 import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
@@ -271,7 +272,7 @@ class _TableImport:
             tag_names={names[index] for index in tag_indexes},
             test_names=[header.names[index] for index in columns.tests],
             alias_names=[names[index] for index in columns.aliases if index in columns.others],
-            is_identified=header.is_export or bool(columns.aliases),
+            is_export=header.is_export,
         )
 
     def _select_tags(self) -> dict[str, dict[str, str]]:
@@ -302,7 +303,13 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     `file_label` is the value of `FILE_COLUMN`.
     """
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
-    logs = _TableImport(_select_rows(table, options, file_label), options).read_logs()
-    for index in TableHeader(table.header).find_columns([INCOMPLETE_EXPORT_FIELD]):
-        logs[0].gaps += dict.fromkeys(filter(None, map(format_cell, table.read_column(index))))
+    selected = _select_rows(table, options, file_label)
+    marks = map(
+        table.read_column, TableHeader(table.header).find_columns([INCOMPLETE_EXPORT_FIELD])
+    )
+    gaps = dict.fromkeys(filter(None, map(format_cell, chain.from_iterable(marks))))
+    if options.where and table.positions and not (selected.positions or gaps):
+        return []  # Another file may have the rows.
+    logs = _TableImport(selected, options).read_logs()
+    logs[0].gaps += gaps
     return logs

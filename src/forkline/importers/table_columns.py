@@ -31,7 +31,11 @@ _OTHER_TEST_NAME = re.compile(
 )
 # Some tools give these names to the ID of an attempt, and others to the ID of a test.
 _ROW_ID_NAME = re.compile(r"id|uuid|sample(_(id|idx|index|number|uuid))?")
-_ENTITY_NAME = re.compile(r"(.+_)?(id|name)|input|prompt|query")
+_ENTITY_NAME = re.compile(
+    r"(.+_)?(id|name|path|slug|title|task|problem|question|input|prompt|query|env|environment)"
+    r"|(task|problem|question|input|prompt)_(text|statement|description)|exercise|issue|bug"
+)
+_RANDOM_ID = re.compile(r"[\da-f-]{8,}")
 _ATTEMPT_NAME = re.compile(
     r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|rollout|execution)"
     r"(_(id|name|idx|index|number|num|no))?"
@@ -161,12 +165,18 @@ def _find_aliases(table: Table, header: TableHeader, test: int, excluded: set[in
     """Return the other candidates for the test column, which must group the rows as `test` does."""
     is_row_id = bool(_ROW_ID_NAME.fullmatch(header.normalized_names[test]))
     test_count, aliases = _count_values(table, test), []
+    cells = table.read_column(test)
+    is_random = is_row_id and not all(str(cell).isdigit() for cell in cells)
+    is_random = is_random and all(_RANDOM_ID.fullmatch(str(cell)) for cell in cells)
     for index, name in enumerate(header.normalized_names):
         is_test_name = name in _TEST_NAMES or _OTHER_TEST_NAME.fullmatch(name)
         is_candidate = is_test_name or (is_row_id and _ENTITY_NAME.fullmatch(name))
-        if not is_candidate or index == test or index in excluded:
+        if not (is_candidate or is_random) or index == test or index in excluded:
             continue
         value_count = _count_values(table, index)
+        # Beside a random ID, a column of any name may be the test if its values recur.
+        if not is_candidate and 2 * value_count > test_count:
+            continue
         # A constant names the benchmark, unless the rows may be the attempts of a single test.
         if value_count == 1 and not (is_row_id and is_test_name):
             continue
@@ -185,9 +195,10 @@ def _check_test_has_repeats(
     table: Table, header: TableHeader, test: int, metric: int | None, attempts: list[int]
 ) -> None:
     """Refuse a table whose attempt numbers recur, although no value of `test` does."""
-    test_count = _count_values(table, test)
-    for index in attempts if _count_values(table, test, metric) == len(table.positions) else ():
-        if 1 < _count_values(table, index) < test_count:
+    if not attempts or _count_values(table, test, metric) < len(table.positions):
+        return
+    for index in attempts:
+        if 1 < _count_values(table, index) < _count_values(table, test):
             raise InvalidRecordError(
                 f"column {header.names[index]!r} has several values, but no "
                 f"{header.names[test]!r} has several rows, so it may name attempts; pass "

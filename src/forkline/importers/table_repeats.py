@@ -1,9 +1,10 @@
 """The rule by which rows of one test are its repeats, within a table and across tables."""
 
 import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import cached_property
 from itertools import combinations
 
@@ -26,27 +27,32 @@ class TableRows:
     tag_names: set[str]  # of the columns in which an empty cell agrees with any other
     test_names: list[str]  # of the test columns
     alias_names: list[str]  # of the columns that could have been chosen as the test
-    is_identified: bool  # whether a test ID is known to name the same test in other files
+    is_export: bool
     content_hash: str = ""
     file_name: str = ""
-    _ids: frozenset[str] = field(init=False)
 
-    def __post_init__(self) -> None:
-        self._ids = frozenset(self.test_ids)
+    @cached_property
+    def distinct_ids(self) -> frozenset[str]:
+        """The IDs of the table's tests."""
+        return frozenset(self.test_ids)
 
     @cached_property
     def counter_prefix(self) -> str | None:
         """The text before the number, if every test ID is that text and a number."""
-        prefixes = {(match := _NUMBERED_ID.fullmatch(item)) and match[1] for item in self._ids}
+        prefixes = {
+            (match := _NUMBERED_ID.fullmatch(item)) and match[1] for item in self.distinct_ids
+        }
         return prefixes.pop() if len(prefixes) == 1 else None
 
     def may_renumber(self, other: "TableRows") -> bool:
         """Return whether this table and `other` may give the same ID to different tests."""
-        if self.content_hash == other.content_hash or self.is_identified or other.is_identified:
+        # `check_aliases` compares the tests of tables that name them twice.
+        is_identified = any(table.is_export or table.alias_names for table in (self, other))
+        if is_identified or self.content_hash == other.content_hash:
             return False
         prefix = self.counter_prefix
         is_counter = prefix is not None and prefix == other.counter_prefix
-        return is_counter and (not prefix or self._ids != other._ids)
+        return is_counter and (not prefix or self.distinct_ids != other.distinct_ids)
 
     def format_position(self, index: int, other: "TableRows") -> str:
         """Return the position of a row, for a message that begins with the file of `other`."""
@@ -110,6 +116,21 @@ def _check_numbering(tables: Sequence[TableRows]) -> None:
                 )
 
 
+def _check_spellings(tables: Sequence[TableRows]) -> None:
+    """Refuse IDs that two files spell differently, such as 007 and 7."""
+    first_tables: dict[str, tuple[TableRows, str]] = {}
+    for table in tables:
+        for test_id in table.distinct_ids:
+            key = unicodedata.normalize("NFKC", test_id).casefold().lstrip("0")
+            first, first_id = first_tables.setdefault(key, (table, test_id))
+            if first_id not in table.distinct_ids and test_id not in first.distinct_ids:
+                raise ConflictError(
+                    f"{first.file_name} has the test {first_id!a:.100} and {table.file_name} has "
+                    f"{test_id!a:.100}; spell them alike if they are one test, or pass "
+                    + format_options("--test-column", [FILE_COLUMN, *first.test_names])
+                )
+
+
 def check_repeats(tables: Sequence[TableRows]) -> None:
     """Raise an error unless the rows of each test differ only in what numbers attempts."""
     test_ids = [test_id for table in tables for test_id in table.test_ids]
@@ -117,6 +138,8 @@ def check_repeats(tables: Sequence[TableRows]) -> None:
         _check_columns(tables)
         if len(tables) > 1:
             _check_numbering(tables)
+    if len(inexact_tables := [table for table in tables if not table.is_export]) > 1:
+        _check_spellings(inexact_tables)
 
 
 def check_aliases(tables: Sequence[TableRows]) -> None:

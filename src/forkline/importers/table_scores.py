@@ -24,6 +24,7 @@ SUMMARY_LABEL = re.compile(
 )
 _DIGIT = re.compile(r"\d")
 _MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known label
+_MAX_UNUSUAL_SHARE = 0.2
 _MIN_SUMMARIZED_ROW_COUNT = 5
 
 
@@ -79,21 +80,23 @@ def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset:
 
 def find_summary_row(test_ids: Sequence[str], scores: list[float]) -> int | None:
     """Return the index of a row that is a total or a mean, by its label or by its score."""
-    has_digit = [_DIGIT.search(test_id) is not None for test_id in test_ids]
-    are_numbered = 2 * sum(has_digit) > len(test_ids)
+    unique_ids = set(test_ids)
+    plain_ids = {test_id for test_id in unique_ids if not _DIGIT.search(test_id)}
+    # IDs without a digit stand out only if few others lack one.
+    unusual_ids = plain_ids if len(plain_ids) <= _MAX_UNUSUAL_SHARE * len(unique_ids) else set()
+    labels = {item for item in unique_ids if len(item) <= 64 and SUMMARY_LABEL.fullmatch(item)}
     last_index = len(test_ids) - 1
-    for index, test_id in enumerate(test_ids):
-        if len(test_id) <= 64 and SUMMARY_LABEL.fullmatch(test_id):
-            # A benchmark of named functions may have a test called `sum`.
-            is_unusual = are_numbered and not has_digit[index]
-            if is_unusual or index == last_index or scores[index] not in (0, 1):
+    for index, test_id in enumerate(test_ids) if labels else ():
+        # A benchmark of named functions may have a test called `sum`.
+        is_ordinary = scores[index] in (0, 1) and index < last_index and len(plain_ids - labels) > 0
+        if test_id in labels and (test_id in unusual_ids or not is_ordinary):
+            return index
+    for indexes in (range(last_index, -1, -1), range(last_index + 1)):
+        for offset, index in enumerate(indexes[:_MAX_SUMMARY_ROW_COUNT]):
+            others = scores[:index] if indexes.step < 0 else scores[index + 1 :]
+            is_unusual = test_ids[index] in unusual_ids
+            if _is_summary(scores[index], others, is_unusual, offset):
                 return index
-    for offset in range(min(_MAX_SUMMARY_ROW_COUNT, len(scores))):
-        end = last_index - offset
-        for index, others in ((end, scores[:end]), (offset, scores[offset + 1 :])):
-            is_unusual = are_numbered and not has_digit[index]
-            if (is_unusual or not offset or not are_numbered) and _is_summary(
-                scores[index], others, is_unusual, offset
-            ):
-                return index
+            if not is_unusual and (scores[index] in (0, 1) or not plain_ids):
+                break  # Summary rows are adjacent to the edge.
     return None
