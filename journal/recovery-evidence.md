@@ -54,6 +54,11 @@ Marking runs with `lost_disks` seemed redundant, since an empty disk is caught b
 not: a disk that has lost only its witness table has an intact log from which the sealed batches were
 freed. The price is that an open run keeps the mark even if all disks return whole.
 
+Random seeds then found that a forced recovery can forget epochs too. Two empty disks began epoch 1 again,
+a third disk returned with a run that was opened in their first epoch 1, and they served it as intact and
+empty. Marking that run would not do: the two could still seal without the third's records. Epochs after a
+forced recovery now start at 100,000 times its number, so the old ones are in no disk's history.
+
 ## Removed nodes
 
 Replacing the removed replicas of an open stream would change its identity on every witness, and strand

@@ -192,6 +192,31 @@ def test_disks_that_return_after_a_forced_recovery_restore_their_tombstone():
     run_steps(steps)
 
 
+def test_empty_disks_do_not_vouch_for_a_run_that_returns_after_a_forced_recovery():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_run(first)
+        await submit_records(first, range(10))
+        await asyncio.sleep(2)
+        third.kill_node()
+        for machine in first, second:
+            delete_files(machine, "")
+            machine.settings = replace(machine.settings, allow_missing_nodes=True)
+        cluster.replace_store(EMPTY_STORE)
+        for machine in first, second:
+            restart_to_recover(machine)
+        await start_machines([first, second])
+        assert cluster.metadata.is_in_order()
+        await start_machines(cluster.machines)
+        with pytest.raises(UnavailableError, match="disks of nodes n0, n1"):
+            await seal_run(first)
+        await accept_loss(first)
+        document = await seal_run(first)
+        assert (len(document.records), document.lost_disks) == (10, ["n0", "n1"])
+
+    run_steps(steps)
+
+
 def test_disk_with_a_seal_that_the_cluster_has_replaced_is_left_untouched():
     async def steps(cluster):
         first, second, third = cluster.machines

@@ -100,8 +100,10 @@ def derive_history(node: Node) -> tuple[DiskHistory, Checkpoint]:
     return history, replace(checkpoint, is_final=True, log_fingerprint=marker.log_fingerprint)
 
 
-def advance_history(history: DiskHistory, last: Checkpoint, judge: DiskJudge) -> DiskHistory:
-    """Return the history of the epoch after `last`, on the disk that `judge` examines."""
+def advance_history(
+    history: DiskHistory, last: Checkpoint, epoch: int, judge: DiskJudge
+) -> DiskHistory:
+    """Return the history of `epoch`, which follows `last`, on the disk that `judge` examines."""
     spans = []
     lost_batches = dict(history.lost_batches)
     for span in history.spans:
@@ -115,7 +117,7 @@ def advance_history(history: DiskHistory, last: Checkpoint, judge: DiskJudge) ->
             batches = unite_batches([lost_batches.get(entry.stream_id, {})])
             add_batch(batches, entry.origin, entry.sequence)
             lost_batches[entry.stream_id] = batches
-    spans.append(EpochSpan(last.epoch + 1, last.epoch + 1, Trust.INTACT))
+    spans.append(EpochSpan(epoch, epoch, Trust.INTACT))
     return replace(history, spans=_limit_spans(_merge_spans(spans)), lost_batches=lost_batches)
 
 

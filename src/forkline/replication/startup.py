@@ -41,6 +41,9 @@ from forkline.storage.segment import TableEntry
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 PROBE_TIMEOUT_SECONDS = 1.0
+# A recovery without some disks can forget epochs that those disks' runs name. Later epochs start
+# above them, or an empty disk would count as the one that ran such an epoch.
+EPOCHS_PER_FORCED_RECOVERY = 100_000
 
 logger = logging.getLogger(__name__)
 
@@ -124,12 +127,14 @@ class _Start:
             last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
         elif last.process:
             await self._require_free_name(previous, last, history)
-        history = advance_history(history, last, self._judge_disk)
+        forgotten_epoch = registry.generation.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
+        epoch = max(last.epoch, forgotten_epoch) + 1
+        history = advance_history(history, last, epoch, self._judge_disk)
         trust, _ = self._judge_disk(last)
         if trust > Trust.DAMAGED:
-            await self._local_checkpoint.claim_epoch(last.epoch + 1)
+            await self._local_checkpoint.claim_epoch(epoch)
         checkpoint = Checkpoint(
-            epoch=last.epoch + 1,
+            epoch=epoch,
             directory_id=self._node.directory_id,
             generation_id=registry.generation.generation_id,
             process=self._process,
@@ -147,7 +152,7 @@ class _Start:
         writes = encode_writes(name, checkpoint, history)
         if not await registry.commit_node(node, node_revision, conditions, writes):
             return None
-        self._log_verdict(last, trust)
+        self._log_verdict(epoch, last, trust)
         return checkpoint, history
 
     async def _require_same_generation(self) -> None:
@@ -239,16 +244,16 @@ class _Start:
             return False
         return True
 
-    def _log_verdict(self, last: Checkpoint, trust: Trust) -> None:
+    def _log_verdict(self, epoch: int, last: Checkpoint, trust: Trust) -> None:
         if last.epoch == 0:
-            logger.info("began epoch 1")
+            logger.info("began epoch %d", epoch)
         elif trust > Trust.DAMAGED:
-            logger.info("began epoch %d; the disk is %s", last.epoch + 1, trust.name.lower())
+            logger.info("began epoch %d; the disk is %s", epoch, trust.name.lower())
         else:
             logger.warning(
                 "began epoch %d on %s, which is empty, older than or a copy of the data directory "
                 "of epoch %d; the node serves a run of that epoch only after recovering it",
-                last.epoch + 1,
+                epoch,
                 self._context.settings.data_directory,
                 last.epoch,
             )
