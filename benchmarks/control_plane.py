@@ -1,4 +1,4 @@
-"""What the scenarios about the number of runs and nodes share: a cluster on etcd, and its CPU time."""
+"""Shared by the scenarios about many runs or nodes: a cluster on etcd, its callers and CPU time."""
 
 import argparse
 import asyncio

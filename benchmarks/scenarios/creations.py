@@ -1,4 +1,4 @@
-"""Creations a second with many open runs; a burst; and a creation and a 404 beside a silent node."""
+"""Creations a second with many open runs, in a burst, and beside a silent node."""
 
 import argparse
 import asyncio

@@ -108,6 +108,39 @@ def test_one_of_many_racing_commits_is_applied(run_scenario: RunScenario) -> Non
     run_scenario(scenario)
 
 
+def test_concurrent_calls_keep_their_own_outcomes(run_scenario: RunScenario) -> None:
+    async def scenario(store: KeyValueStore, prefix: str) -> None:
+        keys = [f"{prefix}{index:03}" for index in range(300)]
+        guard = {prefix: await store.commit({}, {prefix: b""})}
+        values = {key: key.encode() * (5000 if key.endswith("0") else 1) for key in keys}
+        revisions = await asyncio.gather(
+            *(
+                store.commit({**guard, k: int(i % 3 == 0)}, {k: values[k]})
+                for i, k in enumerate(keys)
+            )
+        )
+        assert [revision is None for revision in revisions] == [i % 3 == 0 for i in range(300)]
+        assert len(set(revisions)) < 30
+        assert await asyncio.gather(*map(store.get, keys * 2)) == 2 * [
+            revision and Entry(key, values[key], revision)
+            for key, revision in zip(keys, revisions, strict=True)
+        ]
+        assert await store.count_prefix(prefix + "0") == 66
+        listing = await store.list_prefix(prefix + "0", limit=1, keys_only=True)
+        assert listing.entries == [Entry(keys[1], b"", revisions[1])]
+
+    run_scenario(scenario)
+
+
+def test_commits_that_guard_each_other_are_not_both_applied(run_scenario: RunScenario) -> None:
+    async def scenario(store: KeyValueStore, prefix: str) -> None:
+        keys = prefix + "a", prefix + "b"
+        commits = [store.commit(dict.fromkeys(keys, 0), {key: b""}) for key in keys]
+        assert (await asyncio.gather(*commits)).count(None) == 1
+
+    run_scenario(scenario)
+
+
 def test_compaction_keeps_current_values(run_scenario: RunScenario) -> None:
     async def scenario(store: KeyValueStore, prefix: str) -> None:
         for index in range(5):

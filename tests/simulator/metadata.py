@@ -89,8 +89,14 @@ class SimulatedStore:
     async def get(self, key: str) -> Entry | None:
         return await self._call("get", self._server.get_entry, key)
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
-        return await self._call("list", self._server.list_prefix, prefix, after, limit)
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
+    ) -> Snapshot:
+        entries, revision = await self._call("list", self._server.list_prefix, prefix, after, limit)
+        return Snapshot([e._replace(value=b"") if keys_only else e for e in entries], revision)
+
+    async def count_prefix(self, prefix: str) -> int:
+        return len((await self._call("count", self._server.list_prefix, prefix)).entries)
 
     async def commit(self, expected_revisions: Mapping[str, int], writes: Writes) -> int | None:
         return await self._call("commit", self._server.commit, expected_revisions, writes)

@@ -2,11 +2,12 @@
 
 import logging
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
 from forkline.metadata import messages
+from forkline.metadata.batching import CallBatcher
 from forkline.metadata.endpoints import (
     EndpointError,
     Endpoints,
@@ -28,6 +29,8 @@ from forkline.settings import MetadataLogin, TlsSettings
 DEFAULT_TIMEOUT_SECONDS = 5.0
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused writes trigger
+MAX_BATCH_COMMITS = messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
+MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
 PREFIX_END = b"\xff"
 # Never written, and within the prefix to which an etcd role may confine the nodes.
@@ -54,14 +57,21 @@ class EtcdStore:
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
         self._next_quota_compaction_time = 0.0
+        self._gets = CallBatcher(_split_keys, self._read_keys)
+        self._commits = CallBatcher(_split_txns, self._send_txns)
 
     async def get(self, key: str) -> Entry | None:
-        entries = (await self._read_range(RangeRequest(key.encode()))).entries
-        return entries[0] if entries else None
+        return await self._gets.call(key)
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
-        start = max(prefix.encode(), after.encode() + b"\0")
-        return await self._read_range(RangeRequest(start, prefix.encode() + PREFIX_END, limit))
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
+    ) -> Snapshot:
+        start, end = max(prefix.encode(), after.encode() + b"\0"), prefix.encode() + PREFIX_END
+        return await self._read_range(RangeRequest(start, end, limit, keys_only))
+
+    async def count_prefix(self, prefix: str) -> int:
+        request = RangeRequest(prefix.encode(), prefix.encode() + PREFIX_END, count_only=True)
+        return (await self._endpoints.send_hedged(messages.RANGE_PATH, request)).count
 
     async def commit(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -71,9 +81,12 @@ class EtcdStore:
             [_build_operation(key, value) for key, value in writes.items()],
         )
         try:
-            response = await self._send_txn(
-                request, is_repeatable=_invalidates_own_comparison(expected_revisions, writes)
-            )
+            if _invalidates_own_comparison(expected_revisions, writes):
+                return await self._commits.call(request)
+            # A second attempt could overwrite a later write. The read selects a live member.
+            await self._read_revision()
+            url = self._endpoints.preferred_url
+            response = await self._endpoints.send_once(url, messages.TXN_PATH, request)
         except MetadataQuotaError:
             # A node cannot start without a write, so periodic compaction alone may never come.
             if time.monotonic() >= self._next_quota_compaction_time:
@@ -92,15 +105,33 @@ class EtcdStore:
             await self._compact_history(self._endpoints.preferred_url, revision)
 
     async def close(self) -> None:
+        await self._gets.close()
+        await self._commits.close()
         await self._endpoints.close()
 
-    async def _send_txn(self, request: TxnRequest, *, is_repeatable: bool) -> Response:
-        if is_repeatable:
-            return await self._endpoints.send_hedged(messages.TXN_PATH, request)
-        # A second attempt could overwrite a later write. The read selects a live member.
-        await self._read_revision()
-        url = self._endpoints.preferred_url
-        return await self._endpoints.send_once(url, messages.TXN_PATH, request)
+    async def _read_keys(self, keys: Sequence[str]) -> list[Entry | None]:
+        """A txn of reads alone is linearizable without a write to etcd's log."""
+        if len(distinct_keys := dict.fromkeys(keys)) == 1:
+            found = (await self._read_range(RangeRequest(keys[0].encode()))).entries
+            return [found[0] if found else None] * len(keys)
+        reads = [Operation(request_range=RangeRequest(key.encode())) for key in distinct_keys]
+        response = await self._endpoints.send_hedged(messages.TXN_PATH, TxnRequest([], reads))
+        entries = {
+            entry.key: entry
+            for item in response.responses
+            if item.response_range
+            for entry in _list_entries(item.response_range)
+        }
+        return [entries.get(key) for key in keys]
+
+    async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
+        """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
+        nested = [Operation(request_txn=request) for request in requests]
+        is_single = len(requests) == 1
+        txn = requests[0] if is_single else TxnRequest([], nested)
+        response = await self._endpoints.send_hedged(messages.TXN_PATH, txn)
+        outcomes = [response] if is_single else [item.response_txn for item in response.responses]
+        return [response.header.revision if item and item.succeeded else None for item in outcomes]
 
     async def _clear_quota_alarms(self, alarms: list[Alarm], revision: int) -> None:
         """Shrink each member's file, whose size the quota limits, then allow writes again."""
@@ -132,8 +163,42 @@ class EtcdStore:
 
     async def _read_range(self, request: RangeRequest) -> Snapshot:
         response = await self._endpoints.send_hedged(messages.RANGE_PATH, request)
-        entries = [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.kvs]
-        return Snapshot(entries, response.header.revision)
+        return Snapshot(_list_entries(response), response.header.revision)
+
+
+def _list_entries(response: Response) -> list[Entry]:
+    return [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.kvs]
+
+
+def _split_keys(keys: Sequence[str]) -> Iterator[range]:
+    for start in range(0, len(keys), messages.MAX_TXN_OPERATIONS):
+        yield range(start, min(start + messages.MAX_TXN_OPERATIONS, len(keys)))
+
+
+def _split_txns(requests: Sequence[TxnRequest]) -> Iterator[list[int]]:
+    """etcd makes all comparisons of a txn first, so no member may write a key that another uses."""
+    indexes: list[int] = []
+    used_keys: set[bytes] = set()
+    written_keys: set[bytes] = set()
+    batch_bytes = 0
+    for index, request in enumerate(requests):
+        pairs = [p for op in request.success if (p := op.request_put or op.request_delete_range)]
+        writes = {pair.key for pair in pairs}
+        keys = writes.union(comparison.key for comparison in request.compare)
+        size = sum(len(pair.value) for pair in pairs) + 2 * sum(map(len, keys))
+        has_conflict = not (writes.isdisjoint(used_keys) and keys.isdisjoint(written_keys))
+        if has_conflict or len(keys) > MAX_BATCH_COMMITS or size > MAX_BATCH_BYTES:
+            yield [index]
+            continue
+        if len(indexes) == MAX_BATCH_COMMITS or batch_bytes + size > MAX_BATCH_BYTES:
+            yield indexes
+            indexes, used_keys, written_keys, batch_bytes = [], set(), set(), 0
+        indexes.append(index)
+        used_keys |= keys
+        written_keys |= writes
+        batch_bytes += size
+    if indexes:
+        yield indexes
 
 
 def _build_operation(key: str, value: bytes | None) -> Operation:

@@ -17,20 +17,25 @@ DEFRAGMENT_PATH = "/v3/maintenance/defragment"
 # The SQLite server checks this header. etcd ignores it.
 CREDENTIAL_HEADER = "Forkline-Metadata-Credential"
 
+MAX_TXN_OPERATIONS = 128  # etcd's default limit, for a txn and one nested in it together
+
 MessageT = TypeVar("MessageT")
 
 
-class RangeRequest(msgspec.Struct):
+class RangeRequest(msgspec.Struct, omit_defaults=True):
     key: bytes
     range_end: bytes = b""  # exclusive; empty selects `key` alone
     limit: int = 0
+    keys_only: bool = False
+    count_only: bool = False
 
 
 class Comparison(msgspec.Struct):
+    """Holds if the two revisions are equal, which is etcd's default `result`."""
+
     key: bytes
     mod_revision: int
     target: str = "MOD"
-    result: str = "EQUAL"
 
 
 class KeyValue(msgspec.Struct, omit_defaults=True):
@@ -42,6 +47,8 @@ class KeyValue(msgspec.Struct, omit_defaults=True):
 class Operation(msgspec.Struct, omit_defaults=True):
     request_put: KeyValue | None = None
     request_delete_range: KeyValue | None = None
+    request_range: RangeRequest | None = None
+    request_txn: "TxnRequest | None" = None
 
 
 class TxnRequest(msgspec.Struct):
@@ -65,12 +72,19 @@ class Header(msgspec.Struct):
     cluster_id: str = ""
 
 
-class Response(msgspec.Struct):
+class OperationResponse(msgspec.Struct, omit_defaults=True):
+    response_range: "Response | None" = None
+    response_txn: "Response | None" = None
+
+
+class Response(msgspec.Struct, omit_defaults=True):
     """The union of the response fields of every path."""
 
     header: Header = msgspec.field(default_factory=Header)
     kvs: list[KeyValue] = []
+    count: int = 0
     succeeded: bool = False
+    responses: list[OperationResponse] = []
     alarms: list[Alarm] = []
     token: str = ""
 

@@ -8,7 +8,7 @@ from forkline.errors import CorruptDataError
 from forkline.metadata.messages import (
     Header,
     KeyValue,
-    Operation,
+    OperationResponse,
     RangeRequest,
     Response,
     TxnRequest,
@@ -44,41 +44,56 @@ class SqliteDatabase:
 
     def read_range(self, request: RangeRequest) -> Response:
         """Read the keys that `request` selects, in byte order."""
-        rows = self._connection.execute(
-            "SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? "
-            "ORDER BY key LIMIT ?",
-            (request.key, request.range_end or request.key + b"\0", request.limit or -1),
-        )
-        return Response(self._read_header(), kvs=[KeyValue(*row) for row in rows])
+        response = self._select_range(request)
+        response.header = self._read_header()
+        return response
 
     def apply_txn(self, request: TxnRequest) -> Response:
         """Apply the operations of `request` atomically if all of its comparisons hold."""
         with self._connection:
             self._connection.execute("BEGIN IMMEDIATE")
-            succeeded = all(
-                self._read_key_revision(comparison.key) == comparison.mod_revision
-                for comparison in request.compare
-            )
-            if succeeded:
-                self._apply_operations(request.success)
-            return Response(self._read_header(), succeeded=succeeded)
+            revision = self._read_header().revision + 1
+            change_count = self._connection.total_changes
+            response = self._apply_operations(request, revision)
+            if self._connection.total_changes != change_count:
+                self._connection.execute("UPDATE header SET revision = ?", (revision,))
+            response.header = self._read_header()
+            return response
 
     def close(self) -> None:
         """Close the connection."""
         self._connection.close()
 
-    def _apply_operations(self, operations: list[Operation]) -> None:
-        revision = self._read_header().revision + 1
-        change_count = self._connection.total_changes
-        for operation in operations:
+    def _select_range(self, request: RangeRequest) -> Response:
+        bounds = (request.key, request.range_end or request.key + b"\0")
+        if request.count_only:
+            query = "SELECT count(*) FROM entries WHERE key >= ? AND key < ?"
+            return Response(count=self._connection.execute(query, bounds).fetchone()[0])
+        rows = self._connection.execute(
+            "SELECT key, iif(?, x'', value), revision FROM entries WHERE key >= ? AND key < ? "
+            "ORDER BY key LIMIT ?",
+            (request.keys_only, *bounds, request.limit or -1),
+        )
+        return Response(kvs=[KeyValue(*row) for row in rows])
+
+    def _apply_operations(self, request: TxnRequest, revision: int) -> Response:
+        """Unlike in etcd, a nested txn compares after its predecessors have written."""
+        if any(self._read_key_revision(c.key) != c.mod_revision for c in request.compare):
+            return Response()
+        responses = []
+        for operation in request.success:
+            responses.append(response := OperationResponse())
             if put := operation.request_put:
                 self._connection.execute(
                     "REPLACE INTO entries VALUES (?, ?, ?)", (put.key, put.value, revision)
                 )
             elif deletion := operation.request_delete_range:
                 self._connection.execute("DELETE FROM entries WHERE key = ?", (deletion.key,))
-        if self._connection.total_changes != change_count:
-            self._connection.execute("UPDATE header SET revision = ?", (revision,))
+            elif operation.request_range:
+                response.response_range = self._select_range(operation.request_range)
+            elif operation.request_txn:
+                response.response_txn = self._apply_operations(operation.request_txn, revision)
+        return Response(succeeded=True, responses=responses)
 
     def _read_key_revision(self, key: bytes) -> int:
         query = "SELECT coalesce(max(revision), 0) FROM entries WHERE key = ?"

@@ -19,7 +19,6 @@ from forkline.metadata import messages
 from forkline.metadata.sqlite import SqliteDatabase
 
 MAX_REQUEST_BYTES = 2 * 2**20  # etcd's default limit, 1.5 MiB, once encoded in base64
-MAX_TXN_OPERATIONS = 128  # etcd's default limit
 
 
 class SqliteServer:
@@ -90,9 +89,14 @@ class SqliteServer:
             return self._database.read_range(messages.decode_message(body, messages.RangeRequest))
         if path == messages.TXN_PATH:
             txn = messages.decode_message(body, messages.TxnRequest)
-            if max(len(txn.compare), len(txn.success)) > MAX_TXN_OPERATIONS:
-                raise ValueError(f"too many operations in txn request: limit {MAX_TXN_OPERATIONS}")
+            if _count_operations(txn) > messages.MAX_TXN_OPERATIONS:
+                raise ValueError("too many operations in txn request")
             return self._database.apply_txn(txn)
         if path in (messages.COMPACTION_PATH, messages.ALARM_PATH):
             return messages.Response()  # SQLite keeps no history and has no quota
         raise ValueError(f"unsupported path {path!r}")
+
+
+def _count_operations(txn: messages.TxnRequest) -> int:
+    nested = [_count_operations(item.request_txn) for item in txn.success if item.request_txn]
+    return max(len(txn.compare), len(txn.success)) + max(nested, default=0)

@@ -16,12 +16,22 @@ class Snapshot(NamedTuple):
 
 
 class KeyValueStore(Protocol):
-    """Every call has a deadline, and raises `UnavailableError` if its outcome is unknown."""
+    """Every call has a deadline, and raises `UnavailableError` if its outcome is unknown.
+
+    Concurrent calls of `get` are cheap, and so are those of `commit`, which may share a revision.
+    """
 
     async def get(self, key: str) -> Entry | None: ...
 
-    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
-        """Read the keys with `prefix` that sort after the key `after`. A `limit` of 0 is none."""
+    async def list_prefix(
+        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
+    ) -> Snapshot:
+        """Read the keys with `prefix` that sort after the key `after`. A `limit` of 0 is none.
+
+        etcd visits all those keys in its index, whatever the `limit`.
+        """
+
+    async def count_prefix(self, prefix: str) -> int: ...
 
     async def commit(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
