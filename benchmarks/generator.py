@@ -1,18 +1,27 @@
 """Runs the load generator in loadgen/. The structs mirror its JSON documents."""
 
-import json
+import contextlib
+import math
+import os
+import queue
+import resource
 import subprocess
-from collections.abc import Iterator
+import threading
+from collections import Counter
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 TOOLS_DIRECTORY = Path(__file__).resolve().parent.parent / ".tools"
 GENERATOR_PATH = TOOLS_DIRECTORY / "bin" / "loadgen"
 EVIDENCE_PATTERNS = ("shared", "inherited", "zipf", "distinct")
 ID_FORMATS = ("sha256", "sha1", "uuid", "base64", "name")
 SCORE_TYPES = ("none", "pass-fail", "graded")
+TOKEN_SCOPES = ("none", "run", "worker")
+RESERVED_DESCRIPTOR_COUNT = 1000  # of a generator process, for requests other than submissions
 BUCKET_RATIO = 1.01  # histogram bucket b counts latencies of at most BUCKET_RATIO**b microseconds
 
 
@@ -37,6 +46,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     batch_size: int = 1
     read_interval_seconds: float = 0.0  # 0: no provisional reads
     max_run_count: int = 0  # 0: no limit
+    index: int = 0  # among the streams of the plan; `split_plan` sets it
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
@@ -52,6 +62,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     connection_count: int  # for each URL
     keep_alive: bool
     streams: list[Stream]
+    submit_tokens: str = "none"  # or a token for each "run" or "worker", signed with `secret`
+    secret: str = ""
     excluded_urls: list[str] = []
     start_at: float = 0.0
     max_backlog_seconds: float = 5.0  # the load stops early once a request is this late
@@ -81,6 +93,10 @@ class Series(msgspec.Struct, frozen=True):
     completed_count: int  # of those completed in this second
 
 
+class Connected(msgspec.Struct, tag_field="event", tag="connected"):
+    """A process is ready, and waits for the others."""
+
+
 class Started(msgspec.Struct, tag_field="event", tag="started"):
     """The first runs exist and the schedule begins."""
 
@@ -108,30 +124,122 @@ class Finished(msgspec.Struct, tag_field="event", tag="finished"):
 Event = Started | Sealed | LeftOpen | Acknowledged | Finished
 
 
-def _run_generator(command: str, document: msgspec.Struct) -> Iterator[bytes]:
-    if not GENERATOR_PATH.exists():
-        raise SystemExit(f"{GENERATOR_PATH} does not exist; run benchmarks/setup.sh")
-    with subprocess.Popen(
-        [GENERATOR_PATH, command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=2**20
-    ) as process:
-        assert process.stdin is not None
-        assert process.stdout is not None
-        try:
-            process.stdin.write(msgspec.json.encode(document))
-            process.stdin.close()
-            yield from process.stdout
-        except BaseException:
-            process.kill()
-            raise
-    if process.returncode != 0:
-        raise RuntimeError(f"loadgen {command} exited with status {process.returncode}")
+def build_generator() -> None:
+    """Bring the program up to date with its source, on a machine that has the compiler."""
+    compiler = TOOLS_DIRECTORY / "go" / "bin" / "go"
+    if compiler.exists():
+        subprocess.run(
+            [compiler, "build", "-buildvcs=false", "-o", GENERATOR_PATH],
+            cwd=Path(__file__).with_name("loadgen"),
+            env={**os.environ, "CGO_ENABLED": "0"},  # A static program runs on other machines too.
+            check=True,
+        )
+
+
+def split_plan(plan: Plan) -> list[Plan]:
+    """Return one plan for each process that the descriptor limit calls for.
+
+    The processes get equally many connections, and whole streams with similar total rates.
+    """
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1] - RESERVED_DESCRIPTOR_COUNT
+    count = min(math.ceil(plan.connection_count * len(plan.urls) / limit), len(plan.streams))
+    shares: list[list[Stream]] = [[] for _ in range(count)]
+    for index, stream in enumerate(plan.streams):
+        share = min(shares, key=lambda streams: sum(s.records_per_second for s in streams))
+        share.append(replace(stream, index=index))
+    connection_count = math.ceil(plan.connection_count / count)
+    return [replace(plan, streams=share, connection_count=connection_count) for share in shares]
+
+
+def combine_loads(loads: Sequence[Finished]) -> Finished:
+    """Combine the reports of generators that started at the same time."""
+    return Finished(
+        series=[series for load in loads for series in load.series],
+        error_counts=dict(sum((Counter(load.error_counts) for load in loads), Counter())),
+        longest_stall_seconds=max(load.longest_stall_seconds for load in loads),
+        is_overloaded=any(load.is_overloaded for load in loads),
+    )
+
+
+class _GeneratorProcess(subprocess.Popen[bytes]):
+    """A `loadgen` command that has been sent its document."""
+
+    def __init__(self, command: str, document: msgspec.Struct, thread_count: int) -> None:
+        if not GENERATOR_PATH.exists():
+            raise SystemExit(f"{GENERATOR_PATH} does not exist; run benchmarks/setup.sh")
+        super().__init__(
+            [GENERATOR_PATH, command],
+            bufsize=2**20,
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env={**os.environ, "GOMAXPROCS": str(thread_count)},
+        )
+        assert self.stdin is not None
+        self.stdin.write(msgspec.json.encode(document))
+        self.stdin.flush()
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+        super().__exit__(None, None, None)
+
+    def start_schedule(self) -> None:
+        assert self.stdin is not None
+        self.stdin.close()
+
+    def read_lines(self) -> Iterator[bytes]:
+        assert self.stdout is not None
+        yield from self.stdout
+        if self.wait() != 0:
+            raise RuntimeError(f"{self.args!r} exited with status {self.returncode}")
+
+
+def _forward_events(
+    process: _GeneratorProcess, events: queue.SimpleQueue[Connected | Event | Exception]
+) -> None:
+    try:
+        for line in process.read_lines():
+            events.put(msgspec.json.decode(line, type=Connected | Event))
+    except Exception as error:
+        events.put(error)
 
 
 def generate_load(plan: Plan) -> Iterator[Event]:
     """Execute `plan` on the CPUs of the calling thread and yield its events."""
-    return map(msgspec.json.Decoder(Event).decode, _run_generator("load", plan))
+    plans = split_plan(plan)
+    cpu_count = len(os.sched_getaffinity(0))
+    total_rate = sum(stream.records_per_second for stream in plan.streams)
+    events: queue.SimpleQueue[Connected | Event | Exception] = queue.SimpleQueue()
+    with contextlib.ExitStack() as stack:
+        processes = []
+        for part in plans:
+            share = sum(stream.records_per_second for stream in part.streams) / total_rate
+            process = _GeneratorProcess("load", part, math.ceil(cpu_count * share))
+            processes.append(stack.enter_context(process))
+            threading.Thread(target=_forward_events, args=(process, events), daemon=True).start()
+        counts: Counter[type] = Counter()
+        loads: list[Finished] = []
+        while len(loads) < len(processes):
+            event = events.get()
+            counts[type(event)] += 1
+            is_last = counts[type(event)] == len(processes)
+            if isinstance(event, Exception):
+                raise event
+            elif isinstance(event, Finished):
+                loads.append(event)
+            elif isinstance(event, Connected):
+                for process in processes if is_last else ():
+                    process.start_schedule()
+            elif is_last or isinstance(event, Sealed | LeftOpen):
+                yield event
+    yield combine_loads(loads)
+
+
+def generate_record_lines(spec: RunSpec) -> Iterator[bytes]:
+    """Yield the JSON of the distinct records that the load sent to the run."""
+    with _GeneratorProcess("records", spec, thread_count=1) as process:
+        yield from process.read_lines()
 
 
 def generate_records(spec: RunSpec) -> Iterator[dict[str, Any]]:
     """Yield the distinct records that the load sent to the run."""
-    return map(json.loads, _run_generator("records", spec))
+    return map(msgspec.json.Decoder().decode, generate_record_lines(spec))

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import secrets
 import shlex
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 from benchmarks.generator import Stream, generate_load
 from benchmarks.options import build_plan, build_shape
 from benchmarks.system import Node, System, find_free_ports, get_node_cpus, wait_until
+from forkline.tokens import create_token
 
 ROLES = ("ingress", "replica", "reducer", "archiver")
 
@@ -46,6 +48,7 @@ def _warm_up(options: argparse.Namespace, system: System) -> None:
     )
     plan = build_plan(options, system, 1)
     plan = replace(plan, streams=[stream] * 6, duration_seconds=1.5, max_backlog_seconds=120)
+    plan = replace(plan, connection_count=min(plan.connection_count, 1024))
     for _ in generate_load(replace(plan, run_prefix=f"{plan.run_prefix}-warmup")):
         pass
 
@@ -56,6 +59,8 @@ def start_cluster(options: argparse.Namespace) -> Iterator[System]:
     with tempfile.TemporaryDirectory(prefix="forkline-", dir=options.scratch_directory) as name:
         directory = Path(name)
         description_path = directory / "data" / "cluster.json"
+        secret = "" if options.tokens == "none" else secrets.token_hex(32)
+        (directory / "secret").write_text(secret)
         command = [
             *("taskset", "--cpu-list", ",".join(map(str, options.node_cpus))),
             *(sys.executable, "-m", "forkline", "cluster", "up"),
@@ -63,6 +68,8 @@ def start_cluster(options: argparse.Namespace) -> Iterator[System]:
             f"--data-dir={description_path.parent}",
             f"--base-port={find_free_ports(options.nodes)}",
             f"--processes={len(get_node_cpus(options, 0))}",
+            f"--metadata={options.metadata}",
+            *([f"--secret-file={directory / 'secret'}"] if secret else ()),
             *(_write_certificates(directory) if options.tls else ()),
             *shlex.split(options.cluster_options),
         ]
@@ -75,6 +82,8 @@ def start_cluster(options: argparse.Namespace) -> Iterator[System]:
                 )
                 system = _describe_cluster(options, description_path)
                 system.ca_file = str(directory / "ca.pem") if options.tls else ""
+                if secret:
+                    system.secret, system.token = secret, create_token(secret, "admin")
                 _warm_up(options, system)
                 for node in system.nodes:
                     node.pin_threads()

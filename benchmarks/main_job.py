@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -20,7 +21,10 @@ def open_system(options: argparse.Namespace) -> contextlib.AbstractContextManage
     if not options.urls:
         return start_cluster(options)
     urls, token = options.urls.split(","), os.environ.get("FORKLINE_TOKEN", "")
-    return contextlib.nullcontext(System("forkline", urls, token=token, ca_file=options.ca_file))
+    system = System("forkline", urls, token=token, ca_file=options.ca_file)
+    if options.tokens != "none":
+        system.secret = Path(os.environ["FORKLINE_SECRET_FILE"]).read_text().strip()
+    return contextlib.nullcontext(system)
 
 
 def measure_main_job(options: argparse.Namespace, rate: float) -> Report:

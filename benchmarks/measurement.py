@@ -126,5 +126,5 @@ def measure_load(
             stored_bytes = _measure_stored_bytes(system) - initial_stored_bytes
             usage = _summarize_usage(samples, stored_bytes, drain_seconds)
     generator_cpu_seconds = _get_child_cpu_seconds() - initial_cpu_seconds
-    plan = msgspec.structs.replace(plan, token="")  # a measurement can be written to a file
+    plan = msgspec.structs.replace(plan, token="", secret="")  # It can be written to a file.
     return Measurement(plan, load, sealed_runs, usage, generator_cpu_seconds)

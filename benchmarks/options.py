@@ -1,19 +1,38 @@
 """Command-line options shared by the benchmarks, and the workload that they describe."""
 
 import argparse
+import math
 import os
 import resource
 import secrets
 import tempfile
 from pathlib import Path
 
-from benchmarks.generator import EVIDENCE_PATTERNS, ID_FORMATS, SCORE_TYPES, Plan, Shape, Stream
+from benchmarks.generator import (
+    EVIDENCE_PATTERNS,
+    ID_FORMATS,
+    SCORE_TYPES,
+    TOKEN_SCOPES,
+    Plan,
+    Shape,
+    Stream,
+    build_generator,
+)
 from benchmarks.system import System
 
 # Shares of the load. Unequal shares keep the seals of the busy runs from coinciding.
 BUSY_SHARES = (0.5, 0.3)
 QUIET_RUN_COUNT = 6
 DEFAULT_BATCH_SIZE = 100
+SANDBOX_CONNECTION_COUNT = 40_000
+
+
+class _SelectSandboxPreset(argparse.Action):
+    """Sets the options of the job as sandboxes send it. Later options override them."""
+
+    def __call__(self, _: object, options: argparse.Namespace, *arguments: object) -> None:
+        options.scores, options.tokens, options.metadata = "pass-fail", "run", "etcd"
+        options.connections = math.ceil(SANDBOX_CONNECTION_COUNT / options.nodes)
 
 
 def parse_cpus(text: str) -> list[int]:
@@ -32,14 +51,22 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--node-cpus", type=parse_cpus, default="0-11", help="divided equally among the nodes")
     add("--generator-cpus", type=parse_cpus, help="None: all other CPUs")
     add("--scratch-directory", type=Path, default=tempfile.gettempdir(), help="holds node data")
+    add("--metadata", choices=("sqlite", "etcd"), default="sqlite", help="the metadata store")
     add("--cluster-options", default="", help="further options of `forkline cluster up`")
 
     add = parser.add_argument_group("workload").add_argument
+    add(
+        "--sandboxes",
+        action=_SelectSandboxPreset,
+        nargs=0,
+        help="pass/fail scores, tokens, 40,000 connections and etcd; later options override these",
+    )
     add("--rate", type=float, default=9300, help="records a second, duplicates included")
     add("--seconds", type=int, default=20, help="length of the timed part")
     add("--warmup-seconds", type=int, default=2, help="untimed load before it")
     add("--mode", choices=("keep-alive", "connect", "batch"), default="keep-alive", help=" ")
     add("--tls", action="store_true", help="start the local cluster with TLS")
+    add("--tokens", choices=TOKEN_SCOPES, default="none", help="a submit token for each of these")
     add("--batch-size", type=int, default=DEFAULT_BATCH_SIZE, help="in batch mode")
     add("--connections", type=int, help="for each node; None: 1024, or 64 in batch mode")
     add("--evidence", choices=(*EVIDENCE_PATTERNS, "mixed"), default="shared", help=" ")
@@ -63,6 +90,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
 def prepare_process(options: argparse.Namespace) -> None:
     """Move this process, and so the generator, off the nodes' CPUs. Allow many connections."""
+    build_generator()
     other_cpus = sorted(os.sched_getaffinity(0) - set(options.node_cpus))
     options.generator_cpus = options.generator_cpus or other_cpus
     if not options.generator_cpus:
@@ -107,6 +135,8 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
         protocol=system.protocol,
         urls=system.urls,
         token=system.token,
+        secret=system.secret,
+        submit_tokens=options.tokens,
         ca_file=system.ca_file,
         run_prefix=options.run_prefix or f"bench-{secrets.token_hex(4)}",
         seed=options.seed,

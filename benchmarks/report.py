@@ -1,13 +1,12 @@
 """Turns measurements into figures. As a command, combines the --output files of generators."""
 
 import argparse
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from benchmarks.generator import Finished
+from benchmarks.generator import combine_loads
 from benchmarks.measurement import Latencies, Measurement, Usage
 
 MIB = 2**20
@@ -90,16 +89,10 @@ def publish_report(options: argparse.Namespace, report: Report) -> None:
 
 def combine_measurements(measurements: list[Measurement]) -> Measurement:
     """Combine the loads that several generators started at the same time."""
-    loads = [measurement.load for measurement in measurements]
     streams = [stream for measurement in measurements for stream in measurement.plan.streams]
     return Measurement(
         plan=msgspec.structs.replace(measurements[0].plan, streams=streams),
-        load=Finished(
-            series=[series for load in loads for series in load.series],
-            error_counts=dict(sum((Counter(load.error_counts) for load in loads), Counter())),
-            longest_stall_seconds=max(load.longest_stall_seconds for load in loads),
-            is_overloaded=any(load.is_overloaded for load in loads),
-        ),
+        load=combine_loads([measurement.load for measurement in measurements]),
         sealed_runs=[sealed for measurement in measurements for sealed in measurement.sealed_runs],
         usage=None,
         generator_cpu_seconds=sum(each.generator_cpu_seconds for each in measurements),

@@ -51,6 +51,7 @@ class System:
     nodes: list[Node] = field(default_factory=list)
     roles: tuple[str, ...] = ()  # words that identify a process by its name or command line
     token: str = ""
+    secret: str = ""
     ca_file: str = ""
 
     def request(self, method: str, path: str, url: str = "", body: bytes | None = None) -> Any:

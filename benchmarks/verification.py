@@ -1,23 +1,30 @@
-"""Compares sealed results with `forkline.pool` on regenerated records, bit for bit."""
+"""Compares sealed results with offline pooling of regenerated records, bit for bit."""
 
 import argparse
+import json
 import multiprocessing
 import os
 from collections.abc import Collection
 from concurrent.futures import ProcessPoolExecutor
+from itertools import chain, islice
 
 import msgspec
 
-import forkline
-from benchmarks.generator import Sealed, generate_records
+from benchmarks.generator import Sealed, generate_record_lines
+from forkline.pooling.pool import encode_records, pool_stored
+from forkline.records.ingest import parse_body
 
+DECODED_RECORD_COUNT = 500
 # These describe the run; `forkline.pool` sees only records.
 RUN_FIELDS = {"run_id", "state", "expected_workers", "is_incomplete"}
 
 
 def verify_result(sealed: Sealed) -> None:
     """Raise `AssertionError` unless every statistic and the record set digest are identical."""
-    result = forkline.pool(generate_records(sealed.spec))
+    lines = generate_record_lines(sealed.spec)
+    # `json` decodes the first records, so that a fault in the nodes' compiled parser shows too.
+    decoded = encode_records(map(json.loads, islice(lines, DECODED_RECORD_COUNT)))
+    result = pool_stored(chain(decoded, chain.from_iterable(map(parse_body, lines))))
     expected = {**msgspec.json.decode(msgspec.json.encode(result)), "state": "sealed"}
     differences = {
         name: (sealed.result.get(name), expected[name])

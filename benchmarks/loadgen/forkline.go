@@ -20,6 +20,7 @@ const contentLengthWidth = 10
 type forkline struct {
 	headers  string
 	token    string
+	signer   *tokenSigner
 	client   *http.Client
 	network  *network
 	recorder *recorder
@@ -27,7 +28,8 @@ type forkline struct {
 
 func newForkline(plan *Plan, network *network, recorder *recorder) *forkline {
 	headers := "Host: forkline\r\n"
-	if plan.Token != "" {
+	signer := newTokenSigner(plan)
+	if plan.Token != "" && signer == nil {
 		headers += "Authorization: Bearer " + plan.Token + "\r\n"
 	}
 	if !plan.KeepAlive {
@@ -35,14 +37,26 @@ func newForkline(plan *Plan, network *network, recorder *recorder) *forkline {
 	}
 	transport := &http.Transport{TLSClientConfig: network.tlsConfig, MaxIdleConnsPerHost: 64}
 	client := &http.Client{Transport: transport, Timeout: 150 * time.Second}
-	return &forkline{headers, plan.Token, client, network, recorder}
+	return &forkline{headers, plan.Token, signer, client, network, recorder}
 }
 
 func (*forkline) startSession(*connection) error { return nil }
 
+// keepOpen sends a first request: a node soon closes a connection that has carried none.
+func (f *forkline) keepOpen(c *connection) error {
+	if _, err := io.WriteString(c, "GET /healthz HTTP/1.1\r\nHost: forkline\r\n\r\n"); err != nil {
+		return err
+	}
+	return f.readReply(c.reader)
+}
+
 func (f *forkline) appendRequest(buffer []byte, spec *RunSpec, workers []int) []byte {
 	buffer = append(append(buffer, "POST /v1/runs/"...), spec.RunID...)
 	buffer = append(append(buffer, "/records HTTP/1.1\r\n"...), f.headers...)
+	if f.signer != nil {
+		buffer = f.signer.appendToken(append(buffer, "Authorization: Bearer "...), spec.RunID, workers[0])
+		buffer = append(buffer, "\r\n"...)
+	}
 	if len(workers) == 1 {
 		buffer = append(buffer, "Content-Type: application/json\r\n"...)
 	} else {

@@ -4,8 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"log"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,6 +80,9 @@ func (l *load) execute() {
 	if l.plan.KeepAlive && l.plan.StartAt == 0 {
 		l.network.openConnections()
 	}
+	emitEvent("connected", map[string]any{})
+	_, err := io.Copy(io.Discard, os.Stdin)
+	exitOnError(err)
 	time.Sleep(time.Until(time.UnixMicro(int64(l.plan.StartAt * 1e6))))
 	l.recorder.start = time.Now()
 	l.deadline = l.recorder.start.Add(toDuration(l.plan.DurationSeconds))
@@ -106,12 +111,12 @@ func (l *load) execute() {
 
 func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 	stream := &l.plan.Streams[streamIndex]
-	runID := fmt.Sprintf("%s-%d-%d", l.plan.RunPrefix, streamIndex, serial)
+	runID := fmt.Sprintf("%s-%d-%d", l.plan.RunPrefix, stream.Index, serial)
 	digest := sha256.Sum256([]byte(runID))
 	r := &run{label: stream.Label, RunSpec: RunSpec{
 		RunID:       runID,
 		Seed:        hashPair(binary.LittleEndian.Uint64(digest[:]), l.plan.Seed),
-		Evidence:    stream.Evidence[(streamIndex+serial)%len(stream.Evidence)],
+		Evidence:    stream.Evidence[(stream.Index+serial)%len(stream.Evidence)],
 		WorkerCount: stream.WorkerCount,
 		Shape:       stream.Shape,
 	}}

@@ -1,6 +1,7 @@
 // Command loadgen is the open-loop load generator of the benchmarks.
 //
-//	loadgen load     reads a Plan as JSON from stdin and writes events as JSON Lines
+//	loadgen load     reads a Plan as JSON from stdin and writes events as JSON Lines; after the
+//	                 event "connected", it starts the schedule once stdin is closed
 //	loadgen records  reads a RunSpec as JSON from stdin and writes the run's records as JSON Lines
 //
 // benchmarks/generator.py holds the Python side of these documents.
@@ -21,6 +22,8 @@ type Plan struct {
 	URLs                  []string `json:"urls"`
 	ExcludedURLs          []string `json:"excluded_urls"`
 	Token                 string   `json:"token"`
+	Secret                string   `json:"secret"`
+	SubmitTokens          string   `json:"submit_tokens"` // "none", "run" or "worker"
 	CAFile                string   `json:"ca_file"`
 	RunPrefix             string   `json:"run_prefix"`
 	Seed                  uint64   `json:"seed"`
@@ -38,6 +41,7 @@ type Plan struct {
 
 // Stream is a sequence of runs, of which one receives records at a time.
 type Stream struct {
+	Index               int      `json:"index"` // in the whole load, which can have several processes
 	Label               string   `json:"label"`
 	RecordsPerSecond    float64  `json:"records_per_second"`
 	BatchSize           int      `json:"batch_size"`

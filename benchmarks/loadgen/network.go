@@ -18,11 +18,15 @@ import (
 	"time"
 )
 
-const probeInterval = time.Second
+const (
+	probeInterval   = time.Second
+	dialConcurrency = 16 // for each endpoint, before the load
+)
 
 // wireProtocol encodes submissions. A connection carries one request at a time.
 type wireProtocol interface {
 	startSession(c *connection) error
+	keepOpen(c *connection) error
 	appendRequest(buffer []byte, spec *RunSpec, workers []int) []byte
 	readReply(reader *bufio.Reader) error
 }
@@ -102,13 +106,27 @@ func (n *network) newEndpoint(address string) *endpoint {
 
 // openConnections connects to the endpoints known so far. Others connect at their first use.
 func (n *network) openConnections() {
+	var dialers sync.WaitGroup
 	for _, e := range n.endpoints {
+		unopened := make(chan *connection, n.plan.ConnectionCount)
 		for range n.plan.ConnectionCount {
-			c := <-e.connections
-			_ = n.connect(e, c) // the first request on c connects again and counts the failure
-			e.connections <- c
+			unopened <- <-e.connections
+		}
+		close(unopened)
+		for range dialConcurrency {
+			dialers.Go(func() {
+				for c := range unopened {
+					// After a failure, the first request on c connects again and is counted.
+					if n.connect(e, c) == nil {
+						exitOnError(c.SetDeadline(time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))))
+						_ = n.protocol.keepOpen(c)
+					}
+					e.connections <- c
+				}
+			})
 		}
 	}
+	dialers.Wait()
 }
 
 func chooseEndpoint(endpoints []*endpoint) *endpoint {

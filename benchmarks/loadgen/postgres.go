@@ -18,6 +18,7 @@ const (
 type postgres struct{}
 
 func (postgres) createRun(*RunSpec) []string { return nil }
+func (postgres) keepOpen(*connection) error  { return nil }
 func (postgres) pollRun(*run)                {}
 func (postgres) sealRun(*run, string)        {}
 
