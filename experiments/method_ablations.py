@@ -19,14 +19,14 @@ PROCESS_COUNT = 8
 ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     "Merging re-executions": (
         "units",
-        "workers = columns.worker_indexes\n",
-        "workers = columns.worker_indexes[:] = np.arange(len(columns.estimates))\n",
+        "columns.worker_indexes[records]",
+        "np.arange(len(records))",
         "reexecution_storm all_reexecuted_afresh",
     ),
     "Merging clones": (
-        "units",
-        "is_varied[evidence_sets], indexes",
-        "True, indexes",
+        "copies",
+        "if not len(rows):",
+        "if True:",
         "clones_among_few rates_with_clones",
     ),
     "Pass/fail model": (
@@ -37,8 +37,8 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     ),
     "Placeholders": (
         "score_model",
-        "_find_placeholders(columns, scale)\n",
-        "columns.estimates != columns.estimates\n",
+        "is_placeholder[units.records]",
+        "units.records < 0",
         "one_single_score lognormal_one_test_each 400_workers_near_0",
     ),
     "Pooling beside equal scores": (
@@ -105,7 +105,7 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     ),
     "Hausman's test": (
         "weighting",
-        "abs(bias) / math.sqrt(bias_variance)",
+        "bias / math.sqrt(bias_variance)",
         "0.0",
         "costs_by_repository skewed_unequal weak_costs_by_length",
     ),
@@ -173,6 +173,8 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
         "0.0",
         "three_workers_at_90",
     ),
+    "Readings": ("fit", "tuple(readings)", "()", "sliding_window_of_eight nested_prefixes"),
+    "Unseen zero": ("interval", "and mean > 0", "and False", "graded_one_log far_from_zero"),
     "Student's t for evidence": (
         "fit",
         "if not scale.bounds:",

@@ -138,12 +138,13 @@ def test_clones_of_replicates_on_one_test_set_never_narrow_the_interval() -> Non
     )
 
 
+@pytest.mark.parametrize("concentration", [0.005, 1])
 @pytest.mark.parametrize(("shard_count", "test_count"), [(300, 1), (40, 20), (1, 200)])
 def test_chance_ties_neither_bias_the_estimate_nor_look_like_fork_effects(
-    shard_count: int, test_count: int
+    shard_count: int, test_count: int, concentration: float
 ) -> None:
     rng = np.random.default_rng(0)
-    rates = rng.beta(1.8, 0.4, (shard_count, test_count))
+    rates = rng.beta(1.8 * concentration, 0.4 * concentration, (shard_count, test_count))
     passes = (rng.random((8, shard_count, test_count)) < rates).astype(float)
     records = [
         build_record(f"w{fork}-{shard}", scores, ["root", f"f{fork}"])

@@ -17,8 +17,7 @@ from forkline.records.layout import ALL_KINDS_MASK
 
 Mask = NDArray[np.bool_]
 
-# Discrete scores are multiples of this. Means of fewer of them tie by chance in any evidence set.
-_SCORE_STEP, _MIN_UNTIED_SAMPLE_COUNT = 0.25, 10
+_SCORE_STEP = 0.25  # discrete scores are multiples of this
 # Ties are chance if either is reached by the pairs of replicates that differ by one point.
 _NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
 # Evidence sets that hold the average ID more often than this are samples of a pool.
@@ -87,16 +86,19 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
     totals = estimates * counts
     is_fraction = np.abs(totals - np.rint(totals / _SCORE_STEP) * _SCORE_STEP) > 1e-6
     is_discrete = np.bincount(sets, is_fraction)[sets] == 0
-    may_be_chance[rows] = is_discrete & (np.bincount(sets, is_first)[sets] > 1)
-    # Independent replicates differ by one point about twice as often as they tie.
-    sizes = np.diff(np.flatnonzero(np.r_[is_first, True]))
-    is_near = (np.diff(sets[is_first]) == 0) & (np.diff(totals[is_first]) < 1.5)
-    near_count = (sizes[1:] * sizes[:-1])[is_near & is_discrete[is_first][1:]].sum()
-    tie_count = (sizes * (sizes - 1)).sum() // 2
-    pair_count = (np.bincount(sets)[sets] - 1).sum() // 2
-    is_chance = near_count >= min(tie_count * _NEAR_PAIRS_PER_TIE, pair_count * _NEAR_PAIR_FRACTION)
-    if may_be_chance.any():
-        is_first |= is_discrete & (is_chance | (counts < _MIN_UNTIED_SAMPLE_COUNT))
+    if (is_discrete & (np.bincount(sets, is_first)[sets] > 1)).any():
+        may_be_chance[rows] = is_discrete
+        # Independent replicates differ by one point about twice as often as they tie.
+        sizes = np.diff(np.flatnonzero(np.r_[is_first, True]))
+        is_near = (np.diff(sets[is_first]) == 0) & (np.diff(totals[is_first]) < 1.5)
+        near_count = (sizes[1:] * sizes[:-1])[is_near & is_discrete[is_first][1:]].sum()
+        tie_count = (sizes * (sizes - 1)).sum() // 2
+        pair_count = (np.bincount(sets)[sets] - 1).sum() // 2
+        if near_count >= min(tie_count * _NEAR_PAIRS_PER_TIE, pair_count * _NEAR_PAIR_FRACTION):
+            is_first |= is_discrete
+        elif 2 * near_count >= pair_count - tie_count:
+            # Replicates are clones but for a few flaky tests, which must not stand for a branch.
+            is_first &= ~is_discrete | (np.diff(sets, prepend=-1) > 0)
     outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
     return outcomes, may_be_chance
 

@@ -61,6 +61,8 @@ def build_units(
 
 def find_first_rows(indexes: Integers) -> Integers:
     """Return the first row of each of `indexes`, which are numbered by first appearance."""
+    if indexes[-1] == len(indexes) - 1:
+        return indexes
     return np.flatnonzero(np.diff(np.maximum.accumulate(indexes), prepend=-1))
 
 
