@@ -16,6 +16,7 @@ ResultWarning = Literal[
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
     "possible_worker_effects",  # workers without a lineage disagree beyond their tests' noise
     "informative_branch_size",  # a branch's size predicts its score
+    "unequal_repeats",  # only as many of each test's first repeats count as every test has
 ]
 Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[
@@ -292,7 +293,7 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
     metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
     slice_count: int = 0
-    slices: list[SliceDifference] = []  # the 32 with the most common tests, by tag and value
+    slices: list[SliceDifference] = []  # 32: the largest and most changed, by tag and value
     a_higher_count: int = 0  # common tests that score higher in `a`
     b_higher_count: int = 0
     # The largest difference first: `changed_test_limit` tests from `changed_test_offset` on.

@@ -80,7 +80,7 @@ def test_subject_files_pool_to_the_mean_of_their_documents(run_command):
     output = run_command("pool", "suite", "--metric", "acc", "--explain").stdout
     assert "task=easy" in output
     gate = ["check", *Path("suite").iterdir(), "--metric", "acc", "--at-least", 0.6]
-    run_command(*gate, exit_code=1)
+    run_command(*gate, "--branch-depth", 0, exit_code=1)
     run_command(*gate, "--where", "task=easy")
     run_command(*gate, "--where", "task=none", exit_code=2)
 

@@ -41,6 +41,9 @@ WARNINGS: dict[str, str] = {
         "workers without a lineage disagree beyond their tests' noise; pass --branch-depth 0 if "
         "they are shards of unequal difficulty, or 1 if each has an effect of its own"
     ),
+    "unequal_repeats": (
+        "tests have unequal numbers of repeats, so only the first ones that all of them have count"
+    ),
     "informative_branch_size": (
         "a branch's size predicts its score, as when good parents are forked more often, so the "
         "estimate may be biased"

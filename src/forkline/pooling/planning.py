@@ -6,7 +6,7 @@ import msgspec
 from scipy import special
 
 from forkline.errors import InvalidRequestError
-from forkline.results import SCORE_METHOD_VERSION, Explanation, Interval, Result
+from forkline.results import Explanation, Interval, Result
 
 _REPEAT_COUNTS = (1, 2, 4, 8)
 # Fewer branches cost more in degrees of freedom than they save.
@@ -57,7 +57,7 @@ def plan(
     ):
         if not is_valid:
             raise InvalidRequestError(f"{name} must be {requirement}, got {value!r}", field=name)
-    if result.method != SCORE_METHOD_VERSION or result.interval is None:
+    if result.floor_interval is None or result.interval is None:
         raise InvalidRequestError("a plan needs a past run in which every record has scores")
     if "unknown_spread" in result.warnings:
         raise InvalidRequestError("a plan needs a past run whose scores are not all equal")

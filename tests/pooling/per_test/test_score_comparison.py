@@ -8,7 +8,10 @@ import pytest
 from scipy import stats
 
 from forkline import InvalidRecordError, InvalidRequestError, compare, pool
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.pool import encode_records
 from forkline.results import METHOD_VERSION, ChangedTest, ComparedTestCounts, Comparison
+from forkline.schema import PoolingOptions
 from tests.pooling.per_test.score_builders import (
     build_record,
     draw_run,
@@ -19,7 +22,7 @@ from tests.pooling.per_test.score_builders import (
 
 
 def test_single_records_get_the_paired_t_interval():
-    b = np.arange(6.0) ** 3
+    b = np.arange(6.0) ** 3 - 40
     a = b + np.array([-2, -1, 0.5, 1.5, 3, 4])
 
     comparison = compare(*([build_record(0, name_scores(run.tolist()))] for run in (a, b)))
@@ -28,6 +31,54 @@ def test_single_records_get_the_paired_t_interval():
     assert get_bounds(comparison.interval) == pytest.approx(tuple(expected))
     assert comparison.correlation == pytest.approx(np.corrcoef(a, b)[0, 1])
     assert comparison.all_tests.interval == comparison.interval
+
+
+def test_scores_that_are_not_negative_allow_for_an_unseen_zero_in_either_run():
+    a, b = ([build_record(0, name_scores([1] * 199 + [x]))] for x in (0.99, 0.98))
+    interval = compare(a, b).interval
+    assert min(-interval.lower, interval.upper) > 3 / 200  # the rule of three
+
+
+@pytest.mark.parametrize("first", [0, 1000])
+def test_workers_without_a_lineage_that_disagree_give_a_wider_interval_too(first):
+    rng = np.random.default_rng(0)
+    a, b = (
+        [
+            build_record(n, name_scores(rng.normal(effect, 0.1, 20).tolist(), start + 20 * n))
+            for n, effect in enumerate(rng.normal(size=8))
+        ]
+        for start in (0, first)
+    )
+    comparison, declared = compare(a, b), compare(a, b, branch_depth=1)
+    assert comparison.interval == compare(a, b, branch_depth=0).interval
+    assert comparison.worker_effects_interval == declared.interval
+    assert get_width(declared.interval) > 3 * get_width(comparison.interval)
+    assert declared.worker_effects_interval is None
+
+
+def test_shards_of_unequal_difficulty_cancel_in_a_comparison():
+    run = [build_record(n, name_scores([n % 2] * 19 + [0.5], 20 * n)) for n in range(8)]
+    comparison = compare(run, run)
+    assert comparison.a.worker_effects_interval
+    assert comparison.worker_effects_interval is None
+
+
+@pytest.mark.parametrize("partition_count", [1, 3])
+def test_small_slices_that_changed_most_are_kept(partition_count):
+    rng, repos = np.random.default_rng(0), np.repeat(np.arange(60), np.arange(60) + 3)
+    tags = {f"t{n}": {"repo": f"r{repo}"} for n, repo in enumerate(repos)}
+    b = np.where(repos < 2, repos == 0, rng.random(len(repos)) < 0.6)
+    a = b ^ ((repos < 2) | (rng.random(len(repos)) < 0.1))
+    runs = (
+        list(encode_records([build_record(0, name_scores(x.tolist()), tags=tags)])) for x in (a, b)
+    )
+
+    comparison = compare_stored(*runs, PoolingOptions(), partition_count)
+
+    differences = {item.value: item.difference for item in comparison.slices}
+    assert (differences["r0"], differences["r1"]) == (-1, 1)
+    assert (comparison.slice_count, len(differences), "r59" in differences) == (60, 32, True)
+    assert comparison.slices[0].interval.confidence == pytest.approx(1 - 0.05 / 60)
 
 
 def test_tests_that_one_run_lacks_are_reported_beside_the_difference():

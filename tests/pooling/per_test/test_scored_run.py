@@ -1,5 +1,6 @@
 """The per-test method against textbook formulas, and its rules for ordinary and extreme input."""
 
+import itertools
 import math
 import random
 from collections import defaultdict
@@ -83,10 +84,13 @@ def test_estimate_averages_repeats_then_records_then_workers_then_branches(seed)
         item | {"lineage": ["s", f"b{int(item['worker_id'][1:]) % 3}"]}
         for item in draw_run(random.Random(seed))
     ]
+    repeat_count = min(len(row["score"]) for item in records for row in item["scores"].values())
     tree = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
     for item in records:
         for test, scores in item["scores"].items():
-            tree[test][item["lineage"][1]][item["worker_id"]].append(fmean(scores["score"]))
+            tree[test][item["lineage"][1]][item["worker_id"]].append(
+                fmean(scores["score"][:repeat_count])
+            )
     expected = fmean(
         fmean(fmean(map(fmean, workers.values())) for workers in branches.values())
         for branches in tree.values()
@@ -124,6 +128,85 @@ def test_seeds_without_lineage_are_replicates():
     assert get_bounds(pool(records).interval) == pytest.approx(
         compute_t_interval(SYMMETRIC), rel=0.01
     )
+
+
+def test_shards_that_disagree_warn_unless_branch_depth_says_why():
+    forked = build_branches(SYMMETRIC)
+    records = [item | {"lineage": []} for item in forked]
+
+    result, as_shards, as_workers = (pool(records, branch_depth=depth) for depth in (None, 0, 1))
+
+    assert result.warnings == ("possible_worker_effects",)
+    assert result.interval == as_shards.interval == result.floor_interval
+    assert result.worker_effects_interval == as_workers.interval
+    assert get_bounds(as_workers.interval) == pytest.approx(get_bounds(pool(forked).interval))
+    for declared in (as_shards, as_workers):
+        assert (declared.warnings, declared.worker_effects_interval) == ((), None)
+
+
+def test_shards_that_agree_have_no_warning():
+    result = pool(item | {"lineage": []} for item in build_branches([0] * 6))
+    assert (result.warnings, result.worker_effects_interval) == ((), None)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "expected"),
+    [([1, 2, 3, 5, 7, 9], ("informative_branch_size",)), ([5, 1, 9, 7, 2, 3], ()), ([4] * 6, ())],
+)
+def test_branch_size_that_predicts_the_score_warns(sizes, expected):
+    branches = np.repeat(np.arange(6), sizes)
+    records = [
+        item | {"lineage": ["s", f"b{branch}"]}
+        for item, branch in zip(
+            build_branches(np.array(SYMMETRIC)[branches]), branches, strict=True
+        )
+    ]
+    assert pool(records).warnings == expected
+
+
+@pytest.mark.parametrize(
+    "count_attempts",
+    [
+        pytest.param(lambda row: [*row[:3], 1].index(1) + 1, id="until_a_pass"),
+        pytest.param(lambda row: [*row[:3], 0].index(0) + 1, id="until_a_failure"),
+        pytest.param(lambda row: 2 + (row[0] != row[1]), id="best_of_three"),
+    ],
+)
+@pytest.mark.parametrize("shard_size", [1, 16])
+def test_stopping_rule_biases_no_statistic(count_attempts, shard_size):
+    # Every sequence of 4 attempts is equally likely, and some tests always pass.
+    rows = [list(row) for row in itertools.product([0, 1], repeat=4)] + [[1] * 4] * 16
+    stopped = [row[: count_attempts(row)] for row in rows]
+    records = [
+        build_record(n, name_scores(stopped[n : n + shard_size], n))
+        for n in range(0, 32, shard_size)
+    ]
+
+    result = pool(records, branch_depth=0)
+
+    assert (result.estimate, result.warnings) == (0.75, ("unequal_repeats",))
+    rates = [
+        (item.pass_at_k.estimate, item.pass_hat_k.estimate) for item in result.repeated_pass_rates
+    ]
+    assert rates == ([(0.875, 0.625)] if min(map(len, stopped)) == 2 else [])
+
+
+def test_errored_attempts_do_not_discard_other_repeats():
+    result = pool([build_record(0, {"a": [1, 0, 0, 0], "b": [1, None, 0, None], "c": None})])
+    assert (result.estimate, result.warnings) == (0.375, ())
+
+
+def test_lowering_a_score_does_not_raise_the_lower_bound():
+    perfect, lowered = (pool([build_record(0, name_scores([1] * 199 + [x]))]) for x in (1, 0.99))
+    assert lowered.score_range is None
+    assert lowered.interval.lower == pytest.approx(perfect.interval.lower, abs=1e-4)
+    assert lowered.interval.lower < perfect.interval.lower
+
+
+def test_declared_range_replaces_the_unseen_zero():
+    records = [build_record(0, name_scores([1500 + score for score in SYMMETRIC * 10]))]
+    assert pool(records).interval.lower < 1420
+    assert pool(records, score_range=(1490, 1510)).interval.lower > 1499
 
 
 def test_strays_widen_the_interval_gradually():

@@ -3,7 +3,7 @@
 import threading
 from dataclasses import dataclass
 from functools import cached_property
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from forkline.pooling.per_test import score_kernels as kernels
 from forkline.pooling.per_test.score_index import (
     CONTEXT,
     KEY_COUNT,
+    MIN_REPEAT_COUNT,
     NAME_START,
     ROW,
     SUBJECT,
@@ -24,6 +25,7 @@ from forkline.pooling.per_test.score_queries import (
     Grouping,
 )
 from forkline.pooling.per_test.tag_table import TagTable
+from forkline.records.limits import MAX_REPEATS
 from forkline.records.message_pack import locate_string
 
 Cells: TypeAlias = tuple[Array, Array, Array]  # see score_kernels.py
@@ -39,7 +41,7 @@ class CellTable:
     cells: Cells
     means: Array
     holders: Array
-    log_arrays: tuple[Array, ...]
+    log_arrays: tuple[Any, ...]
     order: tuple[Array, Array, Array]
 
     @cached_property
@@ -78,7 +80,7 @@ class SelectedScores:
         self.key_count = len(log.key_facts)
         self._row_positions = row_positions
         self._record_count = record_count
-        self._log_arrays = log.segments, log.keys, log.passes, log.means, log.repeats
+        self._log_arrays = log.segments, log.keys, log.passes, log.values, log.repeats
         self._tables: dict[tuple[str, bytes], CellTable] = {}
         self._lock = threading.Lock()
 
@@ -104,7 +106,7 @@ class SelectedScores:
             if (table := self._tables.pop(key, None)) is None:
                 if len(self._tables) == _MAX_CACHED_TABLE_COUNT:
                     del self._tables[next(iter(self._tables))]
-                table = self._build_table(metric, grouping)
+                table = self.build_table(metric, grouping)
             self._tables[key] = table
             return table
 
@@ -138,7 +140,11 @@ class SelectedScores:
         )
         return segments, grouping.groups[ranks], grouping.workers[ranks]
 
-    def _build_table(self, metric: str, grouping: Grouping) -> CellTable:
+    def build_table(self, metric: str, grouping: Grouping, repeat_limit: int = 0) -> CellTable:
+        """Return the cells of `metric` over each test's first `repeat_limit` repeats.
+
+        The default is the number that every test has, which no rule for retries can bias.
+        """
         subject = self.log.find_subject(metric)
         order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
@@ -153,7 +159,9 @@ class SelectedScores:
             np.zeros(self.key_count, np.uint32),
         )
         cells = keys, values, group_ends
-        count = kernels.build_cells(self._log_arrays, order, cells, means, holders, scratch)
+        min_counts = self.log.summaries[:, MIN_REPEAT_COUNT][order[0]]
+        log_arrays = *self._log_arrays, repeat_limit or int(min_counts.min(initial=MAX_REPEATS))
+        count = kernels.build_cells(log_arrays, order, cells, means, holders, scratch)
         means /= np.maximum(1, holders[:, kernels.GROUP_COUNT])
         cells = keys[:count], values[:count], group_ends
-        return CellTable(cells, means, holders, self._log_arrays, order)
+        return CellTable(cells, means, holders, log_arrays, order)

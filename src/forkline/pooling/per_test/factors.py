@@ -1,11 +1,14 @@
 """Chooses the factors: the divisions of the records into groups that may each have an effect.
 
 The branches are the first factor, and weight the estimate. The others only widen the interval:
-a fork beside which the trunk continued, and the prompts and other IDs that some workers share.
+a fork beside which the trunk continued, the forks within branches that may have been copied, and
+the prompts and other IDs that some workers share.
 """
 
 import hashlib
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import Any, Literal
 
 import numpy as np
@@ -13,6 +16,7 @@ import numpy as np
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.method.branches import find_branch_nodes
+from forkline.pooling.per_test.copy_readings import MIN_CLONE_TEST_COUNT, list_clone_groups
 from forkline.pooling.per_test.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.per_test.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
@@ -24,23 +28,29 @@ from forkline.pooling.per_test.score_queries import (
 )
 from forkline.pooling.queries import Integers, RecordColumns, Rounds
 
+FactorKind = Literal["branches", "shards", "fork", "subforks", "context"]
+
 _MAX_CONTEXT_FACTOR_COUNT = 4
+# A subtree with this share of the scores may be the whole run, beside four copies of it.
+_MIN_COPIED_RUN_SHARE = 1 / 5
 
 
 @dataclass(frozen=True)
 class Factor:
     """Groups of records whose effects are independent draws from one distribution."""
 
-    kind: Literal["branches", "shards", "fork", "context"]
+    kind: FactorKind
     grouping: Grouping
     labels: Integers  # of each group: a node of the fork tree, or 0 for the records without an ID
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
+    clone_masks: Sequence[Array] = ()  # see `list_clone_groups`
+    list_subforks: Callable[[], list["Factor"]] = list  # few samples need them
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
 
 
 def build_factor(
-    kind: Literal["branches", "shards", "fork", "context"],
+    kind: FactorKind,
     record_labels: Integers,
     workers: Integers,
     relevance: float = 1.0,
@@ -60,14 +70,35 @@ def find_factors(
     columns: RecordColumns, metric: str, branch_depth: int | None
 ) -> Rounds[list[Factor]]:
     """Return the factors of a run, the branches first."""
-    factors = _find_tree_factors(columns, branch_depth)
-    branches = factors[0].grouping
+    clone_classes = _find_clone_classes(columns)
+
+    def add_clone_masks(factor: Factor) -> Factor:
+        return replace(factor, clone_masks=list_clone_groups(factor.record_groups, clone_classes))
+
+    first, *factors = map(add_clone_masks, _find_tree_factors(columns, branch_depth))
+    list_subforks = cache(lambda: list(map(add_clone_masks, _find_subforks(columns, first))))
+    factors.insert(
+        0, replace(first, list_subforks=list_subforks) if branch_depth is None else first
+    )
+    branches = first.grouping
     if not columns.metrics.max_context_size or branches.group_count == 1:
         return factors
     [totals] = yield [TotalsQuery(Sample(metric, branches, {}, None))]
     worker_count, test_counts = int(columns.worker_indexes.max()) + 1, columns.metrics.test_counts
     [answer] = yield [ContextQuery(branches, worker_count, test_counts, totals.max_worker_count)]
     return factors + _find_context_factors(answer, columns.worker_indexes, test_counts)
+
+
+def _find_clone_classes(columns: RecordColumns) -> Integers:
+    """Label each record with the first that has its evidence and scores."""
+    sets, metrics = columns.evidence_set_indexes, columns.metrics
+    rows = np.flatnonzero(
+        (np.bincount(sets)[sets] > 1) & (metrics.test_counts >= MIN_CLONE_TEST_COUNT)
+    )
+    _, firsts, indexes = np.unique(sets[rows] + 1j * metrics.fingerprints[rows], True, True)
+    classes = np.arange(len(sets))
+    classes[rows] = rows[firsts][indexes]
+    return classes
 
 
 def _rate_minority(labels: Integers, test_counts: Array) -> float:
@@ -77,17 +108,15 @@ def _rate_minority(labels: Integers, test_counts: Array) -> float:
 
 def _find_tree_factors(columns: RecordColumns, branch_depth: int | None) -> list[Factor]:
     workers, parents = columns.worker_indexes, columns.node_parents
-    # Workers are numbered by first appearance. A re-executed one has the path of its first record.
-    is_first = np.diff(np.maximum.accumulate(workers), prepend=-1) > 0
-    nodes = columns.node_indexes[is_first]
+    nodes = _get_worker_nodes(columns)
     has_lineage = parents[nodes] > 0
+    kind: FactorKind = "shards" if branch_depth is None and not has_lineage.any() else "branches"
     if not has_lineage.any() and branch_depth != 0:
-        return [replace(build_factor("shards", nodes[workers], workers), is_flat=True)]
+        return [replace(build_factor(kind, nodes[workers], workers), is_flat=True)]
     roots = _find_roots(nodes, parents, branch_depth)
     is_parent = np.bincount(parents[1:], minlength=len(parents)) > 0
     roots[~has_lineage & ~is_parent[nodes]] = 0
     test_counts = np.bincount(workers, columns.metrics.test_counts)
-    kind: Literal["branches", "shards"] = "branches"
     forks, relevance = [], 1.0
     while branch_depth is None and (rating := _rate_minority(roots, test_counts)) < 1:
         trunk_end = np.argmax(np.bincount(roots, test_counts))
@@ -117,6 +146,29 @@ def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) ->
         if len(np.unique(roots[is_sibling])) >= MIN_REPLICATE_COUNT:
             roots[parents[roots] == trunk_end] = trunk_end
     return roots
+
+
+def _find_subforks(columns: RecordColumns, factor: Factor) -> list[Factor]:
+    """Split the large branches, because a copy that leaves the trunk early hides their forks."""
+    sizes = np.bincount(factor.record_groups, columns.metrics.test_counts)
+    if not len(groups := np.flatnonzero(sizes >= _MIN_COPIED_RUN_SHARE * sizes.sum())):
+        return []
+    nodes, parents = _get_worker_nodes(columns)[columns.worker_indexes], columns.node_parents
+    roots = factor.labels[factor.record_groups]
+    for group in groups:
+        is_member = factor.record_groups == group
+        roots[is_member] = find_branch_nodes(nodes[is_member], parents)
+    inner = build_factor("subforks", roots, columns.worker_indexes)
+    if len(inner.labels) == len(factor.labels):
+        return []
+    inner = replace(inner, is_flat=not np.isin(inner.labels, parents).any())
+    return [inner, *_find_subforks(columns, inner)]
+
+
+def _get_worker_nodes(columns: RecordColumns) -> Integers:
+    """Workers are numbered by first appearance. A re-executed one has its first record's path."""
+    is_first = np.diff(np.maximum.accumulate(columns.worker_indexes), prepend=-1) > 0
+    return columns.node_indexes[is_first]
 
 
 def _find_context_factors(

@@ -38,6 +38,12 @@ class MetricColumn:
         return bool((self.summaries[:, score_index.SCORE_COUNT] > self.test_counts).any())
 
     @property
+    def has_unequal_repeats(self) -> bool:
+        columns = [score_index.MIN_REPEAT_COUNT, score_index.MAX_REPEAT_COUNT]
+        min_counts, max_counts = self.summaries[:, columns].T
+        return bool(min_counts.min() < max_counts.max())
+
+    @property
     def observed_range(self) -> tuple[float, float]:
         lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
         return float(lowest.min()), float(highest.max())
@@ -99,6 +105,7 @@ class MetricColumns:
     by_name: Mapping[str, MetricColumn]
     attempted_test_counts: dict[str, int]  # (record, test) pairs, null or not
     test_counts: Array  # of each record; 0 if it has only a mean
+    fingerprints: Array  # of each record: equal for equal scores on the same tests
     max_context_size: int  # the most IDs that a record has of one kind other than tests
 
     @property
@@ -130,7 +137,11 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
     context_sizes = total_counts[(subjects < CONTEXT) & (positions >= 0)]
     by_name = _ColumnsByName(log, positions, counts)
-    return MetricColumns(by_name, counts, test_counts, int(context_sizes.max(initial=0)))
+    fingerprints = log.summaries[:, score_index.FINGERPRINT][segments]
+    fingerprints = np.bincount(positions[segments], fingerprints, record_count)
+    return MetricColumns(
+        by_name, counts, test_counts, fingerprints, int(context_sizes.max(initial=0))
+    )
 
 
 @compile_kernel

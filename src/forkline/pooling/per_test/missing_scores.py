@@ -32,12 +32,14 @@ class MissingScoresQuery(MergedQuery):
     """Answered by four sums over the tests that match `sample.where`.
 
     They are the missing attempts, the tests without a score, the missing fractions, and those
-    fractions times (the test's mean - `center`) / `unit`. The last two are in fixed point.
+    fractions times (the test's mean - `center`) / `unit`. The last two are in fixed point. The last
+    is over all repeats, and corrects `center` for those that the estimate leaves out.
     """
 
     sample: Sample
     center: float
     unit: float
+    has_unequal_repeats: bool
 
     def merge_answers(self, answers: Sequence[Integers]) -> Any:
         return np.sum(answers, axis=0)
@@ -49,9 +51,10 @@ def measure_missing_scores(
     """Return the missing scores of `sample`, whose tests with a score `summary` describes."""
     if not metrics.count_missing_scores(sample.metric):
         return None
-    lowest, highest = metrics.by_name[sample.metric].observed_range
+    column = metrics.by_name[sample.metric]
+    lowest, highest = column.observed_range
     unit = highest - lowest or 1.0
-    [sums] = yield [MissingScoresQuery(sample, summary.estimate, unit)]
+    [sums] = yield [MissingScoresQuery(sample, summary.estimate, unit, column.has_unequal_repeats)]
     count, test_count, fractions, residuals = sums.tolist()
     if not count:
         return None
@@ -66,29 +69,34 @@ def measure_missing_scores(
 
 
 def sum_missing_scores(
-    query: MissingScoresQuery, log: ScoreLog, positions: Array, means: Array, is_matching: Array
+    query: MissingScoresQuery,
+    log: ScoreLog,
+    positions: Array,
+    means: tuple[Array, Array],
+    is_matching: Array,
 ) -> Integers:
     """Return one partition's answer to `query`.
 
     Args:
         positions: The record position of each segment, or -1 if the record is not in the set.
-        means: Each key's mean score.
+        means: Each key's mean score in the estimate, and over all of its repeats.
         is_matching: Whether each key has the tags of `where`.
     """
     subject = log.find_subject(query.sample.metric)
-    counts = np.zeros((len(means), 2), np.int64)
+    counts = np.zeros((len(is_matching), 2), np.int64)
     _count_attempts(
         (log.segments, log.summaries, log.keys, log.repeats), positions, subject, counts
     )
     tests = np.flatnonzero(is_matching & (counts[:, 0] > counts[:, 1]))
     attempt_counts, score_counts = counts[tests].T
     fractions = np.ceil((attempt_counts - score_counts) / attempt_counts * _SCALE)
-    residuals = np.where(score_counts > 0, means[tests] - query.center, 0) / query.unit
+    residuals = np.where(score_counts > 0, means[1][tests] - query.center, 0) / query.unit
+    corrections = (means[0] - means[1])[is_matching] / query.unit * _SCALE
     terms = (
         attempt_counts - score_counts,
         score_counts == 0,
         fractions,
-        np.rint(fractions * residuals),
+        np.rint(np.r_[fractions * residuals, corrections]),
     )
     return np.array([term.astype(np.int64).sum() for term in terms])
 

@@ -10,16 +10,29 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_critical_value, sum_by_group, sum_ordered
+from forkline.pooling.arrays import Array
+from forkline.pooling.method.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_critical_value,
+    normalize_weights,
+    sum_by_group,
+    sum_ordered,
+)
 from forkline.pooling.method.cluster_design import compute_cluster_design
 from forkline.pooling.per_test import score_queries as queries
+from forkline.pooling.per_test.copy_readings import (
+    find_representatives,
+    get_max_copy_counts,
+    lacks_private_test,
+    list_cell_readings,
+)
 from forkline.pooling.per_test.factors import Factor
 from forkline.pooling.per_test.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.per_test.score_queries import Moments, MomentsQuery, Sample, Totals
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 
 _MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
-_MIN_CLONE_CELL_COUNT = 8
+_WORKER_EFFECT_CONFIDENCE = 0.95
 
 
 @dataclass(frozen=True)
@@ -28,7 +41,7 @@ class SampleSums:
 
     totals: Totals
     query: MomentsQuery
-    moments: Moments
+    readings: list[Moments]  # of the copies; only the sums of the groups differ
     representatives: Integers  # of each group: the first one with identical cells
 
     @property
@@ -39,7 +52,7 @@ class SampleSums:
         """Return an element of `Moments.test_sums`."""
         is_weighted = index == queries.WORKER_WEIGHTED_SUM
         count = self.totals.worker_test_count if is_weighted else self.test_count
-        return float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
+        return float(self.readings[0].test_sums[index] / queries.get_fixed_point_scale(count))
 
 
 @dataclass(frozen=True)
@@ -47,9 +60,11 @@ class GroupEffects:
     """The groups of one factor. The arrays have an element for each group of its grouping."""
 
     weights: Floats  # in the mean; they sum to 1
-    exposures: Floats  # the part of each weight that the group's effect moves
+    exposures: Floats  # the part of the mean that each group's effect moves; 0 for a later clone
     deviations: Floats  # from the mean, on the same tests
     noise_variances: Floats  # of the group's mean, without an effect
+    cell_count: int  # without copies
+    repeated_share: float  # of these cells: those that are not private
     replicate_count: int = 0  # groups with identical cells count once
     degrees_of_freedom: float = 0.0  # 0 if there are no replicates
     variance: float = 0.0  # of one group's mean
@@ -62,6 +77,7 @@ class FactorTerm:
 
     factor: Factor
     square: float
+    worker_square: float  # the square if shards that disagree have effects of their own
     group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
     cell_count: int = 0
 
@@ -98,6 +114,18 @@ class SampleFit:
     def total_square(self) -> float:
         return self.cluster_square + math.fsum(term.square for term in self.terms)
 
+    def scale_terms(self, ratio: float) -> tuple[FactorTerm, ...]:
+        """Return `terms` with their squares multiplied by `ratio`."""
+        return tuple(
+            replace(term, square=term.square * ratio, worker_square=term.worker_square * ratio)
+            for term in self.terms
+        )
+
+    def assume_worker_effects(self) -> "SampleFit":
+        """Return the fit in which shards that disagree are replicates."""
+        terms = (replace(term, square=term.worker_square) for term in self.terms)
+        return replace(self, terms=tuple(terms))
+
 
 def fit_samples(
     samples: Sequence[Sample], factors: Sequence[Factor], test_counts: Integers, confidence: float
@@ -106,26 +134,33 @@ def fit_samples(
 
     `test_counts` has the number of tests of each record.
     """
-    sums_by_factor = []
-    for factor in factors:  # one at a time, so that a partition holds few tables
-        tasks = (sum_sample(replace(item, grouping=factor.grouping), factor) for item in samples)
-        sums_by_factor.append((yield from gather_rounds(tasks)))
-    fits: list[SampleFit | None] = []
-    for row in zip(*sums_by_factor, strict=True):
-        sums = [item for item in row if item]
-        fits.append(_fit_sums(sums, factors, test_counts, confidence) if sums else None)
-    return fits
+    rows: list[list[tuple[Factor, SampleSums]]] = [[] for _ in samples]
+
+    def add_sums(factors: Sequence[Factor], indexes: Sequence[int]) -> Rounds[None]:
+        for factor in factors:  # one at a time, so that a partition holds few tables
+            tasks = (sum_sample(replace(samples[i], grouping=factor.grouping)) for i in indexes)
+            for index, sums in zip(indexes, (yield from gather_rounds(tasks)), strict=True):
+                rows[index] += [(factor, sums)] if sums else []
+
+    yield from add_sums(factors, range(len(samples)))
+    # Copies hide the subforks only if they leave some branch without a private test.
+    if indexes := [
+        i for i, row in enumerate(rows) if row and lacks_private_test(row[0][1].totals).any()
+    ]:
+        yield from add_sums(factors[0].list_subforks(), indexes)
+    return [_fit_sums(row, test_counts, confidence) if row else None for row in rows]
 
 
-def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
+def sum_sample(sample: Sample) -> Rounds[SampleSums | None]:
     """Ask for the sums of `sample`. Return None if it has no test."""
     totals: Totals
     [totals] = yield [queries.TotalsQuery(sample)]
     if not totals.test_count:
         return None
     spread = max(totals.highest - totals.lowest, totals.highest_cell - totals.lowest_cell)
-    representatives = _find_representatives(totals)
+    representatives = find_representatives(totals)
     multiplicities = np.bincount(representatives, totals.cell_counts > 0, len(representatives))
+    copy_ranks = list_cell_readings(totals)
     query = MomentsQuery(
         sample=sample,
         mean=totals.compute_mean(),
@@ -134,25 +169,13 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
         worker_test_count=totals.worker_test_count,
         cell_counts=totals.cell_counts,
         multiplicities=multiplicities.astype(np.int64),
+        max_copy_counts=get_max_copy_counts(totals, int(np.count_nonzero(multiplicities))),
         # What every test has in common is part of the estimand.
         cluster_hashes=totals.cluster_sizes.keys[: None if _count_clusters(totals) > 1 else 0],
-        shifts_private_tests=factor.kind != "shards",
+        copy_ranks=copy_ranks[0],
     )
-    [moments] = yield [query]
-    return SampleSums(totals, query, moments, representatives)
-
-
-def _find_representatives(totals: Totals) -> Integers:
-    """Return the first clone of each group. Groups with a few of the tests tie by chance."""
-    is_small = totals.cell_counts < min(_MIN_CLONE_CELL_COUNT, totals.test_count / 2)
-    hashes = np.where(is_small, np.arange(len(is_small)), totals.cell_hashes)
-    order = np.argsort(hashes)
-    is_start = np.diff(hashes[order], prepend=~hashes[order[:1]]) != 0
-    representatives = np.arange(len(hashes))
-    if not is_start.all():
-        firsts = np.minimum.reduceat(order, np.flatnonzero(is_start))
-        representatives[order] = firsts[np.cumsum(is_start) - 1]
-    return representatives
+    readings = yield [replace(query, copy_ranks=ranks) for ranks in copy_ranks]
+    return SampleSums(totals, query, readings, representatives)
 
 
 def count_unclustered_tests(totals: Totals) -> int:
@@ -171,13 +194,14 @@ def compute_square(confidence: float, variance: float, degrees_of_freedom: float
 
 
 def _fit_sums(
-    sums: Sequence[SampleSums], factors: Sequence[Factor], test_counts: Integers, confidence: float
+    row: Sequence[tuple[Factor, SampleSums]], test_counts: Integers, confidence: float
 ) -> SampleFit:
+    factors, sums = zip(*row, strict=True)
     fit = _fit_tests(sums[0], confidence)
     if sums[0].query.sample.attempt_count:
         return fit
-    branches = estimate_effects(sums[0], factors[0])
-    terms = [_build_term(fit, factors[0], branches, branches.exposures)]
+    term, branches = _fit_factor(fit, factors[0], sums[0])
+    terms = [term]
     if len(factors) == 1:
         return replace(fit, branches=branches, terms=tuple(terms))
     record_groups = factors[0].record_groups
@@ -187,8 +211,8 @@ def _fit_sums(
         exposures = sum_by_group(factor.record_groups, record_weights)
         if factor.kind == "context":
             exposures[factor.labels == 0] = 0
-        effects, ratio = estimate_effects(factor_sums, factor), factor_sums.query.unit / fit.unit
-        terms.append(_build_term(fit, factor, effects, exposures, ratio))
+        is_inner = factor.kind == "subforks"
+        terms.append(_fit_factor(fit, factor, factor_sums, None if is_inner else exposures)[0])
     return replace(fit, branches=branches, terms=_remove_overlaps(terms, record_weights))
 
 
@@ -200,7 +224,7 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     if not len(sums.query.cluster_hashes):
         return SampleFit(sums, confidence, variance, square, square, degrees_of_freedom, 1.0)
     sizes = sums.totals.cluster_sizes.sums[:, 0].astype(np.float64)
-    means = sums.moments.cluster_sums / queries.get_fixed_point_scale(test_count) / sizes
+    means = sums.readings[0].cluster_sums / queries.get_fixed_point_scale(test_count) / sizes
     rows = np.array([sizes / test_count, np.ones(len(sizes)), means, np.square(means)])
     if count := count_unclustered_tests(sums.totals):  # each is a cluster of its own
         total, squares = map(
@@ -220,45 +244,46 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     )
 
 
-def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
-    """Compare each group with the others by the delete-one jackknife."""
+def estimate_effects(
+    sums: SampleSums, moments: Moments, is_clone: Array | bool = False
+) -> GroupEffects:
+    """Compare each group with the others by the delete-one jackknife, in one reading."""
     query, test_count = sums.query, sums.test_count
     scales = queries.get_fixed_point_scale(query.cell_counts)
-    shifts, squares, shared_weights = sums.moments.group_sums[: queries.PRIVATE_COUNT] / scales
-    private_counts = sums.moments.group_sums[queries.PRIVATE_COUNT]
-    weights = exposures = (shared_weights + private_counts) / test_count
-    block_keys, blocks = sums.moments.block_sums.keys, sums.moments.block_sums.sums
-    block_groups, block_private_counts = (
-        block_keys // max(1, len(query.cluster_hashes)),
-        blocks[:, 1],
-    )
-    if factor.kind == "shards":
-        # Shards are replicates as far as they repeat each other's tests: fully from a half on.
-        repeated = np.minimum(1, 2 - 2 * private_counts / np.maximum(1, query.cell_counts))
-        exposures = np.maximum(shared_weights / test_count, weights * np.square(repeated))
-        test_count -= int(private_counts.sum())
-        private_counts, block_private_counts = 0 * private_counts, 0 * block_private_counts
-    deviations, noise_variances = np.zeros((2, len(weights)))
-    active = np.flatnonzero(shared_weights + private_counts)
+    shifts, squares, shared_weights = moments.group_sums[: queries.PRIVATE_COUNT] / scales
+    private_counts, kept_counts = moments.group_sums[queries.PRIVATE_COUNT :]
+    exposures = (shared_weights + private_counts) / test_count
+    # A group that is mostly copies is no replicate, unless every group is.
+    is_copy = is_clone | (private_counts == 0) & (query.cell_counts - kept_counts > shared_weights)
+    if (exposures * ~is_copy).any():
+        exposures[is_copy] = 0
+        exposures /= min(1.0, sum_ordered(exposures))
     members, multiplicities = sums.representatives, np.maximum(1, query.multiplicities)
+    deviations, noise_variances = np.zeros((2, len(exposures)))
     effects = GroupEffects(
-        (weights / multiplicities)[members], exposures, deviations, noise_variances
+        (normalize_weights(exposures) / multiplicities)[members],
+        exposures,
+        deviations,
+        noise_variances,
+        cell_count=(cell_count := int(kept_counts[query.multiplicities > 0].sum())),
+        repeated_share=1 - int(private_counts.sum()) / cell_count,
     )
+    active = np.flatnonzero((exposures > 0) & (private_counts < test_count))
     if len(active) < 2:
         return effects
-    block_squares = np.square(blocks[:, 0] / scales[block_groups]) / (
-        test_count - block_private_counts
-    )
-    squares = (squares / test_count + sum_by_group(block_groups, block_squares, len(weights)))[
-        active
-    ]
-    weights = (shared_weights + private_counts)[active] / test_count
+    block_keys, blocks = moments.block_sums.keys, moments.block_sums.sums
+    block_groups = block_keys // max(1, len(query.cluster_hashes))
+    block_squares = np.square(blocks[:, 0] / scales[block_groups])
+    block_squares /= np.maximum(1, test_count - blocks[:, 1])
+    squares = squares / test_count + sum_by_group(block_groups, block_squares, len(exposures))
+    shares = (shared_weights + private_counts)[active] / test_count
     remaining_counts = test_count - private_counts[active]
-    leverages = (1 - weights) / (weights * remaining_counts)
-    means, noises = leverages * shifts[active], np.square(leverages) * squares * remaining_counts
-    ones = np.ones(len(active))
-    spread = estimate_group_spread(weights, ones, means, np.square(means))
-    deviations[active], noise_variances[active] = means, noises / (1 - weights)
+    leverages = (1 - shares) / (shares * remaining_counts)
+    means = leverages * shifts[active]
+    noises = np.square(leverages) * squares[active] * remaining_counts
+    weights = normalize_weights(shares)
+    spread = estimate_group_spread(weights, np.ones(len(active)), means, np.square(means))
+    deviations[active], noise_variances[active] = means, noises / (1 - shares)
     return replace(
         effects,
         deviations=deviations[members],
@@ -270,23 +295,53 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     )
 
 
+def _fit_factor(
+    fit: SampleFit, factor: Factor, sums: SampleSums, exposures: Floats | None = None
+) -> tuple[FactorTerm, GroupEffects]:
+    """Return the largest term that any reading of the copies gives, and the effects in it."""
+    readings = [estimate_effects(sums, moments) for moments in sums.readings]
+    if not sums.query.copy_ranks.size:  # the cells do not show clones among tests that vary
+        readings += [estimate_effects(sums, sums.readings[0], mask) for mask in factor.clone_masks]
+    terms = [
+        _build_term(fit, factor, item, item.exposures if exposures is None else exposures, sums)
+        for item in readings
+    ]
+    index = max(range(len(terms)), key=lambda i: terms[i].worker_square)
+    square, group_size = max(term.square for term in terms), max(term.group_size for term in terms)
+    cell_count = min(term.cell_count for term in terms)
+    term = FactorTerm(factor, square, terms[index].worker_square, group_size, cell_count)
+    return term, readings[index]
+
+
 def _build_term(
-    fit: SampleFit, factor: Factor, effects: GroupEffects, exposures: Floats, unit_ratio: float = 1
+    fit: SampleFit, factor: Factor, effects: GroupEffects, exposures: Floats, sums: SampleSums
 ) -> FactorTerm:
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
     relevance, group_size = factor.relevance * factor.relevance, 1.0
     if not factor.is_flat and np.count_nonzero(effects.weights) > 1:
-        weights = effects.weights if factor.kind == "branches" else exposures
+        weights = effects.weights if factor.kind in ("branches", "subforks") else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
-    term = FactorTerm(factor, 0.0, group_size, int(fit.sums.totals.cell_counts.sum()))
+    term = FactorTerm(factor, 0.0, 0.0, group_size, effects.cell_count)
     if not effects.degrees_of_freedom:
         return term
+    unit_ratio = sums.query.unit / fit.unit
     exposure = sum_ordered(np.square(exposures)) * unit_ratio * unit_ratio
     total = compute_square(fit.confidence, exposure * effects.variance, effects.degrees_of_freedom)
     degrees_of_freedom = max(effects.degrees_of_freedom, fit.cluster_degrees_of_freedom)
     noise = compute_square(fit.confidence, exposure * effects.noise_variance, degrees_of_freedom)
-    excess = max(0.0, total - min(noise, fit.cluster_square))
-    return replace(term, square=relevance * excess)
+    square = relevance * max(0.0, total - min(noise, fit.cluster_square))
+    # The effects of the other groups sum to minus a group's own, so their copies cancel a part.
+    copied_share = (sum_ordered(effects.exposures) - 1) / (effects.replicate_count - 1)
+    retained_share = 1 - min(0.5, copied_share)
+    square /= retained_share * retained_share
+    if factor.kind != "shards":
+        return replace(term, square=square, worker_square=square)
+    ratio = compute_chi_squared_ratio(_WORKER_EFFECT_CONFIDENCE, effects.degrees_of_freedom)
+    if effects.variance <= ratio * effects.noise_variance:
+        return term
+    # Unequal tests cannot explain a disagreement on the same tests: fully from a half of them on.
+    repeated = min(1.0, 4 * effects.repeated_share * effects.repeated_share)
+    return replace(term, square=repeated * repeated * square, worker_square=square)
 
 
 def _remove_overlaps(terms: Sequence[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
@@ -297,9 +352,13 @@ def _remove_overlaps(terms: Sequence[FactorTerm], record_weights: Floats) -> tup
         caused = math.fsum(
             finer.square * compute_overlap(finer.factor.record_groups, groups, record_weights)
             for finer in reduced
-            if finer.square and term.square
+            if finer.square and term.worker_square
         )
-        reduced.append(replace(term, square=max(0.0, term.square - caused)))
+        square, worker_square = (
+            max(0.0, term.square - caused),
+            max(0.0, term.worker_square - caused),
+        )
+        reduced.append(replace(term, square=square, worker_square=worker_square))
     return tuple(reduced)
 
 

@@ -1,6 +1,7 @@
 """The difference between two runs whose records all have scores, paired by test."""
 
 import math
+import sys
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
@@ -30,20 +31,22 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
     for metric in a.run.list_metrics():
         if metric in b.run.columns.metrics.by_name:
-            scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric))
+            means = (_get_metric_mean(pooled, metric) for pooled in (a, b))
+            scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric), *means)
             sample = _pair_sample(a.run.build_sample(metric), *runs)
             [fit] = yield from _fit_differences(runs, [sample], confidence)
             if fit:
                 differences[metric] = _summarize_difference(scale, fit)
     offset = a.run.options.changed_test_offset
     limit = offset + a.run.options.changed_test_limit
-    [sizes, higher_in_a, higher_in_b] = yield [
-        SideQuery(0, queries.SliceSizesQuery(sample)),
+    [slice_sums, higher_in_a, higher_in_b] = yield [
+        SideQuery(0, queries.SliceSumsQuery(sample, _get_sum_scale(fit) if fit else 0.0)),
         SideQuery(0, queries.ChangedTestsQuery(sample, limit)),
         SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run), limit)),
     ]
-    slice_count, slice_samples = select_slices(sample, sizes)
-    slice_confidence = 1 - (1 - confidence) / max(1, len(slice_samples))
+    slice_count, slice_samples = select_slices(sample, slice_sums)
+    # The scores select the slices, so those that are left out count too.
+    slice_confidence = 1 - (1 - confidence) / max(1, slice_count)
     slice_confidence = min(slice_confidence, math.nextafter(1, 0))
     slice_fits = yield from _fit_differences(runs, slice_samples, slice_confidence)
 
@@ -54,13 +57,15 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         only_b=b.fit.sums.test_count - common_count,
     )
     correlation = _estimate_correlation(a.fit, b.fit, fit) if fit else 0.0
+    test_count = common_count + counts.only_a + counts.only_b
     if counts.only_a or counts.only_b:
-        all_tests = _subtract_results(
-            a, b, correlation, common_count + counts.only_a + counts.only_b
-        )
+        all_tests = _subtract_results(a, b, correlation, test_count)
     else:
         all_tests = differences[a.run.metric]
     headline = differences.get(a.run.metric, all_tests)
+    worker_interval = scale.build_worker_interval(fit) if fit else None
+    if not fit and (a.result.worker_effects_interval or b.result.worker_effects_interval):
+        worker_interval = _subtract_results(a, b, 0.0, test_count, has_worker_effects=True).interval
     return Comparison(
         a=a.result,
         b=b.result,
@@ -70,6 +75,7 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         shared_evidence_count=common_count,
         correlation=correlation,
         test_counts=counts,
+        worker_effects_interval=worker_interval,
         all_tests=all_tests,
         metrics=dict(sorted(differences.items())),
         slice_count=slice_count,
@@ -88,6 +94,24 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     )
 
 
+def _get_metric_mean(pooled: PooledRun, metric: str) -> float:
+    """Return the estimate of `metric`, or its highest score if the result does not list it."""
+    summary = pooled.result.metrics.get(metric)
+    return (
+        summary.estimate
+        if summary
+        else pooled.run.columns.metrics.by_name[metric].observed_range[1]
+    )
+
+
+def _get_sum_scale(fit: SampleFit) -> float:
+    """Return a factor with which the values of `fit` add in int64."""
+    magnitude = max(fit.unit, -fit.sums.totals.lowest, fit.sums.totals.highest)
+    return min(
+        float(queries.get_fixed_point_scale(fit.sums.test_count)) / magnitude, sys.float_info.max
+    )
+
+
 def _pair_sample(sample: Sample, run: ScoredRun, other: ScoredRun) -> Sample:
     return replace(
         sample, grouping=run.factors[0].grouping, other_grouping=other.factors[0].grouping
@@ -103,7 +127,7 @@ def _fit_differences(
     mirrored = [_pair_sample(sample, b, a) for sample in samples]
     fits_b = yield from route_queries(1, b.fit_samples(mirrored, confidence))
     overlaps: list[Any] = [None] * len(samples)
-    if samples and a.factors[0].kind == b.factors[0].kind == "branches":
+    if all(any(map(_has_branch_term, filter(None, fits))) for fits in (fits_a, fits_b)):
         overlaps = yield [SideQuery(0, queries.BranchPairsQuery(sample)) for sample in samples]
     return [
         fit_a and fit_b and _add_terms(fit_a, fit_b, pairs)
@@ -111,23 +135,28 @@ def _fit_differences(
     ]
 
 
+def _has_branch_term(fit: SampleFit) -> bool:
+    return any(term.worker_square for term in fit.terms)
+
+
 def _add_terms(fit_a: SampleFit, fit_b: SampleFit, pairs: KeyedSums | None) -> SampleFit:
     """Where two branches hold the same tests, the effect of each shows in the terms of both."""
     ratio = fit_b.unit / fit_a.unit
-    terms_b = [replace(term, square=term.square * ratio * ratio) for term in fit_b.terms]
-    terms = [*fit_a.terms, *terms_b]
+    terms = [*fit_a.terms, *fit_b.scale_terms(ratio * ratio)]
     if pairs and len(pairs.keys):
-        first, second = (term for term in terms if term.factor.kind == "branches")
+        first, second = (term for term in terms if term.factor.kind in ("branches", "shards"))
         groups = divmod(pairs.keys, second.factor.grouping.group_count)
         if len(first.factor.labels) < len(second.factor.labels):
             first, second, groups = second, first, groups[::-1]
         counts = pairs.sums[:, 0] / fit_a.sums.test_count
         coverage = int(pairs.sums.sum()) / fit_a.sums.test_count
         overlap = coverage * coverage * compute_overlap(*groups, counts)
+        squares = [[first.square, second.square], [first.worker_square, second.worker_square]]
         if len(first.factor.labels) == len(second.factor.labels):  # the order of the runs is moot
             overlap = min(overlap, coverage * coverage * compute_overlap(*groups[::-1], counts))
-            first, second = sorted((first, second), key=lambda term: term.square)
-        terms.append(FactorTerm(first.factor, -min(second.square, overlap * first.square)))
+            squares = [sorted(pair) for pair in squares]
+        square, worker_square = (-min(coarse, overlap * fine) for fine, coarse in squares)
+        terms.append(FactorTerm(first.factor, square, worker_square))
     return replace(fit_a, terms=tuple(terms))
 
 
@@ -159,10 +188,16 @@ def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> 
 
 
 def _subtract_results(
-    a: PooledRun, b: PooledRun, correlation: float, test_count: int
+    a: PooledRun,
+    b: PooledRun,
+    correlation: float,
+    test_count: int,
+    has_worker_effects: bool = False,
 ) -> ScoreDifference:
     """Return the difference over all tests of both runs."""
-    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = _get_margins(a), _get_margins(b)
+    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = (
+        _get_margins(item, has_worker_effects) for item in (a, b)
+    )
     difference = mean_a - mean_b
     interval = Interval(
         lower=difference - combine_margins(below_a, above_b, correlation),
@@ -177,8 +212,10 @@ def _subtract_results(
     )
 
 
-def _get_margins(pooled: PooledRun) -> tuple[float, float, float]:
+def _get_margins(pooled: PooledRun, has_worker_effects: bool) -> tuple[float, float, float]:
     estimate, interval = pooled.result.estimate, pooled.result.interval
+    if has_worker_effects:
+        interval = pooled.result.worker_effects_interval or interval
     assert estimate is not None
     assert interval
     return estimate, estimate - interval.lower, interval.upper - estimate

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -14,7 +15,7 @@ from forkline.pooling.method.arithmetic import (
 from forkline.pooling.method.explanation import get_path
 from forkline.pooling.per_test.factors import build_factor
 from forkline.pooling.per_test.sample_fit import SampleFit, estimate_effects, sum_sample
-from forkline.pooling.per_test.score_queries import Sample, SliceSizesQuery
+from forkline.pooling.per_test.score_queries import Sample, SliceSumsQuery
 from forkline.pooling.per_test.scored_run import PooledRun, name_fork_cause
 from forkline.pooling.queries import DistinctQuery, Floats, Integers, Rounds
 from forkline.results import (
@@ -38,8 +39,8 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     """Explain `pooled`. The caller fills in `most_shared_evidence`."""
     run, sample = pooled.run, pooled.fit.sums.query.sample
     scale = run.get_scale(run.metric)
-    [sizes] = yield [SliceSizesQuery(sample)]
-    slice_count, slice_samples = select_slices(sample, sizes)
+    [sums] = yield [SliceSumsQuery(sample)]
+    slice_count, slice_samples = select_slices(sample, sums)
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
     fits = yield from run.fit_samples(parts + slice_samples)
     shared, private, *summaries = (scale.summarize_fit(fit) if fit else None for fit in fits)
@@ -57,7 +58,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         recommendations=_list_recommendations(pooled, branch_count),
         shared_evidence_count=int(shared_evidence_count),
         deviating_branches=deviating,
-        max_branch_stddev=_bound_branch_stddev(pooled.fit),
+        max_branch_stddev=None if _are_shards(pooled) else _bound_branch_stddev(pooled.fit),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -70,11 +71,29 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     )
 
 
-def select_slices(sample: Sample, sizes: dict[str, dict[str, int]]) -> tuple[int, list[Sample]]:
-    """Return the number of slices, and those with the most tests in the order of their names."""
-    rows = [(-size, tag, value) for tag, row in sizes.items() for value, size in row.items()]
-    names = sorted((tag, value) for _, tag, value in sorted(rows)[:_MAX_SLICE_COUNT])
+def select_slices(
+    sample: Sample, sums: dict[str, dict[str, list[int]]]
+) -> tuple[int, list[Sample]]:
+    """Return the number of slices, and those to report in the order of their names.
+
+    They are the largest, and those whose `sums` are furthest below and above 0 in standard errors.
+    """
+    rows = sorted(
+        (-count, tag, value, total / math.sqrt(count))
+        for tag, row in sums.items()
+        for value, (count, total) in row.items()
+    )
+    largest, others = rows[: _MAX_SLICE_COUNT // 2], rows[_MAX_SLICE_COUNT // 2 :]
+    lowest, highest = (sorted(others, key=lambda row: sign * row[3]) for sign in (1, -1))
+    ranked = dict.fromkeys(row[1:3] for row in chain(largest, *zip(lowest, highest, strict=True)))
+    names = sorted([*ranked][:_MAX_SLICE_COUNT])
     return len(rows), [replace(sample, slice_tags={tag: value}) for tag, value in names]
+
+
+def _are_shards(pooled: PooledRun) -> bool:
+    """Return whether the workers are parts of one evaluation that show no effects."""
+    is_split = pooled.run.factors[0].kind == "shards" and not pooled.fit.sums.totals.shared_count
+    return is_split and not pooled.result.worker_effects_interval
 
 
 def _bound_branch_stddev(fit: SampleFit) -> float | None:
@@ -98,7 +117,7 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     assert effects
     assert result.evidence_interval
     factor, scale = run.factors[0], run.get_scale(run.metric)
-    if factor.kind == "shards" and not fit.sums.totals.shared_count:
+    if _are_shards(pooled):
         branch = Branch(
             path=[],
             record_count=result.record_count,
@@ -139,9 +158,12 @@ def _list_influential_records(pooled: PooledRun) -> Rounds[list[InfluentialRecor
     """Delete each record from an estimate in which every record is a branch."""
     columns, sample = pooled.run.columns, pooled.fit.sums.query.sample
     factor = build_factor("branches", np.arange(len(columns.estimates)), columns.worker_indexes)
-    sums = yield from sum_sample(replace(sample, grouping=factor.grouping, cluster_by=None), factor)
+    sums = yield from sum_sample(replace(sample, grouping=factor.grouping, cluster_by=None))
     assert sums
-    effects, column = estimate_effects(sums, factor), columns.metrics.by_name[sample.metric]
+    effects, column = (
+        estimate_effects(sums, sums.readings[0]),
+        columns.metrics.by_name[sample.metric],
+    )
     complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
     influences = effects.weights * effects.deviations / complements * sums.query.unit
     estimates = np.zeros(len(influences))

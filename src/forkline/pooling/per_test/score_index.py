@@ -40,25 +40,25 @@ from forkline.pooling.record_chunk import (
 )
 from forkline.records.intrinsics import are_texts_equal, load_uint32, load_word
 from forkline.records.layout import ALL_KINDS_MASK, NULLABLE_VERSION, TEST_CASE_MASK, VERSION_OFFSET
+from forkline.records.limits import MAX_REPEATS
 from forkline.records.message_pack import NIL, read_container, skip_element
 from forkline.records.score_access import expand_column, locate_elements, locate_tail, read_column
 
 # Columns of `segments`. SUBJECT is the text index of a metric's name, TAGS, or CONTEXT minus a
-# kind mask. The values of a metric start in `passes` or in `means`, and the other start is -1.
+# kind mask. The scores of a metric start in `passes` or in `values`, and the other start is -1.
 # REPEATS_START is -1 if every test has one score. TOTAL_COUNT counts the keys of all partitions.
-ROW, SUBJECT, KEYS_START, KEY_COUNT, TOTAL_COUNT, PASSES_START, MEANS_START, REPEATS_START = range(
-    8
-)
+ROW, SUBJECT, KEYS_START, KEY_COUNT, TOTAL_COUNT = range(5)
+PASSES_START, VALUES_START, REPEATS_START = range(5, 8)
 TAGS = CONTEXT = -1
-# Columns of `summaries`, which describe a metric's segment over all partitions. Only the first two
-# count null scores, and the last three are of the tests' means.
-ATTEMPTED_TEST_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_COUNT, LOWEST, HIGHEST = range(6)
-MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(6, 9)
+# Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
+# three count null scores, and the last four are of the tests' means.
+ATTEMPTED_TEST_COUNT, MIN_REPEAT_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_COUNT = range(5)
+LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(5, 11)
 # Columns of `key_facts`. NAME_START is 0 for an ID without a name. FIRST_TAGS is 0 or one more
 # than the text index of the first tags that arrived; a TAGS segment lists the keys that have those.
 KEY_HASH, NAME_START, FIRST_TAGS = range(3)
 # Indexes of the lengths that `_append_records` advances.
-_SEGMENTS, _KEYS, _PASSES, _MEANS, _REPEATS, _OTHER_TAGS, _TEXT_BYTES, _TEXT_SPANS = range(8)
+_SEGMENTS, _KEYS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _TEXT_BYTES, _TEXT_SPANS = range(8)
 
 
 @dataclass(frozen=True)
@@ -69,7 +69,7 @@ class ScoreLog:
     summaries: Array
     keys: Array  # the key indexes of all segments
     passes: Array
-    means: Array
+    values: Array
     repeats: Array
     other_tags: Array  # rows of (record row, key index, text index) for tags unlike the first
     text_bytes: Array
@@ -207,8 +207,10 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> int:
             sizes[_SEGMENTS] += 1
             sizes[_TEXT_SPANS] += 1
             sizes[_TEXT_BYTES] += name_size
-            for array in range(_KEYS, _REPEATS + 1):
+            for array in (_KEYS, _REPEATS):
                 sizes[array] += min(key_count, value_count)
+            for array in (_PASSES, _VALUES):
+                sizes[array] += value_count
     return max_value_count
 
 
@@ -265,7 +267,7 @@ def _append_records(
             expand_column(data, record_offset, offset, counts, values)
             subject = _intern_text(log, data, name_offset, name_offset + name_size)
             summary = summaries[lengths[_SEGMENTS]]
-            _count_attempts(counts[: len(keys)], summary)
+            _count_attempts(counts[: len(keys)], values, summary)
             summary[IS_PASS_FAIL] = (
                 _drop_nulls(counts[: len(keys)], values) if has_null else is_pass_fail
             )
@@ -277,11 +279,17 @@ def _append_records(
 
 
 @compile_inline
-def _count_attempts(counts: Any, summary: Any) -> None:
-    test_count = max_count = 0
-    for i in range(len(counts)):
-        test_count, max_count = test_count + (counts[i] > 0), max(max_count, counts[i])
+def _count_attempts(counts: Any, values: Any, summary: Any) -> None:
+    """A test whose first attempt is null does not lower MIN_REPEAT_COUNT."""
+    test_count = max_count = start = 0
+    min_count = MAX_REPEATS
+    for count in counts:
+        test_count, max_count = test_count + (count > 0), max(max_count, count)
+        if 0 < count < min_count and not np.isnan(values[start]):
+            min_count = count
+        start += count
     summary[ATTEMPTED_TEST_COUNT], summary[MAX_REPEAT_COUNT] = test_count, max_count
+    summary[MIN_REPEAT_COUNT] = min_count
 
 
 @compile_inline
@@ -376,7 +384,7 @@ def _append_segment(log: Any, row: Any, subject: Any, key_count: Any, total_coun
     segment[ROW], segment[SUBJECT] = row, subject
     segment[KEYS_START] = segments[index - 1, KEYS_START] if is_copy else start
     segment[KEY_COUNT], segment[TOTAL_COUNT] = key_count, total_count
-    segment[PASSES_START] = segment[MEANS_START] = segment[REPEATS_START] = -1
+    segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
     lengths[_SEGMENTS] += 1
     lengths[_KEYS] += 0 if is_copy else key_count
     return index
@@ -430,20 +438,21 @@ def _append_tags(log: Any, data: Any, bounds: Any, keys: Any, key_facts: Any, ro
 def _append_scores(
     log: Any, keys: Any, counts: Any, values: Any, summary: Any, row: Any, subject: Any
 ) -> None:
-    """Store the mean of each key's repeats. The means replace the start of `values`."""
+    """Store each key's repeats in order. The tests' means replace the start of `values`."""
     arrays, lengths = log[0], log[1]
-    key_count = total_count = score_count = 0
-    lowest, highest = values[0], values[0]
+    key_count = total_count = score_count = stored_count = 0
+    lowest, highest, stored = values[0], values[0], arrays[_VALUES][lengths[_VALUES] :]
     for i in range(len(keys)):
         if counts[i] == 0:
             continue
         total = 0.0
         for value in values[score_count : score_count + counts[i]]:
             total, lowest, highest = total + value, min(lowest, value), max(highest, value)
+            stored[np.uint64(stored_count)] = value
+            stored_count += keys[i] >= 0
         values[total_count] = total if counts[i] == 1 else total / counts[i]
         if keys[i] >= 0:
             arrays[_KEYS][lengths[_KEYS] + key_count] = keys[i]
-            arrays[_MEANS][lengths[_MEANS] + key_count] = values[total_count]
             arrays[_REPEATS][lengths[_REPEATS] + key_count] = counts[i]
             key_count += 1
         total_count, score_count = total_count + 1, score_count + counts[i]
@@ -453,14 +462,14 @@ def _append_scores(
     if score_count > total_count:
         segment[REPEATS_START] = lengths[_REPEATS]
         lengths[_REPEATS] += key_count
-    if summary[IS_PASS_FAIL] and score_count == total_count:
-        for i in range(key_count):
-            arrays[_PASSES][lengths[_PASSES] + i] = arrays[_MEANS][lengths[_MEANS] + i] != 0
+    if summary[IS_PASS_FAIL]:
+        for i in range(stored_count):
+            arrays[_PASSES][lengths[_PASSES] + i] = stored[i] != 0
         segment[PASSES_START] = lengths[_PASSES]
-        lengths[_PASSES] += key_count
+        lengths[_PASSES] += stored_count
     else:
-        segment[MEANS_START] = lengths[_MEANS]
-        lengths[_MEANS] += key_count
+        segment[VALUES_START] = lengths[_VALUES]
+        lengths[_VALUES] += stored_count
 
 
 @compile_inline
@@ -469,8 +478,12 @@ def _summarize_means(means: Any, summary: Any) -> None:
     for value in means:
         total, lowest, highest = total + value, min(lowest, value), max(highest, value)
     mean = total / max(1, len(means))
+    fingerprint, weight = 0.0, 0.0
     for value in means:
         squares += (value - mean) * (value - mean)
+        weight += 1
+        fingerprint += value * np.sqrt(weight + np.pi)  # other orders give other sums
+    summary[FINGERPRINT] = fingerprint
     summary[MEAN_SUM], summary[SQUARED_DEVIATIONS] = total, squares
     summary[MEAN_SPREAD] = highest - lowest
 

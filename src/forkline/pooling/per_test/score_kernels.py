@@ -1,7 +1,8 @@
 """The passes over a partition's scores that answer `score_queries`.
 
-`log` is (segments, keys, passes, means, repeats) of a `ScoreLog`. `cells` is (keys, values, group
-ends): the mean score of each group on each test that it holds, sorted by group.
+`log` is (segments, keys, passes, values, repeats) of a `ScoreLog`, and for a metric's scores also
+the number of a test's repeats that count. `cells` is (keys, values, group ends): the mean score of
+each group on each test that it holds, sorted by group.
 """
 
 from typing import Any
@@ -16,11 +17,11 @@ from forkline.pooling.per_test.score_index import (
     KEY_COUNT,
     KEY_HASH,
     KEYS_START,
-    MEANS_START,
     PASSES_START,
     REPEATS_START,
     SUBJECT,
     TOTAL_COUNT,
+    VALUES_START,
 )
 from forkline.records import intrinsics
 from forkline.records.kernel_helpers import compile_inline_helper
@@ -30,6 +31,8 @@ from forkline.records.layout import KIND_MASKS
 GROUP_COUNT, WORKER_COUNT = range(2)
 # Cells that differ only in this many last bits differ by rounding, and hash alike.
 _ROUNDED_BITS = 16
+# Means that differ by less than this fraction of their magnitude differ by rounding only.
+EQUALITY_TOLERANCE = 1e-12
 _LABEL_HASH_BITS = 36
 _PREFETCH_DISTANCE = 2  # in segments
 _MAX_PREFETCHED_COUNT = 256
@@ -49,31 +52,46 @@ def _get_keys(log: Any, segment: Any) -> Any:
 
 @intrinsics.compile_inline
 def _load_means(log: Any, segment: Any, scratch: Any) -> Any:
-    """Return the value of each key of a metric's segment."""
-    segments, _, passes, means, _ = log
-    count, start = segments[segment, KEY_COUNT], segments[segment, MEANS_START]
-    if start >= 0:
-        return means[start : start + count]
-    bits = passes[segments[segment, PASSES_START] :]
-    for i in range(np.uint64(count)):
-        scratch[i] = bits[i]
+    """Return the mean of each key's first repeats in a metric's segment."""
+    segments, _, passes, values, repeats, repeat_limit = log
+    count, start = segments[segment, KEY_COUNT], segments[segment, VALUES_START]
+    bits, repeats_start = (
+        passes[segments[segment, PASSES_START] :],
+        segments[segment, REPEATS_START],
+    )
+    if repeats_start >= 0:
+        counts, scores, offset = repeats[repeats_start:], values[max(0, start) :], np.uint64(0)
+        for i in range(np.uint64(count)):
+            used_count, total, pass_count = np.uint64(min(counts[i], repeat_limit)), 0.0, 0
+            if start >= 0:
+                for j in range(offset, offset + used_count):
+                    total += scores[j]
+            else:
+                for j in range(offset, offset + used_count):
+                    pass_count += bits[j]
+            scratch[i], offset = (total + pass_count) / used_count, offset + np.uint64(counts[i])
+    elif start >= 0:
+        return values[start : start + count]
+    else:
+        for i in range(np.uint64(count)):
+            scratch[i] = bits[i]
     return scratch[:count]
 
 
 @compile_inline_helper
 def _prefetch_segments(log: Any, order: Any, index: Any) -> None:
     """The segments of a group are scattered over the log, so the hardware cannot predict them."""
-    segments, keys, passes, means, _ = log
+    segments, keys, passes, values = log[:4]
     if index + 2 * _PREFETCH_DISTANCE < len(order):
         intrinsics.prefetch(segments, order[index + 2 * _PREFETCH_DISTANCE] * segments.shape[1])
         segment = segments[order[index + _PREFETCH_DISTANCE]]
         for i in range(0, min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT), 16):
             intrinsics.prefetch(keys, segment[KEYS_START] + i)
-            if segment[MEANS_START] < 0:
+            if segment[VALUES_START] < 0:
                 intrinsics.prefetch(passes, segment[PASSES_START] + i)
             else:
-                intrinsics.prefetch(means, segment[MEANS_START] + i)
-                intrinsics.prefetch(means, segment[MEANS_START] + i + 8)
+                intrinsics.prefetch(values, segment[VALUES_START] + i)
+                intrinsics.prefetch(values, segment[VALUES_START] + i + 8)
 
 
 @compile_inline_helper
@@ -172,9 +190,20 @@ def count_attempts(log: Any, order: Any, scratch: Any, last_workers: Any, attemp
         for i in range(len(keys)):
             if last_workers[keys[i]] != worker:
                 last_workers[keys[i]] = worker
-                count = log[4][repeats_start + i] if repeats_start >= 0 else 1
+                count = min(log[4][repeats_start + i], log[5]) if repeats_start >= 0 else 1
                 attempts[keys[i], 0] += count
                 attempts[keys[i], 1] += int(means[i] * count + 0.5)
+
+
+@compile_kernel
+def rate_attempts(tests: Any, attempts: Any, drawn_count: int, needs_all: bool, rates: Any) -> None:
+    """Write the fraction of a test's subsets of `drawn_count` scores in which any or all pass."""
+    for test in tests:
+        count, pass_count = attempts[test, 0], attempts[test, 1]
+        hit_count, fraction = pass_count if needs_all else count - pass_count, 1.0
+        for drawn in range(drawn_count):
+            fraction *= max(0, hit_count - drawn) / (count - drawn)
+        rates[test] = fraction if needs_all else 1 - fraction
 
 
 @compile_kernel
@@ -198,26 +227,80 @@ def select_cells(cells: Any, is_selected: Any, output: Any) -> int:
     return int(count)
 
 
+@compile_inline_helper
+def _is_at_mean(value: Any, mean: Any) -> Any:
+    return abs(value - mean) <= EQUALITY_TOLERANCE * abs(mean)
+
+
 @compile_kernel
-def hash_cells(cells: Any, value_bits: Any, key_facts: Any, hashes: Any) -> None:
-    """Write a hash of each group's cells that adds across partitions."""
-    keys, _, group_ends = cells
-    start = np.uint64(0)
+def describe_groups(cells: Any, columns: Any, has_pairs: bool, hashes: Any, counts: Any) -> None:
+    """Fill `Totals.cell_hashes` and `min_holder_counts`.
+
+    After a private test, only the tests with 2 to MAX_COPY_COUNT holders matter. `has_pairs` says
+    whether there are any.
+    """
+    keys, values, group_ends = cells
+    means, holders, key_facts = columns
+    value_bits, start = values.view(np.int64), np.uint64(0)
     for group in range(len(group_ends)):
-        total, end = np.uint64(0), np.uint64(group_ends[group])
+        total, end, has_private = np.uint64(0), np.uint64(group_ends[group]), False
+        matching_count = differing_count = np.int64(queries.NO_HOLDER_COUNT)
+        if group + 2 * _PREFETCH_DISTANCE < len(group_ends):  # most scans end within a few cells
+            intrinsics.prefetch(keys, group_ends[group + 2 * _PREFETCH_DISTANCE])
+            intrinsics.prefetch(values, group_ends[group + _PREFETCH_DISTANCE])
+            for key in keys[group_ends[group + 1] :][:16]:
+                intrinsics.prefetch(holders, np.int64(key) * holders.shape[1])
         for cell in range(start, end):
-            intrinsics.prefetch(key_facts, _get_later_key(keys, cell) * key_facts.shape[1])
+            key = keys[cell]
+            holder_count = np.int64(holders[key, GROUP_COUNT])
+            if holder_count == 1:
+                has_private = True
+                break
+            is_matching = _is_at_mean(values[cell], means[key])
+            matching_count = min(matching_count, holder_count if is_matching else matching_count)
+            differing_count = min(differing_count, differing_count if is_matching else holder_count)
             bits = np.uint64((value_bits[cell] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
-            total += multiply_fold(
-                np.uint64(key_facts[keys[cell], KEY_HASH]), bits ^ SHARED_SEED[0]
-            )
+            total += multiply_fold(np.uint64(key_facts[key, KEY_HASH]), bits ^ SHARED_SEED[0])
+        for cell in range(start, end if has_private and has_pairs else start):
+            intrinsics.prefetch(means, _get_later_key(keys, cell))
+            if not _is_at_mean(values[cell], means[keys[cell]]):
+                differing_count = min(differing_count, np.int64(holders[keys[cell], GROUP_COUNT]))
+                if differing_count == 2:
+                    break
         hashes[group], start = np.int64(total), end
+        counts[0, group], counts[1, group] = matching_count, 1 if has_private else differing_count
+        counts[2, group] = min(differing_count, queries.MAX_COPY_COUNT + 1)
+
+
+@compile_kernel
+def drop_copies(cells: Any, columns: Any, ranks: Any, best_ranks: Any, output: Any) -> None:
+    """Keep the cells of each test that have its lowest rank, and count them in `kept_holders`.
+
+    A cell that may be a copy has the rank of its group, and any other has rank 0.
+    """
+    keys, values, group_ends = cells
+    means, holders, kept_holders = columns
+    count = np.uint64(0)
+    for is_ranked in (False, True):
+        start = np.uint64(0)
+        for group in range(len(group_ends)):
+            for cell in range(start, np.uint64(group_ends[group])):
+                key = keys[cell]
+                is_copy = holders[key, GROUP_COUNT] < ranks[1, group]
+                rank = ranks[0, group] * (is_copy & _is_at_mean(values[cell], means[key]))
+                if not is_ranked:
+                    best_ranks[key] = min(best_ranks[key], rank)
+                elif rank == best_ranks[key]:
+                    output[0][count], output[1][count] = key, values[cell]
+                    kept_holders[key, GROUP_COUNT] += 1
+                    count += np.uint64(1)
+            output[2][group], start = count, np.uint64(group_ends[group])
 
 
 @compile_kernel
 def sum_tests(tests: Any, value_bits: Any, holders: Any, mantissa_sums: Any) -> Any:
-    """Add the values exactly. Return the shared tests, and the sum and maximum of the workers."""
-    shared_count = worker_sum = max_worker_count = 0
+    """Add the values exactly. Return the counts of `Totals`, and `has_pairs` for the groups."""
+    shared_count = worker_sum = max_worker_count = pair_count = 0
     for test in tests:
         bits, worker_count = value_bits[test], holders[test, WORKER_COUNT]
         exponent, sign = (bits >> 52) & 2047, 1 + 2 * (bits >> 63)
@@ -228,7 +311,8 @@ def sum_tests(tests: Any, value_bits: Any, holders: Any, mantissa_sums: Any) -> 
         shared_count += worker_count > 1
         worker_sum += worker_count
         max_worker_count = max(max_worker_count, worker_count)
-    return shared_count, worker_sum, max_worker_count
+        pair_count += 1 < holders[test, GROUP_COUNT] <= queries.MAX_COPY_COUNT
+    return shared_count, worker_sum, max_worker_count, pair_count > 0
 
 
 @compile_kernel
@@ -258,16 +342,18 @@ def sum_shifts(
 ) -> int:
     """Fill `Moments.group_sums`, and a row of `blocks` for each cluster of each group.
 
-    Deleting a group shifts the mean of a test that others hold too, and removes a private test.
-    SHIFT_SQUARES has only the tests without a cluster. Returns the number of blocks.
+    Deleting a group shifts the mean of a test that others hold too, and removes a private test. A
+    score that at most `max_copy_counts` groups have alike is private to each, because any of them
+    may be its origin. SHIFT_SQUARES has only the tests without a cluster. Returns the block count.
     """
     keys, cell_values, group_ends = cells
     means, values, holders, clusters = columns
-    multiplicities, group_scales = groups
-    mean, inverse_unit, private_factor, private_square_factor = scales
+    multiplicities, max_copy_counts, group_scales = groups
+    mean, inverse_unit, private_square_factor = scales
     start, block_count = np.uint64(0), 0
     for group in range(len(group_ends)):
         multiplicity, scale, first_block = multiplicities[group], group_scales[group], block_count
+        copy_limit = max_copy_counts[group] + multiplicity
         shift_sum = square_sum = weight_sum = private_count = 0
         end = np.uint64(group_ends[group])
         for cell in range(start, end if multiplicity else start):
@@ -275,9 +361,11 @@ def sum_shifts(
             intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
             holder_count = holders[key, GROUP_COUNT]
-            is_private = holder_count <= multiplicity
+            is_private = holder_count < copy_limit and (
+                holder_count <= multiplicity or _is_at_mean(cell_values[cell], means[key])
+            )
             if is_private:
-                shift = (values[key] - mean) * inverse_unit * private_factor
+                shift = (values[key] - mean) * inverse_unit
                 square = shift * shift * private_square_factor
                 private_count += 1
             else:
@@ -298,7 +386,10 @@ def sum_shifts(
             blocks[scratch[clusters[key]] - 1, 1] += int(shift * scale)
             blocks[scratch[clusters[key]] - 1, 2] += is_private
         sums[queries.SHIFT_SUM, group], sums[queries.SHIFT_SQUARES, group] = shift_sum, square_sum
-        sums[queries.SHARED_WEIGHT, group] = weight_sum
+        sums[queries.SHARED_WEIGHT, group], sums[queries.KEPT_COUNT, group] = (
+            weight_sum,
+            end - start,
+        )
         sums[queries.PRIVATE_COUNT, group], start = private_count, end
     return block_count
 

@@ -4,7 +4,6 @@ A test lies in one partition, which visits its scores in an order that the root 
 across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only a few.
 """
 
-from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field, fields
 from fractions import Fraction
@@ -34,7 +33,10 @@ MANTISSA_SPLIT_BITS = 26
     UNCLUSTERED_SQUARES,
 ) = range(7)
 # Rows of `Moments.group_sums`.
-SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
+SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT, KEPT_COUNT = range(5)
+NO_HOLDER_COUNT = 2**31 - 1
+# More groups than this that have one score on a test have reproduced it, and not copied it.
+MAX_COPY_COUNT = 3
 
 
 def get_fixed_point_scale(term_count: Any) -> Any:
@@ -123,7 +125,11 @@ class Totals:
     lowest_cell: float = field(metadata={"merge": min})
     highest_cell: float = field(metadata={"merge": max})
     cell_counts: Integers  # of each group
-    cell_hashes: Integers  # of each group; the sum wraps around
+    cell_hashes: Integers  # of each group without a private test; the sum wraps around
+    # For each group, the fewest groups that hold a test of one kind, or else NO_HOLDER_COUNT.
+    # Row 0: its cell equals the test's mean; only defined for a group without a private test.
+    # Row 1: its cell differs or is private. Row 2: its cell differs; at most MAX_COPY_COUNT + 1.
+    min_holder_counts: Array = field(metadata={"merge": np.minimum.reduce})
     cluster_sizes: KeyedSums = field(metadata={"merge": KeyedSums.merge})  # by hash of the tag
 
     def compute_mean(self) -> float:
@@ -171,8 +177,11 @@ class MomentsQuery(MergedQuery):
     worker_test_count: int
     cell_counts: Integers
     multiplicities: Integers  # the groups with identical cells that each group stands for, or 0
+    max_copy_counts: Array  # int8; see `sum_shifts`
     cluster_hashes: Integers
-    shifts_private_tests: bool
+    # One reading of the copies: each group's rank (row 0), which applies to its cells at the mean
+    # of a test with fewer holders than row 1. Without copies it has no column.
+    copy_ranks: Integers
 
     def merge_answers(self, answers: Sequence[Moments]) -> Any:
         return _merge_fields(answers)
@@ -214,18 +223,25 @@ class TagConflictsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class SliceSizesQuery(MergedQuery):
-    """The test count of each value of each tag. A partition lists a bounded number."""
+class SliceSumsQuery(MergedQuery):
+    """For each value of each tag, the test count and the sum of the values times `scale`.
+
+    A partition lists a bounded number.
+    """
 
     sample: Sample
+    scale: float = 0.0
 
-    def merge_answers(self, answers: Sequence[dict[str, dict[str, int]]]) -> Any:
-        sizes: dict[str, Counter[str]] = {}
+    def merge_answers(self, answers: Sequence[dict[str, dict[str, list[int]]]]) -> Any:
+        sums: dict[str, dict[str, list[int]]] = {}
         for answer in answers:
-            for tag, counts in answer.items():
-                sizes.setdefault(tag, Counter()).update(counts)
-        rows = sorted(sizes.items())[:MAX_SLICED_TAG_COUNT]
-        return {tag: dict(row) for tag, row in rows if len(row) <= MAX_SLICES_PER_TAG}
+            for tag, row in answer.items():
+                sums.setdefault(tag, {})
+                for value, (count, total) in row.items():
+                    merged = sums[tag].setdefault(value, [0, 0])
+                    merged[:] = merged[0] + count, merged[1] + total
+        rows = sorted(sums.items())[:MAX_SLICED_TAG_COUNT]
+        return {tag: row for tag, row in rows if len(row) <= MAX_SLICES_PER_TAG}
 
 
 @register_query_type

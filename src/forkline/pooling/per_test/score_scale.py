@@ -10,7 +10,7 @@ from forkline.pooling.method.bounded_interval import compute_bounded_interval
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.metric_columns import MetricColumn
 from forkline.pooling.per_test.sample_fit import FactorTerm, SampleFit
-from forkline.pooling.per_test.score_snapshot import EQUALITY_TOLERANCE
+from forkline.pooling.per_test.score_kernels import EQUALITY_TOLERANCE
 from forkline.results import Interval, ScoreModel, ScoreSummary
 from forkline.schema import PoolingOptions
 
@@ -25,11 +25,20 @@ class ScoreScale:
 
     model: ScoreModel
     bounds: tuple[float, float] | None
+    # Without bounds, the values of an unseen test that the lower and the upper margin allow for.
+    unseen_low: float | None = None
+    unseen_high: float | None = None
 
-    def subtract(self, other: "ScoreScale") -> "ScoreScale":
-        """Return the scale of a score on this scale minus one on `other`."""
+    def subtract(self, other: "ScoreScale", mean: float, other_mean: float) -> "ScoreScale":
+        """Return the scale of a score on this scale minus one on `other`, given their means."""
         if self.bounds is None or other.bounds is None:
-            return ScoreScale("unbounded", None)
+            low, other_low = (
+                item.bounds[0] if item.bounds else item.unseen_low for item in (self, other)
+            )
+            unseen_low = None if low is None else low - other_mean
+            return ScoreScale(
+                "unbounded", None, unseen_low, None if other_low is None else mean - other_low
+            )
         return ScoreScale(
             "bounded", (self.bounds[0] - other.bounds[1], self.bounds[1] - other.bounds[0])
         )
@@ -44,6 +53,12 @@ class ScoreScale:
         return ScoreSummary(
             estimate=self.clip(fit.mean), interval=interval, test_count=fit.sums.test_count
         )
+
+    def build_worker_interval(self, fit: SampleFit) -> Interval | None:
+        """Return the interval if shards that disagree have effects, or None if it is no wider."""
+        if (wider := fit.assume_worker_effects()).total_square <= fit.total_square:
+            return None
+        return self.build_intervals(wider)[-1]
 
     def build_intervals(self, fit: SampleFit) -> list[Interval]:
         """Return the floor, the evidence interval and the whole interval. Each holds the last."""
@@ -63,6 +78,14 @@ class ScoreScale:
                 )
             else:
                 below, above = _compute_unbounded_margins(fit, square)
+                lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
+                design = fit, square, cluster_size, terms
+                if self.unseen_low is not None and self.unseen_low < highest:
+                    bounds = min(lowest, self.unseen_low), highest
+                    below = max(below, _compute_bounded_margins(*design, bounds)[0])
+                if self.unseen_high is not None and self.unseen_high > lowest:
+                    bounds = lowest, max(highest, self.unseen_high)
+                    above = max(above, _compute_bounded_margins(*design, bounds)[1])
             lower, upper = min(lower, self.clip(mean - below)), max(upper, self.clip(mean + above))
             intervals.append(Interval(lower=lower, upper=upper, confidence=fit.confidence))
         return intervals
@@ -73,9 +96,9 @@ def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> 
     declared = options.get_score_range(metric)
     if column.is_pass_fail and declared in (None, (0, 1)):
         return ScoreScale("pass_fail", (0.0, 1.0))
-    if declared is None:
-        return ScoreScale("unbounded", None)
     lowest, highest = column.observed_range
+    if declared is None:
+        return ScoreScale("unbounded", None, unseen_low=0.0 if lowest >= 0 else None)
     if lowest < declared[0] or highest > declared[1]:
         raise InvalidRequestError(
             f"score_range must hold the scores of metric {metric!r}, from {lowest} to {highest}, "

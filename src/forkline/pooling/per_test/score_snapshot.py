@@ -17,9 +17,8 @@ from forkline.pooling.per_test.missing_scores import MissingScoresQuery, sum_mis
 from forkline.pooling.per_test.score_queries import KeyedSums, Sample, get_fixed_point_scale
 from forkline.pooling.per_test.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
+from forkline.records.limits import MAX_REPEATS
 
-# Means that differ by less than this fraction of their magnitude differ by rounding only.
-EQUALITY_TOLERANCE = 1e-12
 _EXPONENT_COUNT = 2048
 _NO_CLUSTERS = np.empty(0, np.int32)
 
@@ -63,13 +62,9 @@ class ScoreSnapshot:
                     columns = (self.selection.tags.get_column(name) for name in query.names)
                     return sum(column.conflict_count for column in columns)
                 case MissingScoresQuery():
-                    scores, means = self.selection, self._get_table(query.sample).means
-                    is_matching = _filter_keys(scores, np.ones(len(means), np.bool_), query.sample)
-                    return sum_missing_scores(
-                        query, scores.log, scores.positions, means, is_matching
-                    )
-                case queries.SliceSizesQuery():
-                    return self._count_slices(query.sample)
+                    return self._sum_missing_scores(query)
+                case queries.SliceSumsQuery():
+                    return self._sum_slices(query.sample, query.scale)
                 case queries.ChangedTestsQuery():
                     return self._find_changed_tests(query.sample, query.limit)
                 case queries.ContextQuery():
@@ -122,7 +117,7 @@ class ScoreSnapshot:
                 is_selected = is_selected & self._join_column(is_other, False)
                 other_means = self._join_column(other_table.means, 0)
                 values = values - other_means
-                values[np.abs(values) <= EQUALITY_TOLERANCE * np.abs(other_means)] = 0
+                values[np.abs(values) <= kernels.EQUALITY_TOLERANCE * np.abs(other_means)] = 0
             self._cache[key] = is_selected, values
         base: tuple[Array, Array] = self._cache[key]
         return base
@@ -141,13 +136,10 @@ class ScoreSnapshot:
     def _get_values(self, sample: Sample, tests: Array) -> Array:
         if not sample.attempt_count:
             return self._get_base(sample)[1]
-        counts, passes = self._get_table(sample).attempts[tests].T
-        # The fraction of the subsets of attempt_count scores in which all pass, or all fail.
-        hits, fractions = passes if sample.needs_all_attempts else counts - passes, 1.0
-        for drawn in range(sample.attempt_count):
-            fractions *= np.maximum(0, hits - drawn) / (counts - drawn)
-        values = np.zeros(self.selection.key_count)
-        values[tests] = fractions if sample.needs_all_attempts else 1 - fractions
+        attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
+        kernels.rate_attempts(
+            tests, attempts, sample.attempt_count, sample.needs_all_attempts, values
+        )
         return values
 
     def _build_subset(self, sample: Sample) -> _Subset:
@@ -166,14 +158,15 @@ class ScoreSnapshot:
     def _compute_totals(self, sample: Sample) -> queries.Totals:
         subset = self._build_subset(sample)
         self._cache[_get_cache_key(sample)] = subset
-        tests, cells, holders = subset.tests, subset.cells, self._get_table(sample).holders
+        tests, cells, table = subset.tests, subset.cells, self._get_table(sample)
         values, bins = self._get_values(sample, tests), np.zeros((_EXPONENT_COUNT, 2), np.int64)
-        counts: tuple[int, int, int] = kernels.sum_tests(
-            tests, values.view(np.int64), holders, bins
+        shared_count, worker_test_count, max_worker_count, has_pairs = kernels.sum_tests(
+            tests, values.view(np.int64), table.holders, bins
         )
         exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
-        hashes = np.empty(len(cells[2]), np.int64)
-        kernels.hash_cells(cells, cells[1].view(np.int64), self.selection.log.key_facts, hashes)
+        hashes, holder_counts = np.empty_like(cells[2]), np.empty((3, len(cells[2])), np.int32)
+        columns = table.means, table.holders, self.selection.log.key_facts
+        kernels.describe_groups(cells, columns, has_pairs, hashes, holder_counts)
         cluster_sizes = _count_values(tests[:0])
         if sample.cluster_by is not None:
             column = self._get_tag(sample, sample.cluster_by)
@@ -181,12 +174,15 @@ class ScoreSnapshot:
             cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
         return queries.Totals(
             len(tests),
-            *counts,
+            shared_count,
+            worker_test_count,
+            max_worker_count,
             KeyedSums(exponents, bins[exponents]),
             *_find_range(values[tests]),
             *_find_range(cells[1]),
             np.diff(cells[2], prepend=0),
             hashes,
+            holder_counts,
             cluster_sizes,
         )
 
@@ -207,20 +203,36 @@ class ScoreSnapshot:
         columns = values, table.holders, clusters
         kernels.sum_residuals(subset.tests, columns, scales, test_sums, cluster_sums)
 
-        group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.multiplicities)), np.int64)
-        blocks = np.empty((len(subset.cells[0]) if len(cluster_sums) else 0, 3), np.int64)
+        cells, holders = subset.cells, table.holders
+        if query.copy_ranks.size:
+            cells, holders = _drop_copies(cells, table, query.copy_ranks)
+        group_sums = np.zeros((queries.KEPT_COUNT + 1, len(query.multiplicities)), np.int64)
+        blocks = np.empty((len(cells[0]) if len(cluster_sums) else 0, 3), np.int64)
         square_factor = query.test_count / max(1, query.test_count - 1)
+        groups = (
+            np.array(item, np.int64) for item in (query.multiplicities, query.max_copy_counts)
+        )
         block_count = kernels.sum_shifts(
-            subset.cells,
-            (table.means, *columns),
-            (np.array(query.multiplicities, np.int64), get_fixed_point_scale(query.cell_counts)),
-            (*center, float(query.shifts_private_tests), square_factor),
+            cells,
+            (table.means, values, holders, clusters),
+            (*groups, get_fixed_point_scale(query.cell_counts)),
+            (*center, square_factor),
             group_sums,
             np.zeros(len(cluster_sums), np.int64),
             blocks,
         )
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
         return queries.Moments(test_sums, group_sums, cluster_sums, block_sums)
+
+    def _sum_missing_scores(self, query: MissingScoresQuery) -> Array:
+        scores, sample = self.selection, query.sample
+        means = all_means = self._get_table(sample).means
+        if query.has_unequal_repeats:
+            all_means = scores.build_table(sample.metric, sample.grouping, MAX_REPEATS).means
+        is_matching = _filter_keys(scores, np.ones(len(means), np.bool_), sample)
+        return sum_missing_scores(
+            query, scores.log, scores.positions, (means, all_means), is_matching
+        )
 
     def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
         assert sample.other_grouping
@@ -232,17 +244,21 @@ class ScoreSnapshot:
         is_pair, pairs = self._cache[key]
         return _count_values(pairs[np.flatnonzero(is_pair & self._select_tests(sample))])
 
-    def _count_slices(self, sample: Sample) -> dict[str, dict[str, int]]:
+    def _sum_slices(self, sample: Sample, scale: float) -> dict[str, dict[str, list[int]]]:
         names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
         if sample.other_grouping and self._other:
             names |= self._other.tags.list_names()
-        sizes = {}
+        values, sums = (self._get_base(sample)[1][is_selected] * scale).astype(np.int64), {}
         for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
             column = self._get_tag(sample, name)
-            counts = np.bincount(column.codes[is_selected])[: len(column.values)]
-            codes = np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()
-            sizes[name] = {column.values[code]: int(counts[code]) for code in codes}
-        return sizes
+            codes, totals = column.codes[is_selected], np.zeros(len(column.values) + 1, np.int64)
+            np.add.at(totals, codes, values)
+            counts = np.bincount(codes)[: len(column.values)]
+            sums[name] = {
+                column.values[code]: [int(counts[code]), int(totals[code])]
+                for code in np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()
+            }
+        return sums
 
     def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:
         differences = self._get_base(sample)[1]
@@ -264,6 +280,17 @@ class ScoreSnapshot:
             for test in tests.tolist()
         ]
         return queries.ChangedTests(count, rows)
+
+
+def _drop_copies(cells: Cells, table: CellTable, copy_ranks: Array) -> tuple[Cells, Array]:
+    """Return the cells that a reading takes as original, and their holder counts."""
+    kept = np.empty_like(cells[0]), np.empty_like(cells[1]), np.empty_like(cells[2])
+    kept_holders = np.zeros_like(table.holders)
+    best_ranks = np.full(len(kept_holders), 255, np.uint8)
+    columns = table.means, table.holders, kept_holders
+    kernels.drop_copies(cells, columns, np.array(copy_ranks, np.int64), best_ranks, kept)
+    count = kept[2][-1]
+    return (kept[0][:count], kept[1][:count], kept[2]), kept_holders
 
 
 def _get_cache_key(sample: Sample) -> tuple[object, ...]:

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from forkline.errors import InvalidRequestError
+from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.statistics import build_empty_result
 from forkline.pooling.per_test import score_queries as queries
@@ -107,6 +108,7 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         [conflict_count] = yield [queries.TagConflictsQuery(used_tags)]
     pass_rates = yield from _list_repeated_pass_rates(run, fit)
     floor, evidence, interval = scale.build_intervals(fit)
+    worker_interval = scale.build_worker_interval(fit)
     totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)
     standard_error = _compute_floor_error(fit, floor)
     reuse = totals.worker_test_count / totals.test_count
@@ -132,7 +134,8 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         limiting_factor=_find_limiting_factor(run, fit, shares),
         score_model=scale.model,
         score_range=scale.bounds,
-        warnings=_list_warnings(run, fit),
+        warnings=_list_warnings(run, fit, worker_interval),
+        worker_effects_interval=worker_interval,
         metric=metric,
         where=dict(sorted(options.where.items())),
         metrics=dict(sorted(summaries.items())),
@@ -191,14 +194,27 @@ def _compute_disagreement(fit: SampleFit) -> Disagreement:
     return Disagreement(q=expected_q * ratio, expected_q=expected_q, i_squared=i_squared)
 
 
-def _list_warnings(run: ScoredRun, fit: SampleFit) -> tuple[ResultWarning, ...]:
+def _list_warnings(
+    run: ScoredRun, fit: SampleFit, worker_interval: Interval | None
+) -> tuple[ResultWarning, ...]:
     has_clusters = run.options.cluster_by is not None
     conditions: dict[ResultWarning, bool] = {
         "unknown_spread": run.get_scale(run.metric).bounds is None and has_equal_values(fit),
         "shared_private_difference": _do_shared_tests_differ(fit),
         "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
+        "possible_worker_effects": worker_interval is not None,
+        "informative_branch_size": run.factors[0].kind == "branches"
+        and _does_size_predict_score(fit),
+        "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats,
     }
     return tuple(warning for warning, is_met in conditions.items() if is_met)
+
+
+def _does_size_predict_score(fit: SampleFit) -> bool:
+    assert fit.branches
+    groups = np.flatnonzero(fit.branches.exposures)
+    sizes, deviations = fit.sums.totals.cell_counts[groups], fit.branches.deviations[groups]
+    return is_size_informative(sizes.astype(np.float64), deviations, math.sqrt(fit.total_square))
 
 
 def _do_shared_tests_differ(fit: SampleFit) -> bool:
@@ -257,5 +273,4 @@ def _list_repeated_pass_rates(
 def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
     """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
     ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
-    terms = tuple(replace(term, square=term.square * ratio) for term in source.terms)
-    return replace(target, terms=terms)
+    return replace(target, terms=source.scale_terms(ratio))

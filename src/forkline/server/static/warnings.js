@@ -15,6 +15,8 @@ const WARNINGS = new Map(
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
     possible_worker_effects:
       "Workers without a lineage disagree more than their tests explain. Unless they are shards of unequal difficulty, use the interval with worker effects. Declare which with branch_depth.",
+    unequal_repeats:
+      "Tests have unequal numbers of repeats, as when failures are retried. Only the first repeats that all of them have count.",
     informative_branch_size:
       "A branch's size predicts its score, as when good parents are forked more. The estimate may be biased.",
   }),

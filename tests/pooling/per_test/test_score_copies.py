@@ -1,0 +1,90 @@
+"""A copy of scores that a run already has does not narrow its interval or move its estimate."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from calibration.score_copies import COPY_DESIGNS, COPY_KINDS, draw_copies, measure_copies
+from calibration.score_designs import Effects, ScoreDesign
+from forkline import compare, pool
+from forkline.pooling.methods import compute_explanation
+from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.schema import PoolingOptions
+from tests.pooling.per_test.score_builders import build_record, get_bounds, get_width
+
+
+def draw_forked_run(rng):
+    """Return the records of a random run in which each test has one worker."""
+    design = ScoreDesign(
+        Effects(branch=rng.choice([0, 0.2, 0.6]), worker=rng.choice([0, 0.2]), noise=0.5),
+        tuple(rng.integers(4, 7, rng.integers(3, 10))),
+        own_count=rng.choice([1, 5, 20]),
+        score=rng.choice(["gaussian", "pass_fail", "lognormal"]),
+    )
+    return design.draw_records(rng, design.draw_test_effects(rng))
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+def test_copies_outside_the_branches_never_narrow_the_interval(kind):
+    rng = np.random.default_rng(0)
+    for _ in range(50):
+        records = draw_forked_run(rng)
+        before, after = pool(records), pool(records + draw_copies(records, kind, False, rng))
+        assert after.estimate == pytest.approx(before.estimate)
+        assert get_width(after.interval) >= 0.999 * get_width(before.interval)
+
+
+@pytest.mark.parametrize("kind", COPY_KINDS)
+def test_copies_inside_the_branches_keep_the_median_width(kind):
+    """Nothing in the records tells such a copy from its original, so one run may be narrower."""
+    ratios, _ = measure_copies(COPY_DESIGNS["private"], kind, True, 40)
+    assert np.median(ratios) >= 0.98
+
+
+@pytest.mark.parametrize("name", ["core", "shared"])
+def test_clones_of_workers_that_share_tests_keep_the_median_width(name):
+    ratios, _ = measure_copies(COPY_DESIGNS[name], "whole", False, 20)
+    assert np.median(ratios) >= 0.98
+
+
+def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
+    design = COPY_DESIGNS["private"]
+    rng = np.random.default_rng(0)
+    records = design.draw_records(rng, design.draw_test_effects(rng))
+    scores = {test: score for item in records for test, score in item["scores"].items()}
+    without_last_branch = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]
+    assert get_bounds(pool(without_last_branch).interval) == pytest.approx(
+        get_bounds(pool(records).interval)
+    )
+
+
+def test_copies_do_not_narrow_a_comparison():
+    design, rng = COPY_DESIGNS["private"], np.random.default_rng(0)
+    effects = design.draw_test_effects(rng)
+    a, b = (design.draw_records(rng, effects) for _ in range(2))
+    for kind in COPY_KINDS:
+        copied = (run + draw_copies(run, kind, False, rng) for run in (a, b))
+        assert get_width(compare(*copied).interval) >= 0.999 * get_width(compare(a, b).interval)
+
+
+def test_workers_that_tie_by_chance_all_count_in_the_estimate():
+    passes = {f"t{n}": 1 for n in range(10)}
+    records = [build_record(n, passes | {"t0": n > 0}, "s") for n in range(20)]
+    assert pool(records).estimate == pytest.approx(199 / 200)
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_no_bit_of_a_run_with_copies_depends_on_order_or_partitions(seed):
+    rng = np.random.default_rng(seed)
+    design = replace(list(COPY_DESIGNS.values())[seed % 4], cluster_weights=(1,) * 9)
+    records = design.draw_records(rng, design.draw_test_effects(rng))
+    records += draw_copies(records, list(COPY_KINDS)[seed // 4], seed % 3 == 0, rng)
+    stored, documents = list(encode_records(records)), set()
+    options = PoolingOptions(cluster_by="repo" if seed % 2 else None)
+    for partition_count in (1, 3, 40):
+        reduction = LocalReduction(stored := stored[::-1], options, partition_count)
+        explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
+        documents.add(msgspec.json.encode(explanation))
+    assert len(documents) == 1
