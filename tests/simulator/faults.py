@@ -30,7 +30,7 @@ class FaultInjector:
         self._controller = cluster.controller
         self.budget = DamageBudget(cluster)
         self.budget.allows_majority = self._rng.random() < 0.4
-        self.is_active = True
+        self._is_active = True
         self._label_numbers = itertools.count()
         self._reversals: list[Callable[[], None]] = []  # each brings back a volume or a machine
         self._snapshots: dict[str, list[dict[str, bytes]]] = {}  # by host
@@ -41,7 +41,7 @@ class FaultInjector:
         while self._reversals and self._rng.random() < 0.8:
             self._reversals.pop()()
         cluster.record_event("heal")
-        self.is_active = False
+        self._is_active = False
         cluster.triggers.clear()
         network.loss_probability = network.straggler_probability = 0
         network.duplicate_probability = cluster.metadata.ambiguity_probability = 0
@@ -200,7 +200,7 @@ class FaultInjector:
         self._operate(ClusterService.start_scrub)
 
     def inject(self, fault: Callable[[Machine], None], machine: Machine) -> None:
-        if self.is_active:
+        if self._is_active:
             self._cluster.record_event(fault.__name__, machine.host)
             fault(machine)
 
@@ -287,7 +287,7 @@ class FaultInjector:
         message_kind: str | None = None,
         hold_probability: float = 0.5,
     ) -> None:
-        if not self.is_active:
+        if not self._is_active:
             return
         is_holding = self._rng.random() < hold_probability
         blockage = Blockage(frozenset(sources), frozenset(targets), is_holding, message_kind)

@@ -32,7 +32,7 @@ class FaultSchedule:
         self._cluster = cluster
         self._workload = workload
         self._faults = faults
-        self._store_faults = StoreFaults(cluster, workload, faults)
+        self.store_faults = StoreFaults(cluster, workload, faults)
         self._rng = cluster.rng
         self._call_later = cluster.controller.call_later
 
@@ -48,7 +48,7 @@ class FaultSchedule:
             *rng.sample(single_faults, rng.choice((0, 1, 2, 4, 8, len(single_faults)))),
             *rng.sample(composite_faults, rng.choice((1, 1, 2, 3))),
         ]
-        enabled_faults += self._store_faults.choose_faults()
+        enabled_faults += self.store_faults.choose_faults()
         if self._faults.budget.allows_majority:
             majority_faults = (self.damage_majority, self.replace_majority, self.remove_majority)
             enabled_faults.append(rng.choice(majority_faults[: 2 + is_enabled("removal")]))
@@ -57,7 +57,7 @@ class FaultSchedule:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
             machine = rng.choice(list(self._cluster.nodes.values()))
             self._faults.take_snapshot(machine)
-            self._store_faults.take_image()
+            self.store_faults.take_image()
             fault = rng.choice(enabled_faults)
             if rng.random() < 0.35:
                 max_delay_seconds = rng.choice((0, 0.003, 0.02))

@@ -142,9 +142,12 @@ async def _run_random_scenario(cluster: Cluster) -> None:
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
     faults = FaultInjector(cluster, workload)
-    injection = cluster.start_task(FaultSchedule(cluster, workload, faults).run())
+    schedule = FaultSchedule(cluster, workload, faults)
+    injection = cluster.start_task(schedule.run())
     await workload.run()
     injection.cancel()
+    while schedule.store_faults.is_in_progress():
+        await asyncio.sleep(0.05)
     faults.heal()
     damaged_names = faults.budget.list_damaged_names() if faults.budget.is_cumulative else []
     operator, clients = MissingNodesOperator(cluster, workload, damaged_names), workload.clients

@@ -39,13 +39,17 @@ class StoreFaults:
             weights = {
                 self.restore_store: 3,
                 self.empty_store: 1,
-                self.restore_after_creation: 2 * is_enabled("homes"),
-                self.replace_store_without_majority: 2 * is_enabled("missing"),
+                self.restore_after_creation: 3 * is_enabled("homes"),
+                self.replace_store_without_majority: 3 * is_enabled("missing"),
                 self.replace_store_during_start: is_enabled("start"),
                 self.replace_store_and_damage_majority: 8 * budget.allows_majority,
             }
-            faults += self._rng.choices(list(weights), list(weights.values()), k=2)
+            faults += self._rng.choices(list(weights), list(weights.values()), k=3)
         return faults
+
+    def is_in_progress(self) -> bool:
+        """Whether a fault of several steps has begun and not ended."""
+        return self._task is not None and not self._task.done()
 
     def take_image(self) -> None:
         """Remember a state to which `restore_store` may return."""
@@ -70,8 +74,7 @@ class StoreFaults:
             if self._rng.random() < 0.6 and len(holders) < len(self._cluster.nodes):
                 self._take_offline(holders)
             for _ in range(2):
-                if self._faults.is_active:
-                    await self._workload.repeat_job(client)
+                await self._workload.repeat_job(client)
 
         self._start_task(restore_and_repeat)
 
@@ -82,9 +85,9 @@ class StoreFaults:
             client, majority, others = self._choose_majority()
             image = self._rng.choice((EMPTY_IMAGE, self._cluster.metadata.take_image()))
             self._take_offline(others)
-            await self._workload.repeat_job(client)
-            await asyncio.sleep(self._rng.choice((0, 0.1, 0.8)))
-            self._bring_online(others)
+            await self._workload.repeat_job(client, self._rng.choice(majority))
+            await asyncio.sleep(self._rng.choice((0, 0.1, 1.5)))
+            bring_online(others)
             if self._try_replace_store(image):
                 self._take_offline(majority)
 
@@ -101,7 +104,7 @@ class StoreFaults:
             await asyncio.sleep(rng.choice((0.05, 0.4)))
             image = rng.choice((EMPTY_IMAGE, *[self._cluster.metadata.take_image()] * 2))
             await client.pin_run(rng.choice(majority))  # makes the image stale
-            self._bring_online(others)
+            bring_online(others)
             if self._try_replace_store(image):
                 kinds = (faults.remove_log, faults.remove_log, faults.remove_segment)
                 for machine in majority:
@@ -126,7 +129,7 @@ class StoreFaults:
 
     def _try_replace_store(self, image: StoreImage) -> bool:
         cluster, budget = self._cluster, self._faults.budget
-        if not (self._faults.is_active and are_copies_complete(cluster)):
+        if not are_copies_complete(cluster):
             return False
         if cluster.metadata.was_replaced and not is_store_accepted(cluster):
             return False
@@ -172,19 +175,15 @@ class StoreFaults:
 
     def _take_offline(self, machines: list[Machine]) -> None:
         """Keep `machines` down, also after the faults end. Some other machine stays online."""
-        if self._faults.is_active and set(self._cluster.list_online_machines()) - set(machines):
+        if set(self._cluster.list_online_machines()) - set(machines):
             for machine in machines:
                 self._cluster.record_event("offline", machine.host)
                 machine.is_offline = True
                 self._rng.choice((machine.lose_power, machine.kill_node))()
 
-    def _bring_online(self, machines: list[Machine]) -> None:
-        if self._faults.is_active:
-            bring_online(machines)
-
     def _start_task(self, run_fault: Callable[[], Awaitable[None]]) -> None:
         """Run one fault of several steps at a time."""
-        if self._task is None or self._task.done():
+        if not self.is_in_progress():
             self._task = self._cluster.start_task(run_fault())
 
 

@@ -95,9 +95,9 @@ class Workload:
         run_filter = RunFilter(state=state, order=rng.choice(("id", "newest")))
         return self.cluster_client.list_runs(machine, run_filter, rng.choice((1, 100)))
 
-    async def repeat_job(self, client: RunClient) -> None:
+    async def repeat_job(self, client: RunClient, machine: Machine | None = None) -> None:
         """Act as a job that is started again: look for its run, create it, submit and seal."""
-        machine, rng = self.choose_machine(), self._rng
+        machine, rng = machine or self.choose_machine(), self._rng
         if rng.random() < 0.5:
             client.get_run(machine)
         if rng.random() < 0.5 and is_enabled("list"):
