@@ -404,7 +404,7 @@ class Machine:
             self.kill_node()
             self._cluster.controller.call_later(0.2, self._reinstate_if_current)
         elif loop is self.replica_loop:
-            self._cluster.record_event("failed_exit" if error else "clean_exit", self.host)
+            self._cluster.record_event("failed_exit" if error else "clean_exit", (self.host, error))
             self.kill_replica()
             if isinstance(error, ConfigurationError) and "disagree" in str(error):
                 self._cluster.record_event("undecidable_recovery", self.host)
