@@ -95,7 +95,8 @@ class Cluster:
 
     def add_machine(self, node_name: str) -> "Machine":
         """Add a stopped machine with an empty disk. It replaces any machine of that node."""
-        host = node_name if node_name not in self.nodes else f"{node_name}r{len(self.machines)}"
+        is_new = all(machine.node_name != node_name for machine in self.machines)
+        host = node_name if is_new else f"{node_name}r{len(self.machines)}"
         machine = self.nodes[node_name] = Machine(self, node_name, host)
         self.machines.append(machine)
         return machine
@@ -194,6 +195,7 @@ class Machine:
         self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
         self.is_offline = False  # nothing starts its processes
+        self.exit_error: Exception | None = None  # of the last replica that has exited
         self._restart_delay_seconds = RESTART_DELAY_SECONDS
         self.clock_offset_seconds = cluster.rng.uniform(-0.2, 0.2)
         self._cluster = cluster
@@ -405,6 +407,7 @@ class Machine:
             self._cluster.controller.call_later(0.2, self._reinstate_if_current)
         elif loop is self.replica_loop:
             self._cluster.record_event("failed_exit" if error else "clean_exit", (self.host, error))
+            self.exit_error = error
             self.kill_replica()
             if isinstance(error, ConfigurationError) and "disagree" in str(error):
                 self._cluster.record_event("undecidable_recovery", self.host)

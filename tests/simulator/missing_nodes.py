@@ -77,6 +77,7 @@ class MissingNodesOperator:
         )
         for checker in cluster.checker.runs.values():
             checker.abandon_lost_facts()
+        cluster.start_task(self._replace_diverged_disks())
         for machine in machines:
             machine.settings = replace(machine.settings, allow_missing_nodes=False)
             machine.start()
@@ -95,19 +96,32 @@ class MissingNodesOperator:
             self._archived_records[run_id] = _find_records(records, archives)
             self._logged_records[run_id] = _find_records(records, logs)
 
+    async def _replace_diverged_disks(self) -> None:
+        """Keep each disk that refuses to rejoin, and start its node on an empty one."""
+        while True:
+            await asyncio.sleep(0.2)
+            for machine in self._cluster.list_online_machines():
+                if "went on without this disk" in str(machine.exit_error):
+                    self._cluster.record_event("diverged_disk", machine.host)
+                    machine.exit_error = None
+                    self._mount_empty_disk(machine)
+                    machine.start()
+
+    def _mount_empty_disk(self, machine: Machine) -> None:
+        self._cluster.record_event("replaced_missing_disk", machine.host)
+        self.damaged_names.add(machine.node_name)
+        machine.lose_power()
+        label = f"replacement {self._cluster.event_counts['replaced_missing_disk']}"
+        machine.file_system.mount_volume(Volume({}, label, label))
+
     async def _repeat_jobs(self) -> None:
         await asyncio.gather(*map(self._workload.repeat_job, self._workload.clients))
 
     async def _serve_from_empty_disks(self, machines: list[Machine]) -> None:
         """Replace the disks and accept the losses. Then stop the nodes, and put the disks back."""
-        cluster = self._cluster
-        cluster.record_event("replaced_missing_disks")
         volumes = [machine.file_system.export_volume() for machine in machines]
         for machine in machines:
-            self.damaged_names.add(machine.node_name)
-            machine.lose_power()
-            label = f"replacement {machine.host}"
-            machine.file_system.mount_volume(Volume({}, label, label))
+            self._mount_empty_disk(machine)
         bring_online(machines)
         await asyncio.sleep(1)
         machine = self._workload.choose_machine()

@@ -1,7 +1,6 @@
 """What must happen once the faults have stopped."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Collection
 
 from forkline.errors import CorruptDataError, ForklineError
@@ -76,22 +75,45 @@ async def retire_node(cluster: Cluster, machine: Machine) -> None:
 
 
 async def complete_membership_changes(cluster: Cluster, removed_names: list[str]) -> None:
-    """Remove the destroyed nodes, and end drains if too few members would be left."""
+    """Remove the destroyed nodes that no run needs, and end drains if too few would be left."""
     replication_factor = cluster.options.replication_factor
-    for _ in range(MAX_ATTEMPT_COUNT):
+    for _ in range(MAX_ATTEMPT_COUNT + len(removed_names)):
         members = [name for name in list_nodes(cluster, "member") if name in cluster.nodes]
         draining = [name for name in list_nodes(cluster, "draining") if name in cluster.nodes]
         registered = list_nodes(cluster, "member") + list_nodes(cluster, "draining")
-        unremoved = [name for name in removed_names if name in registered]
+        unremoved = [n for n in removed_names if n in registered and n not in cluster.nodes]
         if len(members) < replication_factor and not draining:  # a new node is still starting
             await asyncio.sleep(0.5)
         elif len(members) < replication_factor:
             await run_operation(cluster, ClusterService.set_draining, draining[0], False)
         elif unremoved:
-            await run_operation(cluster, ClusterService.remove_node, unremoved[0])
+            outcome = await run_operation(cluster, ClusterService.remove_node, unremoved[0])
+            if outcome == "conflict" and unremoved[0] in list_needed_nodes(cluster):
+                revive_node(cluster, unremoved[0])
         else:
             return
     require(False, f"no progress: cannot remove {unremoved}")
+
+
+def list_needed_nodes(cluster: Cluster) -> list[str]:
+    """Return the destroyed nodes that are a majority of a stream that has yet to be archived."""
+    needed_names = []
+    for stream in list_streams(cluster):
+        names = [name for name in stream.replicas if name not in cluster.nodes]
+        if stream.state != "archived" and len(names) >= stream.majority:
+            needed_names += names
+    return needed_names
+
+
+def revive_node(cluster: Cluster, node_name: str) -> None:
+    """Start a destroyed node on an empty disk."""
+    cluster.record_event("revived", node_name)
+    cluster.add_machine(node_name).start()
+
+
+def list_streams(cluster: Cluster) -> list[Stream]:
+    runs = [checker.stored for checker in cluster.checker.runs.values()]
+    return [stream for run in runs if run and not run.is_deleted for stream in run.streams]
 
 
 async def check_status(cluster: Cluster, client: RunClient) -> None:
@@ -122,7 +144,7 @@ async def give_up_lost_data(
 ) -> None:
     """Act as the operator until cancelled, but only where damage to a majority is still there."""
     # Otherwise no refusal is excused. A stream that names an old epoch is damaged from its start.
-    events = ("damaged_majority", "opened_in_old_epoch", "replaced_missing_disks")
+    events = ("damaged_majority", "opened_in_old_epoch", "replaced_missing_disk")
     while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
     # docs/operations.md requires this before a loss is accepted.
@@ -141,6 +163,9 @@ async def give_up_lost_data(
             elif any(not s.is_final and has_lost_majority(cluster, s, lost_names) for s in streams):
                 await check_status(cluster, client)
                 await client.accept_loss(machine)
+        if names := list_needed_nodes(cluster):  # a removal has overtaken the opening of a stream
+            await asyncio.gather(*(check_status(cluster, client) for client in clients))
+            revive_node(cluster, names[0])
 
 
 async def scrub_flipped_disks(cluster: Cluster) -> None:
@@ -192,12 +217,7 @@ def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str
     for prefix in (ACTIVE_PREFIX, NOTICES_PREFIX):
         if entries := cluster.metadata.list_prefix(prefix).entries:
             return f"the metadata store holds {entries[0].key}"
-    streams = [
-        stream
-        for checker in cluster.checker.runs.values()
-        if checker.stored and not checker.stored.is_deleted
-        for stream in checker.stored.streams
-    ]
+    streams = list_streams(cluster)
     members = list_nodes(cluster, "member")
     replica_count = min(cluster.options.replication_factor, len(members))
     for stream in streams:
@@ -259,8 +279,8 @@ async def _repeat_request(
 
 async def run_operation(
     cluster: Cluster, operation: Callable[..., Awaitable[None]], *arguments: object
-) -> None:
-    """Run a method of `ClusterService` on some ingress."""
+) -> str:
+    """Run a method of `ClusterService` on some ingress. Returns "ok" or an error code."""
     await wait_until_resolved(
         lambda: None if all(m.ingress for m in cluster.nodes.values()) else "an ingress is down"
     )
@@ -268,5 +288,8 @@ async def run_operation(
     task = ingress.loop.create_task(operation(ingress.cluster, *arguments))
     while not task.done():
         await asyncio.sleep(0.02)
-    with contextlib.suppress(ForklineError):
+    try:
         task.result()
+    except ForklineError as error:
+        return error.code
+    return "ok"
