@@ -1,6 +1,7 @@
 """Long simulations: `python -m tests.simulator --seeds 100000 --jobs 16`."""
 
 import argparse
+import asyncio
 import contextlib
 import functools
 import gc
@@ -22,7 +23,7 @@ def simulate(options: argparse.Namespace, seed: int) -> tuple[int, str | None, C
     try:
         with PLANTED_BUGS[options.plant]() if options.plant else contextlib.nullcontext():
             cluster = run_seed(seed, is_verbose=options.verbose)
-    except Exception as error:
+    except (Exception, asyncio.CancelledError) as error:
         if options.seeds == 1:
             traceback.print_exc()
         return seed, repr(error), Counter()

@@ -9,8 +9,8 @@ from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREF
 from forkline.service.cluster import ClusterService
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
-from tests.simulator.client import RunClient
-from tests.simulator.cluster import MAX_NODE_COUNT, Cluster, Machine
+from tests.simulator.client import RunClient, start_request
+from tests.simulator.cluster import MAX_NODE_COUNT, Cluster, Ingress, Machine
 from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.damage import has_lost_majority, is_destroyed
 from tests.simulator.disk import get_directory
@@ -284,12 +284,13 @@ async def run_operation(
     await wait_until_resolved(
         lambda: None if all(m.ingress for m in cluster.nodes.values()) else "an ingress is down"
     )
-    ingress = choose_machine(cluster).ingress
-    task = ingress.loop.create_task(operation(ingress.cluster, *arguments))
-    while not task.done():
-        await asyncio.sleep(0.02)
-    try:
-        task.result()
-    except ForklineError as error:
-        return error.code
-    return "ok"
+
+    async def send_request(ingress: Ingress) -> str:
+        try:
+            await operation(ingress.cluster, *arguments)
+        except ForklineError as error:
+            return error.code
+        return "ok"
+
+    machine = choose_machine(cluster)
+    return await start_request(cluster, machine, send_request, operation.__name__, arguments)
