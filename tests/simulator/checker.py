@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
@@ -92,7 +92,7 @@ class RunChecker:
         return "deleted" in self.stored_states
 
     def learn(self, **changes: object) -> None:
-        self.known = Knowledge(**{**vars(self.known), **changes})
+        self.known = replace(self.known, **changes)
 
     def handle_store_replacement(self, run: Run | None) -> None:
         if self.committed_seals is None:
@@ -156,6 +156,13 @@ class RunChecker:
         self.check_not_deleted(before)
         self.created_at = info.created_at
         self.learn(is_created=True)
+
+    def excuse_lost_changes(self, before: Knowledge) -> Knowledge:
+        """Return what a sealed reply must reflect while its home group may have no majority."""
+        if self.committed_seals is None or not self.stored or self.stored.state != "sealed":
+            return before
+        is_pinned = before.is_pinned and self.stored.is_pinned
+        return replace(before, is_deleted=False, is_pinned=is_pinned)
 
     def check_description(self, before: Knowledge, info: RunInfo) -> None:
         require(info.state in self.stored_states, f"the run was never {info.state}")

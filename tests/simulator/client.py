@@ -38,7 +38,8 @@ class RunClient:
 
     def get_run(self, machine: Machine) -> asyncio.Future[str]:
         async def get_run(runs: RunService, before: Knowledge) -> None:
-            self.checker.check_description(before, await runs.get_run(self.run_id))
+            info = await runs.get_run(self.run_id)
+            self.checker.check_description(self._excuse(before), info)
 
         return self._start_request(machine, get_run)
 
@@ -57,13 +58,14 @@ class RunClient:
     def get_result(self, machine: Machine, include_record_ids: bool = False) -> asyncio.Future[str]:
         async def get_result(runs: RunService, before: Knowledge) -> None:
             result = await runs.get_result(self.run_id, include_record_ids)
-            self.checker.check_document(before, result)
+            self.checker.check_document(self._excuse(before), result)
 
         return self._start_request(machine, get_result)
 
     def get_explanation(self, machine: Machine) -> asyncio.Future[str]:
         async def get_explanation(runs: RunService, before: Knowledge) -> None:
-            self.checker.check_document(before, await runs.get_explanation(self.run_id))
+            explanation = await runs.get_explanation(self.run_id)
+            self.checker.check_document(self._excuse(before), explanation)
 
         return self._start_request(machine, get_explanation)
 
@@ -71,7 +73,7 @@ class RunClient:
         async def seal(runs: RunService, before: Knowledge) -> None:
             self.checker.may_be_incomplete |= allow_incomplete
             result = await runs.seal(self.run_id, allow_incomplete)
-            self.checker.check_document(before, result)
+            self.checker.check_document(self._excuse(before), result)
             require(result == self.checker.sealed_result, "the seal returned another result")
 
         return self._start_request(machine, seal)
@@ -107,6 +109,13 @@ class RunClient:
                 self._cluster.record_event("accepted_loss", self.run_id)
 
         return self._start_request(machine, accept_loss)
+
+    def _excuse(self, before: Knowledge) -> Knowledge:
+        """A restored store's sealed run is served while a majority of its home group is down."""
+        cluster = self._cluster
+        down_count = sum(not machine.is_listening() for machine in cluster.nodes.values())
+        is_majority = down_count > cluster.options.replication_factor // 2
+        return self.checker.excuse_lost_changes(before) if is_majority else before
 
     def _start_request(
         self, machine: Machine, operation: Operation, detail: object = ""

@@ -11,6 +11,7 @@ from typing import Any
 # Events of one tick reach a loop in the same iteration, as the sockets of one poll do.
 TICKS_PER_SECOND = 2048
 MAX_CALLBACKS_PER_TICK = 100_000
+MIN_PRUNED_TASK_COUNT = 32
 
 
 class Handle:
@@ -24,7 +25,7 @@ class Handle:
         self.arguments = arguments
 
     def cancel(self) -> None:
-        self.callback = None
+        self.callback, self.arguments = None, ()
 
 
 class Scheduler:
@@ -88,6 +89,7 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         self._paused_until = 0.0
         self._ready: list[Handle] = []
         self._tasks: dict[asyncio.Task[Any], None] = {}
+        self._max_task_count = MIN_PRUNED_TASK_COUNT
 
     def time(self) -> float:
         return self.scheduler.now + self._clock_offset
@@ -111,6 +113,9 @@ class ProcessLoop(asyncio.AbstractEventLoop):
         return asyncio.Future(loop=self)
 
     def create_task(self, coro: Any, *, name: Any = None, context: Any = None) -> asyncio.Task[Any]:
+        if len(self._tasks) > self._max_task_count:  # spares the garbage collector most of its work
+            self._tasks = {t: None for t in self._tasks if not t.done() or t._log_traceback}
+            self._max_task_count = 2 * len(self._tasks) + MIN_PRUNED_TASK_COUNT
         task = _NumberedTask(coro, self)
         self._tasks[task] = None
         return task

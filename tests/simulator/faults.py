@@ -13,7 +13,6 @@ from tests.simulator.damage import DamageBudget, is_provable_swap
 from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
-from tests.simulator.pending import is_enabled
 from tests.simulator.workload import Workload
 
 
@@ -187,7 +186,7 @@ class FaultInjector:
     def remove_node(self, machine: Machine) -> None:
         """Destroy a machine permanently. The operator repeats the removal after the faults end."""
         has_spare = len(self._cluster.nodes) > self._cluster.options.replication_factor
-        is_provable = is_enabled("removal") and self.budget.is_empty_disk_provable()
+        is_provable = self.budget.is_empty_disk_provable()
         if has_spare and self.budget.try_damage(machine, is_provable=is_provable):
             self._cluster.record_event("destroyed", machine.host)
             machine.lose_power()

@@ -31,12 +31,13 @@ from forkline.replication.homes import HomeGroups
 from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import ListBatches, Listing, QuorumReply
 from forkline.replication.quorum import Epochs
+from forkline.replication.reconciler import Reconciler
 from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness_service import WitnessService
 from forkline.replication.witness_store import ClockReading, WitnessStore
-from forkline.service import lifecycle
+from forkline.service import lifecycle, replica_node
 from forkline.service.retention import Retention
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
@@ -458,3 +459,76 @@ def expire_pinned_run() -> Patch:
         await original(run_lifecycle, run_id, False)
 
     return wrap_method(lifecycle.Lifecycle, "set_pinned", set_pinned)
+
+
+@register_bug
+def list_without_audit() -> Patch:
+    return mock.patch.object(HomeGroups, "audit_homes", do_nothing)
+
+
+@register_bug
+def confirm_on_replicas_only() -> Patch:
+    """The run's replicas witness its changes, and nobody witnesses that its ID is unused."""
+
+    async def send_to_homes(runs, run, timeout_seconds):
+        return await runs._send_to_replicas(run.streams[0], [run], timeout_seconds)
+
+    return mock.patch.object(ConfirmedRuns, "_send_to_homes", send_to_homes)
+
+
+@register_bug
+def discard_returning_seal() -> Patch:
+    async def reconcile_copy(original, recovery, own, stored, *, is_given_up):
+        return await original(
+            recovery, replace(own, is_unconfirmed=True), stored, is_given_up=False
+        )
+
+    return wrap_method(metadata_recovery._Recovery, "_reconcile_copy", reconcile_copy)
+
+
+@register_bug
+@contextmanager
+def hide_given_up_disks() -> Iterator[None]:
+    with (
+        discard_returning_seal(),
+        mock.patch.object(metadata_recovery, "mark_lost_disks", lambda run, _: run),
+    ):
+        yield
+
+
+@register_bug
+@contextmanager
+def ignore_restored_checkpoints() -> Iterator[None]:
+    async def load_history(original, start, previous, stored):
+        generation_id = start._context.registry.generation.generation_id
+        if stored and stored.generation_id == generation_id:
+            return await original(start, previous, stored)
+        return disk_history.derive_history(previous)
+
+    with (
+        wrap_method(startup._Start, "_load_history", load_history),
+        mock.patch.object(LocalCheckpoint, "has_missed_epoch", return_value=False),
+    ):
+        yield
+
+
+@register_bug
+def start_in_old_generation() -> Patch:
+    return mock.patch.object(startup._Start, "_require_same_generation", do_nothing)
+
+
+@register_bug
+def start_on_stale_store() -> Patch:
+    return mock.patch.object(replica_node, "_load_first_metadata", Reconciler.load_metadata)
+
+
+@register_bug
+def hide_removed_nodes() -> Patch:
+    return mock.patch("forkline.replication.reconciler.find_removed_quorum", return_value={})
+
+
+@register_bug
+@contextmanager
+def remove_any_node() -> Iterator[None]:
+    with hide_removed_nodes(), mock.patch("forkline.service.cluster._require_remaining_majorities"):
+        yield

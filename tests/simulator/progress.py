@@ -14,7 +14,6 @@ from tests.simulator.cluster import MAX_NODE_COUNT, Cluster, Ingress, Machine
 from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.damage import has_lost_majority, is_destroyed
 from tests.simulator.disk import get_directory
-from tests.simulator.pending import is_enabled
 from tests.simulator.reducers import count_records, create_record, decode_archive
 
 PROGRESS_TIMEOUT_SECONDS = 30.0
@@ -209,8 +208,7 @@ async def read_cluster(cluster: Cluster, clients: list[RunClient]) -> None:
     await wait_until_resolved(lambda: find_unfinished_work(cluster))
     await asyncio.gather(*(read_run(cluster, client) for client in clients))
     await wait_for_status(cluster)
-    if is_enabled("list"):
-        await _repeat_request(cluster, "a backup", ClusterClient(cluster).write_backup)
+    await _repeat_request(cluster, "a backup", ClusterClient(cluster).write_backup)
 
 
 def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str | None:

@@ -8,7 +8,6 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector, list_process_names
 from tests.simulator.metadata import METADATA_NAME
-from tests.simulator.pending import is_enabled
 from tests.simulator.store_faults import StoreFaults
 from tests.simulator.workload import Workload
 
@@ -36,22 +35,17 @@ class FaultSchedule:
         self._rng = cluster.rng
         self._call_later = cluster.controller.call_later
 
-    async def run(self) -> None:
-        """Inject faults until this task is cancelled."""
+    async def run(self, fault_name: str | None) -> None:
+        """Inject faults until this task is cancelled. `fault_name` replaces the composite ones."""
         rng, network = self._rng, self._cluster.network
         network.loss_probability = rng.choice((0, 0, 0, 0.01, 0.08))
         network.duplicate_probability = rng.choice((0, 0.02, 0.1))
         network.straggler_probability = rng.choice((0, 0, 0.01, 0.08))
         self._cluster.metadata.ambiguity_probability = rng.choice((0, 0.1, 0.4))
         single_faults, composite_faults = self._list_single_faults(), self._list_composite_faults()
-        enabled_faults = [
-            *rng.sample(single_faults, rng.choice((0, 1, 2, 4, 8, len(single_faults)))),
-            *rng.sample(composite_faults, rng.choice((1, 1, 2, 3))),
-        ]
-        enabled_faults += self.store_faults.choose_faults()
-        if self._faults.budget.allows_majority:
-            majority_faults = (self.damage_majority, self.replace_majority, self.remove_majority)
-            enabled_faults.append(rng.choice(majority_faults[: 2 + is_enabled("removal")]))
+        enabled_faults = rng.sample(single_faults, rng.choice((0, 1, 2, 4, 8, len(single_faults))))
+        enabled_faults += [self.store_faults.shift_clock] * (rng.random() < 0.1)
+        enabled_faults += self._require_fault(fault_name) if fault_name else self._choose_faults()
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:
             await asyncio.sleep(rng.expovariate(1 / interval_seconds))
@@ -180,6 +174,31 @@ class FaultSchedule:
             self._read_without(client, [], 0.3)
 
         self._workload.submit_records(client, writer).add_done_callback(damage_holders)
+
+    def _choose_faults(self) -> list[Fault]:
+        """Return composite and store faults, and set the budget for them before any damage."""
+        rng, budget = self._rng, self._faults.budget
+        faults = rng.sample(self._list_composite_faults(), rng.choice((1, 1, 2, 3)))
+        if budget.allows_majority:
+            faults.append(rng.choice(self._list_majority_faults()))
+        budget.is_cumulative = rng.random() < 0.35
+        if budget.is_cumulative:
+            weights = self.store_faults.get_fault_weights()
+            faults += rng.choices(list(weights), list(weights.values()), k=3)
+        return faults
+
+    def _require_fault(self, name: str) -> list[Fault]:
+        budget, store_faults = self._faults.budget, self.store_faults
+        weights, majority_faults = store_faults.get_fault_weights(), self._list_majority_faults()
+        faults = (*self._list_single_faults(), *self._list_composite_faults(), *weights)
+        fault = {fault.__name__: fault for fault in (*faults, *majority_faults)}[name]
+        budget.is_cumulative = fault in weights
+        budget.allows_majority |= fault in majority_faults
+        budget.allows_majority |= fault == store_faults.replace_store_and_damage_majority
+        return [fault] * 3
+
+    def _list_majority_faults(self) -> list[Fault]:
+        return [self.damage_majority, self.replace_majority, self.remove_majority]
 
     def _replace_and_split(self, replaced: list[Machine], uninformed: list[Machine]) -> None:
         for machine in replaced:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import random
@@ -29,7 +30,6 @@ from tests.simulator import progress
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
-from tests.simulator.pending import is_enabled
 from tests.simulator.schedule import FaultSchedule
 from tests.simulator.store_faults import EMPTY_IMAGE, recover_store
 from tests.simulator.workload import Workload
@@ -79,15 +79,24 @@ SHORT_DELAYS = {
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
 # The weight of each node count and replication factor.
-CLUSTER_SHAPES = {(3, 3): 12, (4, 3): 4, (5, 3): 3, (5, 5): 6, (6, 5): 3}
-if is_enabled("homes"):
-    CLUSTER_SHAPES |= {(6, 3): 2, (7, 3): 2, (9, 3): 3, (8, 5): 1, (11, 5): 1, (12, 3): 1}
+CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
+CLUSTER_SHAPES |= {(7, 3): 2, (8, 5): 1, (9, 3): 2, (11, 5): 0.5, (12, 3): 0.5}
 
 
-def run_seed(seed: int, *, is_verbose: bool = False) -> Cluster:
-    """Simulate one random cluster, workload and fault schedule. Raises if a check fails."""
+def run_seed(
+    seed: int,
+    fault_name: str | None = None,
+    node_count: int | None = None,
+    *,
+    is_verbose: bool = False,
+) -> Cluster:
+    """Simulate one random cluster, workload and fault schedule. Raises if a check fails.
+
+    `fault_name` and `node_count` narrow the choices, so that a search reaches a rare path sooner.
+    """
     rng = random.Random(seed)
-    [shape] = rng.choices(list(CLUSTER_SHAPES), list(CLUSTER_SHAPES.values()))
+    shapes = [shape for shape in CLUSTER_SHAPES if node_count in (None, shape[0])]
+    [shape] = rng.choices(shapes, [CLUSTER_SHAPES[shape] for shape in shapes])
     options = ClusterOptions(*shape, rng.choice((200, 1000, 4000, 10**6)))
     if rng.random() < PRODUCTION_DELAY_PROBABILITY:
         options = replace(options, request_timeout_seconds=10, has_short_delays=False)
@@ -102,9 +111,12 @@ def run_seed(seed: int, *, is_verbose: bool = False) -> Cluster:
     }
     try:
         with _patch_constants(constants):
-            return run_scenario(_run_random_scenario, options, rng, is_verbose=is_verbose)
+            scenario = functools.partial(_run_random_scenario, fault_name)
+            return run_scenario(scenario, options, rng, is_verbose=is_verbose)
     except Exception as error:
-        error.add_note(f"reproduce with: python -m tests.simulator --first-seed {seed} --verbose")
+        arguments = {"--first-seed": seed, "--fault": fault_name, "--nodes": node_count}
+        words = " ".join(f"{name} {value}" for name, value in arguments.items() if value)
+        error.add_note(f"reproduce with: python -m tests.simulator {words} --verbose")
         raise
 
 
@@ -138,12 +150,12 @@ def run_scenario(
     return cluster
 
 
-async def _run_random_scenario(cluster: Cluster) -> None:
+async def _run_random_scenario(fault_name: str | None, cluster: Cluster) -> None:
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
     faults = FaultInjector(cluster, workload)
     schedule = FaultSchedule(cluster, workload, faults)
-    injection = cluster.start_task(schedule.run())
+    injection = cluster.start_task(schedule.run(fault_name))
     await workload.run()
     injection.cancel()
     while schedule.store_faults.is_in_progress():

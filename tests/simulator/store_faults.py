@@ -13,7 +13,6 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
 from tests.simulator.metadata import METADATA_NAME, StoreImage
-from tests.simulator.pending import is_enabled
 from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
@@ -30,22 +29,16 @@ class StoreFaults:
         self._task: asyncio.Task[None] | None = None
         self._images = [cluster.metadata.take_image()]
 
-    def choose_faults(self) -> list[Callable[[Machine], None]]:
-        """Return the faults that this seed enables. Call it before any disk is damaged."""
-        faults = [self.shift_clock] * (self._rng.random() < 0.1)
-        budget = self._faults.budget
-        if (is_enabled("damage") or not budget.allows_majority) and self._rng.random() < 0.4:
-            budget.is_cumulative = True
-            weights = {
-                self.restore_store: 3,
-                self.empty_store: 1,
-                self.restore_after_creation: 3 * is_enabled("homes"),
-                self.replace_store_without_majority: 3 * is_enabled("missing"),
-                self.replace_store_during_start: is_enabled("start"),
-                self.replace_store_and_damage_majority: 8 * budget.allows_majority,
-            }
-            faults += self._rng.choices(list(weights), list(weights.values()), k=3)
-        return faults
+    def get_fault_weights(self) -> dict[Callable[[Machine], None], int]:
+        """Return the faults that replace the store."""
+        return {
+            self.restore_store: 3,
+            self.empty_store: 1,
+            self.restore_after_creation: 3,
+            self.replace_store_without_majority: 3,
+            self.replace_store_during_start: 1,
+            self.replace_store_and_damage_majority: 8 * self._faults.budget.allows_majority,
+        }
 
     def is_in_progress(self) -> bool:
         """Whether a fault of several steps has begun and not ended."""
@@ -129,7 +122,7 @@ class StoreFaults:
 
     def _try_replace_store(self, image: StoreImage) -> bool:
         cluster, budget = self._cluster, self._faults.budget
-        if not are_copies_complete(cluster):
+        if list_unfilled_names(cluster):
             return False
         if cluster.metadata.was_replaced and not is_store_accepted(cluster):
             return False
@@ -209,20 +202,21 @@ def restart_to_recover(machine: Machine) -> None:
     machine.start()
 
 
-def are_copies_complete(cluster: Cluster) -> bool:
-    """Whether each disk has been filled once. Until then, its node counts as missing."""
-    for machine in cluster.nodes.values():
+def list_unfilled_names(cluster: Cluster) -> list[str]:
+    """Return the nodes whose disks have no copy of the metadata yet. They count as missing."""
+    names = []
+    for name, machine in cluster.nodes.items():
         content = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
         header = content and msgspec.msgpack.decode(content)[HEADER_KEY]
         if not (header and msgspec.msgpack.decode(header, type=WitnessHeader).is_complete):
-            return False
-    return True
+            names.append(name)
+    return names
 
 
 def is_store_accepted(cluster: Cluster) -> bool:
     statuses = [machine.get_status() for machine in cluster.list_online_machines()]
     return cluster.metadata.is_in_order() and all(
-        status and status.has_metadata_copy and not status.metadata_error for status in statuses
+        status and not status.metadata_error for status in statuses
     )
 
 
@@ -235,12 +229,12 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     if not cluster.metadata.was_replaced:
         return True
     await asyncio.sleep(QUIET_SECONDS)
-    if is_enabled("start"):
-        await progress.wait_for_starts(cluster)
+    await progress.wait_for_starts(cluster)
     if not is_store_accepted(cluster):
         for machine in cluster.list_online_machines():
             restart_to_recover(machine)
-    missing_names = {*damaged_names, *(m.node_name for m in cluster.machines if m.is_offline)}
+    missing_names = {*damaged_names, *list_unfilled_names(cluster)}
+    missing_names.update(machine.node_name for machine in cluster.machines if machine.is_offline)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
     deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
 

@@ -7,7 +7,6 @@ from forkline.schema import RunConfig, RunFilter
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.cluster_client import ClusterClient
-from tests.simulator.pending import is_enabled
 from tests.simulator.reducers import create_record
 
 MAX_RUN_COUNT = 6
@@ -83,8 +82,8 @@ class Workload:
             client.get_run: 0.5,
             client.create_run: 0.2,
             client.pin_run: 0.2,
-            self.list_runs: 0.5 * is_enabled("list"),
-            self.cluster_client.write_backup: 0.15 * is_enabled("list"),
+            self.list_runs: 0.5,
+            self.cluster_client.write_backup: 0.15,
             self.cluster_client.get_status: 0.1,
         }
         rng.choices(list(requests), list(requests.values()))[0](machine)
@@ -100,7 +99,7 @@ class Workload:
         machine, rng = machine or self.choose_machine(), self._rng
         if rng.random() < 0.5:
             client.get_run(machine)
-        if rng.random() < 0.5 and is_enabled("list"):
+        if rng.random() < 0.5:
             rng.choice((self.list_runs, self.cluster_client.write_backup))(machine)
         if await client.create_run(machine) == "ok":
             await self.submit_records(client, machine)
