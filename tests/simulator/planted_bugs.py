@@ -532,3 +532,8 @@ def hide_removed_nodes() -> Patch:
 def remove_any_node() -> Iterator[None]:
     with hide_removed_nodes(), mock.patch("forkline.service.cluster._require_remaining_majorities"):
         yield
+
+
+@register_bug
+def reuse_given_up_epochs() -> Patch:
+    return mock.patch.object(startup, "EPOCHS_PER_FORCED_RECOVERY", 0)

@@ -164,6 +164,7 @@ async def _run_random_scenario(fault_name: str | None, cluster: Cluster) -> None
     damaged_names = faults.budget.list_damaged_names() if faults.budget.is_cumulative else []
     operator, clients = MissingNodesOperator(cluster, workload, damaged_names), workload.clients
     await operator.recover_cluster()
+    operator.check_only_copies()
     await progress.complete_membership_changes(cluster, faults.removed_names)
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))

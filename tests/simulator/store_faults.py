@@ -63,9 +63,9 @@ class StoreFaults:
             await self._workload.repeat_job(client)
             if not self._try_replace_store(image):
                 return
+            _, replicas = self._workload.choose_group(client)
             holders = list_holders(self._cluster, client.run_id)
-            if self._rng.random() < 0.6 and len(holders) < len(self._cluster.nodes):
-                self._take_offline(holders)
+            self._take_offline(self._rng.choice(([], replicas, holders)))
             for _ in range(2):
                 await self._workload.repeat_job(client)
 

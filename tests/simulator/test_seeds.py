@@ -14,11 +14,23 @@ from tests.simulator.simulation import run_seed
 SEEDS_PER_TEST = 100
 MAX_SEEDS_PER_BUG = 2000
 # The other planted bugs are covered by scripts, which cost far less than a search.
-SEARCHED_BUGS = (
-    *("acknowledge_before_fsync", "read_without_write_back", "lose_fence_at_restart"),
-    *("count_superseded_epoch", "skip_directory_fsync"),
-    *("compact_without_copying", "recover_from_damaged_majority"),
-)
+# Each has the fault and the node count of its search, and a part of the expected violation.
+SEARCHED_BUGS = {
+    "acknowledge_before_fsync": ("cut_power_after_acknowledgement", 3, "lacks"),
+    "read_without_write_back": ("abandon_append", 3, "lacks"),
+    "lose_fence_at_restart": ("restart_after_fence", 3, "outside the sealed set"),
+    "count_superseded_epoch": ("wipe_during_append", 3, "lacks"),
+    "skip_directory_fsync": ("cut_all_power", 3, ""),
+    "compact_without_copying": ("kill_process", 3, ""),
+    "recover_from_damaged_majority": ("damage_majority", 3, "lacks"),
+    "list_without_audit": ("empty_store", 3, "a list with"),
+    "confirm_on_replicas_only": ("restore_after_creation", 6, "creat"),
+    "discard_returning_seal": ("replace_store_without_majority", 3, "the only copy"),
+    "hide_given_up_disks": ("replace_store_without_majority", 3, "no lost_disks"),
+    "ignore_restored_checkpoints": ("replace_store_and_damage_majority", 3, "lacks"),
+    "start_in_old_generation": ("replace_store_during_start", 3, "does not end"),
+    "remove_any_node": ("remove_majority", 4, "the status passes"),
+}
 # Each block of seeds must reach these, or the simulator has stopped testing them.
 EXPECTED_EVENTS = (
     *("submit -> ok", "submit -> run_sealed", "submit -> unavailable", "submit -> run_deleted"),
@@ -27,6 +39,13 @@ EXPECTED_EVENTS = (
     *("wiped", "rolled_back", "replaced", "clean_exit", "failed_exit"),
     *("store_replaced", "restart_to_recover", "shift_clock", "pin_run -> ok"),
     *("interrupted_disk_operation", "rename archive", "rename spare", "rename segment"),
+    *(
+        "list_runs -> ok",
+        "list_runs -> unavailable",
+        "write_backup -> ok",
+        "get_status -> problems",
+    ),
+    *("added", "retired", "destroyed", "offline", "allow_missing_nodes"),
 )
 
 
@@ -41,10 +60,19 @@ def test_promises_hold_and_work_finishes(first_seed):
 @pytest.mark.parametrize("name", SEARCHED_BUGS)
 def test_planted_bug_is_found(name):
     """The search starts from scratch, because any change to the code changes every trace."""
+    fault_name, node_count, violation = SEARCHED_BUGS[name]
+
+    def is_failing(seed: int) -> bool:
+        try:
+            run_seed(seed, fault_name, node_count)
+        except AssertionError as error:
+            return violation in str(error)
+        return False
+
     with PLANTED_BUGS[name]():
         failing_seed = next(filter(is_failing, range(MAX_SEEDS_PER_BUG)), None)
     assert failing_seed is not None
-    run_seed(failing_seed)
+    run_seed(failing_seed, fault_name, node_count)
 
 
 def test_a_seed_gives_the_same_trace_in_any_process():
@@ -59,11 +87,3 @@ def test_a_seed_gives_the_same_trace_in_any_process():
             text=True,
         )
         assert output.splitlines()[:-1] == expected
-
-
-def is_failing(seed: int) -> bool:
-    try:
-        run_seed(seed)
-    except AssertionError:
-        return True
-    return False
