@@ -68,6 +68,7 @@ class MissingNodesOperator:
         self._note_copies()
         for checker in cluster.checker.runs.values():
             checker.may_have_loss = True
+        cluster.start_task(self._replace_diverged_disks())
         machines = cluster.list_online_machines()
         for machine in machines:
             machine.settings = replace(machine.settings, allow_missing_nodes=True)
@@ -77,7 +78,6 @@ class MissingNodesOperator:
         )
         for checker in cluster.checker.runs.values():
             checker.abandon_lost_facts()
-        cluster.start_task(self._replace_diverged_disks())
         for machine in machines:
             machine.settings = replace(machine.settings, allow_missing_nodes=False)
             machine.start()

@@ -45,7 +45,7 @@ EXPECTED_EVENTS = (
         "write_backup -> ok",
         "get_status -> problems",
     ),
-    *("added", "retired", "destroyed", "offline", "allow_missing_nodes"),
+    *("added", "retired", "destroyed", "offline"),
 )
 
 
