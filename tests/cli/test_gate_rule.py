@@ -325,3 +325,57 @@ def test_every_warning_has_a_text():
     assert set(WARNINGS) == set(ResultWarning.__args__)
     result = forkline.pool(build_records(BETTER | {"t0": None}))
     assert list_warnings(result) == ["the estimate omits 1 missing score (0.1% of the weight)"]
+
+
+def test_comparison_shows_a_small_slice_that_collapses(run_command, write_records):
+    repositories = [f"r{index:02}" for index in range(60) for _ in range(4 + index)]
+    tags = {f"t{index}": {"repo": name} for index, name in enumerate(repositories)}
+    paths = [
+        write_records(
+            [
+                {
+                    "worker_id": "w",
+                    "scores": {t: tags[t]["repo"] != name for t in tags},
+                    "tags": tags,
+                }
+            ],
+            f"{name}.jsonl",
+        )
+        for name in ("r00", "none")
+    ]
+    for options in ([], ["--markdown"]):
+        assert "repo=r00" in run_command("compare", *paths, *options).stdout
+    slices = run_command("compare", *paths, "--json").parse_json()["slices"]
+    assert [item["difference"] for item in slices if item["value"] == "r00"] == [-1]
+
+
+def test_workers_that_disagree_need_a_branch_depth(run_command, write_records):
+    records = [
+        {"worker_id": f"w{rate}", "scores": {f"{rate}-{n}": n < rate * 5 for n in range(500)}}
+        for rate in (55, 65, 75, 85, 95)
+    ]
+    gate = ["check", write_records(records), "--at-least", 0.7]
+    outcome = run_command(*gate, exit_code=3)
+    assert "Allowing for worker effects" in outcome.stdout
+    assert "--branch-depth" in outcome.stderr
+    assert "Worker effects" in run_command("pool", gate[1]).stdout
+    run_command(*gate, "--branch-depth", 0)
+    run_command(*gate, "--branch-depth", 1, exit_code=3)
+
+
+def test_good_parents_that_are_forked_more_are_refused(run_command, write_records):
+    rng = random.Random(0)
+    records = [
+        {
+            "worker_id": f"w{branch}-{worker}",
+            "lineage": ["root", f"b{branch}"],
+            "scores": {
+                f"{branch}-{worker}-{n}": rng.random() < 0.3 + branch / 40 for n in range(20)
+            },
+        }
+        for branch in range(24)
+        for worker in range(1 + branch)
+    ]
+    gate = ["check", write_records(records), "--at-least", 0.6]
+    assert "--allow-informative-branch-size" in run_command(*gate, exit_code=4).stderr
+    assert "predicts its score" in run_command(*gate, "--allow-informative-branch-size").stderr

@@ -8,7 +8,13 @@ import msgspec
 import pytest
 
 import forkline
-from tests.cluster.helpers import assert_pools, create_sealed_run, decode_ndjson, generate_records
+from tests.cluster.helpers import (
+    assert_pools,
+    create_sealed_run,
+    decode_ndjson,
+    generate_records,
+    wait_until,
+)
 
 RECORDS = generate_records(40)
 LATE_RECORDS = generate_records(3, seed=1)
@@ -164,6 +170,8 @@ def test_cluster_administration(run_command, start_cluster, monkeypatch):
     cluster.kill_node(3)
     assert "unreachable" in run_command("cluster", "status", exit_code=1).stdout
     run_command("cluster", "remove", "node-3", "--yes")
+    with forkline.Client(cluster.urls[:3]) as client:
+        wait_until(lambda: not client.get_cluster_status().problems, "the archives are checked")
     assert "3 of 3 nodes ready" in run_command("cluster", "status").stdout
 
     stopped_url = cluster.urls[3]
