@@ -88,8 +88,8 @@ backups and amendments copy runs through it.
 In 2,476 random designs, null scores replaced some passes or failures, and the gate's interval was held
 against that of the whole data. For comparisons in one record, in shards or in clusters it always contained
 it. For a single run in one record or in shards, repeats that are partly missing left it short by at most
-8% of the width, and in ten clusters by over 5% in 1% of the designs. With three seeds or five forks it was short by over 5% in 8% of the single runs and 1% of
-the comparisons, and by 81% at worst, for 20 tests. The likely cause is a branch effect that only the hidden
+8% of the width, and in ten clusters by over 5% in 1% of the designs. With three seeds or five forks it was short by over 5% in 5% of the single runs and 0.2% of
+the comparisons, and by 25% at worst. The likely cause is a branch effect that only the hidden
 scores show. Taking branches as the unit would allow for it, but with 8 branches one missing worker in 20
 would then cost 0.2, and a forked run could hardly stop early.
 
