@@ -9,6 +9,7 @@ from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream, decode_value
 from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.disk_history import Checkpoint, DiskHistory, hash_stream_id
+from forkline.replication.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.identity import IDENTITY_PATH, Identity
 from forkline.storage.log import Segment
@@ -32,6 +33,7 @@ class DamageBudget:
         self.allows_majority = False
         self.is_cumulative = False
         self.has_only_empty_disks = True  # every damage so far has left an empty disk
+        self.has_older_copy = False  # a disk's copy of the metadata has been rolled back
         self._cluster = cluster
         # By node name: the flipped files. Such a node stays damaged until it has replaced them.
         self._damaged_nodes: dict[str, list[tuple[str, File]]] = {}
@@ -67,6 +69,10 @@ class DamageBudget:
     def try_swap(self, machine: Machine, volume: Volume) -> bool:
         """Like `try_damage`, for putting `volume` in the place of the machine's disk."""
         cluster, name = self._cluster, machine.node_name
+        current_copy = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
+        is_older_copy = volume.files.get(WITNESS_FILE_NAME) not in (None, current_copy)
+        if self.is_cumulative and is_older_copy and any(m.is_offline for m in cluster.machines):
+            return False  # once the store is lost too, only the offline nodes could tell
         if not self.is_cumulative:
             is_provable = is_provable_swap(cluster, name, volume)
         elif not volume.files:
@@ -75,6 +81,7 @@ class DamageBudget:
             is_provable = cluster.metadata.was_replaced and _has_lost_log(cluster, machine, volume)
         if is_allowed := self.try_damage(machine, is_provable=is_provable):
             self.has_only_empty_disks &= not volume.files
+            self.has_older_copy |= is_older_copy
         return is_allowed
 
     def is_empty_disk_provable(self) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.service.cluster import ClusterService
 from tests.simulator.cluster import MAX_NODE_COUNT, RESERVED_DISK_BYTES, Cluster, Machine
-from tests.simulator.damage import DamageBudget, is_provable_swap
+from tests.simulator.damage import DamageBudget
 from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume
 from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.network import Blockage
@@ -269,9 +269,7 @@ class FaultInjector:
     def _return_to_machine(self, machine: Machine) -> None:
         current = self._cluster.nodes.get(machine.node_name)
         volume = machine.file_system.export_volume()
-        is_provable = is_provable_swap(self._cluster, machine.node_name, volume)
-        is_provable &= not self.budget.is_cumulative
-        if current and self.budget.try_damage(current, is_provable=is_provable):
+        if current and self.budget.try_swap(current, volume):
             self._cluster.reinstate_machine(machine)
 
     def _set_temporarily(self, target: object, name: str, value: float, normal: float) -> None:

@@ -27,6 +27,7 @@ from forkline.rpc import liveness
 from forkline.service import maintenance, replica_node, runs, submissions
 from forkline.storage import batch_store, log
 from tests.simulator import progress
+from tests.simulator.checker import require
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
@@ -78,6 +79,7 @@ SHORT_DELAYS = {
 }
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
+MAX_SEED_SECONDS = 1000.0
 # The weight of each node count and replication factor.
 CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
 CLUSTER_SHAPES |= {(7, 3): 2, (8, 5): 1, (9, 3): 2, (11, 5): 0.5, (12, 3): 0.5}
@@ -151,6 +153,7 @@ def run_scenario(
 
 
 async def _run_random_scenario(fault_name: str | None, cluster: Cluster) -> None:
+    cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
     faults = FaultInjector(cluster, workload)

@@ -168,6 +168,8 @@ class StoreFaults:
 
     def _take_offline(self, machines: list[Machine]) -> None:
         """Keep `machines` down, also after the faults end. Some other machine stays online."""
+        if self._faults.budget.has_older_copy:
+            return  # see `DamageBudget.try_swap`
         if set(self._cluster.list_online_machines()) - set(machines):
             for machine in machines:
                 self._cluster.record_event("offline", machine.host)
