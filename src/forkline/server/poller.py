@@ -34,6 +34,7 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
+_ONE_WAKEUP = select.EPOLLIN | select.EPOLLONESHOT
 _LISTEN_BACKLOG = 65_535  # the kernel caps it at net.core.somaxconn
 _ACCEPT_RETRY_SECONDS = 0.5
 # With this many submissions in progress, a new one waits for a group commit anyway. Polling at an
@@ -62,12 +63,16 @@ class SocketPoller:
         self._listener = listener
         self._tls_context = tls_context
         self._epoll = select.epoll()
+        # Adding an epoll instance to another visits all of its descriptors. The loop therefore
+        # always watches this outer instance, in which `_epoll` is armed for one event at a time.
+        self._wakeup_epoll = select.epoll()
+        self._wakeup_epoll.register(self._epoll, _ONE_WAKEUP)
         self._workspace = thread_memory.workspace
         self._fast_path = FastPath(server, self)
         self._channels: dict[int, SocketChannel] = {}
         self._ready_channels: OrderedDict[SocketChannel, None] = OrderedDict()
         self._unknown_heads: set[int] = set()  # descriptors whose input may yield a template
-        self._is_watching = False
+        self._is_armed = True
         self._is_poll_due = False  # scheduled or running
         self._is_closed = False
         self._connections = self.state["connections"]
@@ -84,6 +89,7 @@ class SocketPoller:
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # inherited
         self._listener.listen(_LISTEN_BACKLOG)
         self._epoll.register(self._listener, select.EPOLLIN | select.EPOLLET)
+        self._loop.add_reader(self._wakeup_epoll.fileno(), self._handle_readiness)
         self.schedule_poll()
 
     def stop_accepting(self) -> None:
@@ -105,7 +111,8 @@ class SocketPoller:
             channel.reset()
         for descriptor in np.flatnonzero(self._get_connections()["state"] != CLOSED).tolist():
             socket_kernels.close_connection(self.states, descriptor)
-        self._set_watching(False)
+        self._loop.remove_reader(self._wakeup_epoll.fileno())
+        self._wakeup_epoll.close()
         self._epoll.close()
 
     def check_deadlines(self, idle_ticks: int) -> None:
@@ -178,14 +185,9 @@ class SocketPoller:
     def _get_connections(self) -> np.ndarray:
         return self._connections[: self.state["descriptor_end"]]  # type: ignore[no-any-return]
 
-    def _set_watching(self, is_watching: bool) -> None:
-        if is_watching and not self._is_watching:
-            self._loop.add_reader(self._epoll.fileno(), self._handle_readiness)
-        elif self._is_watching and not is_watching:
-            self._loop.remove_reader(self._epoll.fileno())
-        self._is_watching = is_watching
-
     def _handle_readiness(self) -> None:
+        if self._wakeup_epoll.poll(0, 1):
+            self._is_armed = False
         if not self._is_poll_due:
             self._is_poll_due = True
             self._run_poll()
@@ -203,13 +205,15 @@ class SocketPoller:
         try:
             has_backlog, is_paced = self._poll_sockets()
         finally:
-            self._set_watching(not is_paced)
             if has_backlog or self._ready_channels or self.state["queue_length"]:
                 self._defer_poll(_ITERATIONS_BETWEEN_POLLS if has_backlog else 1)
             elif is_paced:
                 self._loop.call_later(_POLL_INTERVAL_SECONDS, self._run_poll)
             else:
                 self._is_poll_due = False
+                if not self._is_armed:
+                    self._is_armed = True
+                    self._wakeup_epoll.modify(self._epoll, _ONE_WAKEUP)
 
     def _poll_sockets(self) -> tuple[bool, bool]:
         """Return whether the kernels have work left, and whether to wait before the next poll."""
