@@ -63,8 +63,10 @@ async def open_context(
 
     `addresses` are those of this node's own processes, which then need no store to be reached.
     """
+    # Each node prefers another member, so that they share the cost of etcd's JSON gateway.
+    urls = random.Random(settings.name).sample(settings.metadata_urls, len(settings.metadata_urls))
     store = open_store(
-        settings.metadata_urls,
+        urls,
         settings.metadata_tls,
         settings.secret,
         login=settings.metadata_login,

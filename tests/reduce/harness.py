@@ -73,6 +73,7 @@ class FixedReplica:
         self.handlers = {
             messages.Locate: self._locate,
             messages.CountRecords: self._count_records,
+            messages.ListOpenStreamIds: self._list_open_stream_ids,
             messages.ListOpenStreams: self._list_open_streams,
             messages.ReportCorruption: self._report_corruption,
         }
@@ -91,6 +92,9 @@ class FixedReplica:
 
     async def _count_records(self, request):
         return [self._record_count for _ in request.stream_ids]
+
+    async def _list_open_stream_ids(self, request):
+        return [item.stream.stream_id for item in self.open_streams]
 
     async def _list_open_streams(self, request):
         return [item for item in self.open_streams if item.version > request.after_version]

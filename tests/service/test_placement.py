@@ -7,6 +7,9 @@ from forkline.errors import UnavailableError
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import Node
 from forkline.service.placement import choose_replicas, list_replica_groups
+from forkline.settings import NodeSettings
+
+SETTINGS = NodeSettings(name="n00", data_directory="", metadata_urls=(), replication_factor=3)
 
 
 def build_nodes(count, zone_size=None):
@@ -18,7 +21,7 @@ def build_nodes(count, zone_size=None):
 
 def place_runs(nodes, run_count, healthy_names=None):
     rng, loads, groups = random.Random(0), Counter(), []
-    candidates = list_replica_groups(nodes, 3, Layout())
+    candidates = list_replica_groups(nodes, SETTINGS, Layout())
     for _ in range(run_count):
         groups.append(
             choose_replicas(candidates, healthy_names or {n.name for n in nodes}, loads, rng)

@@ -30,6 +30,7 @@ from forkline.replication.handoff import Handoffs
 from forkline.replication.homes import HomeGroups
 from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import ListBatches, Listing, QuorumReply
+from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.reducers import Selection
@@ -131,11 +132,20 @@ def read_through_fence() -> Patch:
 
 
 @register_bug
-def lose_fence_at_restart() -> Patch:
+@contextmanager
+def lose_fence_at_restart() -> Iterator[None]:
     def apply_active_streams(original, table, streams, revision):
         original(table, [replace(stream, state="open") for stream in streams], revision)
 
-    return wrap_method(StreamTable, "apply_active_streams", apply_active_streams)
+    def apply_streams(original, poller, run):
+        streams = (s if s.state == "archived" else replace(s, state="open") for s in run.streams)
+        original(poller, replace(run, streams=tuple(streams)))
+
+    with (
+        wrap_method(StreamTable, "apply_active_streams", apply_active_streams),
+        wrap_method(MetadataPoller, "_apply_streams", apply_streams),
+    ):
+        yield
 
 
 @register_bug
@@ -266,13 +276,22 @@ def hide_accepted_loss() -> Patch:
 
 
 @register_bug
-def recover_without_loss_notice() -> Patch:
+@contextmanager
+def recover_without_loss_notice() -> Iterator[None]:
     async def answer_survey(original, replica, request):
         reply = await original(replica, request)
         items = {key: replace(item, accepted_losses={}) for key, item in reply.items.items()}
         return replace(reply, items=items)
 
-    return wrap_method(Replica, "answer_survey", answer_survey)
+    def track_run(original, repairer, run):
+        streams = tuple(replace(stream, accepted_losses={}) for stream in run.streams)
+        original(repairer, replace(run, streams=streams))
+
+    with (
+        wrap_method(Replica, "answer_survey", answer_survey),
+        wrap_method(repair.Repairer, "track_run", track_run),
+    ):
+        yield
 
 
 @register_bug

@@ -10,12 +10,14 @@ from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from unittest import mock
 
+from forkline.metadata import registry
 from forkline.reduce import client, local_storage
 from forkline.replication import (
     archiver,
     checkpoints,
     confirmation,
     handoff,
+    metadata_poller,
     metadata_recovery,
     reconciler,
     repair,
@@ -24,7 +26,7 @@ from forkline.replication import (
     witness_service,
 )
 from forkline.rpc import liveness
-from forkline.service import maintenance, replica_node, runs, submissions
+from forkline.service import maintenance, replica_node, runs
 from forkline.storage import batch_store, log
 from tests.simulator import progress
 from tests.simulator.checker import require
@@ -63,7 +65,7 @@ SHORT_DELAYS = {
     (handoff, "TURN_SECONDS"): 0.05,
     (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
     (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
-    (checkpoints, "INTERVAL_SECONDS_PER_NODE"): 0.04,
+    (checkpoints, "INTERVAL_SECONDS"): 0.12,
     (confirmation, "OPTIONAL_REPLY_SECONDS"): 0.2,
     (confirmation, "RECALL_DELAY_SECONDS"): 0.1,
     (confirmation, "RECALL_TIMEOUT_SECONDS"): 0.5,
@@ -103,9 +105,11 @@ def run_seed(
     if rng.random() < PRODUCTION_DELAY_PROBABILITY:
         options = replace(options, request_timeout_seconds=10, has_short_delays=False)
     # Small sizes make transfers take several requests, as large runs do.
+    page_size = rng.choice((2, 1000))
     constants = {
         (archiver, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
-        (submissions, "MAX_SEPARATE_READS"): rng.choice((0, 8)),
+        (registry, "NOTICE_PAGE_SIZE"): page_size,
+        (metadata_poller, "NOTICE_PAGE_SIZE"): page_size,
         (log, "PAGE_SIZE"): 64,
         (batch_store, "MIN_LIVE_FRACTION"): rng.choice((0.1, 0.25)),
         (batch_store, "READ_BYTES"): rng.choice((100, 2**22)),

@@ -85,7 +85,7 @@ def test_id_is_not_created_again_right_after_a_restore():
         assert await client.create_run(cluster.machines[0]) == "ok"
         replicas = client.checker.stored.streams[0].replicas
         block_store(script, [cluster.nodes[name].replica_name for name in replicas])
-        script.block("GetStatus", targets=[cluster.nodes[name] for name in replicas])
+        script.block("GetLoad", targets=[cluster.nodes[name] for name in replicas])
         restore_and_catch_up(script, image)
         outcomes = await asyncio.gather(*map(client.create_run, cluster.machines))
         require(set(outcomes) == {"unavailable"}, f"a second creation ended with {outcomes}")
@@ -186,7 +186,7 @@ def test_former_home_refuses_a_store_from_before_the_handoff():
         image.entries[LAYOUT_KEY] = layout_entry  # as of just after the drain's commit
         await wait_for_group_count(cluster, 1)
         await asyncio.sleep(1)
-        script.block("GetStatus", targets=source)  # keeps the run off the former home
+        script.block("GetLoad", targets=source)  # keeps the run off the former home
         assert await client.create_run(target[0]) == "ok"
         take_offline(target)
         commits = script.block("commit")  # delays the repetition of the handoff

@@ -19,12 +19,15 @@ class NodeDirectory:
     def __init__(self, registry: Registry) -> None:
         self.nodes: dict[str, Node] = {}
         self._registry = registry
+        self._listing: list[Node] = []
         self._refresh_task: asyncio.Task[dict[str, Node]] | None = None
         self._refresh_started_at = -math.inf
 
     async def refresh(self) -> dict[str, Node]:
         """Read the nodes from the metadata store."""
-        self.remember_nodes(await self._registry.list_nodes())
+        if (listing := await self._registry.list_nodes()) is not self._listing:
+            self._listing = listing
+            self.remember_nodes(listing)
         return self.nodes
 
     def remember_nodes(self, nodes: Iterable[Node]) -> None:

@@ -83,6 +83,12 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
         """Whether the node must keep a copy of the run for its slot."""
         return self._holds_slot(node_name, get_slot(run_id))
 
+    def list_holders(self, run_id: str) -> set[str]:
+        """Return the nodes for which `is_home` is true."""
+        return {
+            name for group in self._list_holding_groups(get_slot(run_id)) for name in group.names
+        }
+
     def list_slots(self, node_name: str) -> set[int]:
         return {slot for slot in range(SLOT_COUNT) if self._holds_slot(node_name, slot)}
 
@@ -111,12 +117,20 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
         return replace(self, version=self.version + 1, lineage=lineage)
 
     def _list_slot_homes(self, slot: int) -> list[HomeGroup]:
-        sides = filter(None, (self.source_groups, self.groups))
-        return list(dict.fromkeys(groups[_assign_slots(len(groups))[slot]] for groups in sides))
+        if not self.groups:
+            return []
+        home = self.groups[_assign_slots(len(self.groups))[slot]]
+        if not self.source_groups:
+            return [home]
+        source = self.source_groups[_assign_slots(len(self.source_groups))[slot]]
+        return [home] if source == home else [source, home]
 
     def _holds_slot(self, node_name: str, slot: int) -> bool:
+        return any(node_name in group.names for group in self._list_holding_groups(slot))
+
+    def _list_holding_groups(self, slot: int) -> list[HomeGroup]:
         homes = self._list_slot_homes(slot)
-        return any(node_name in group.names for group in (homes if self.has_homes else homes[-1:]))
+        return homes if self.has_homes else homes[-1:]
 
 
 def get_slot(run_id: str) -> int:

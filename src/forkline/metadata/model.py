@@ -61,6 +61,13 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     shutdown_marker: ShutdownMarker | None = None
 
 
+class NoticeCursor(msgspec.Struct, frozen=True):
+    """Which process clears a node's notices, and how far its disk has followed them."""
+
+    epoch: int
+    revision: int  # increases whenever notices are cleared
+
+
 class Stream(msgspec.Struct, frozen=True, kw_only=True):
     """A grow-only set of batches on a fixed group of replicas.
 

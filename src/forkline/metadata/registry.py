@@ -5,37 +5,49 @@ Keys, under one prefix:
     cluster_id
     generation            absent until a node finds the store stale, or recovers it
     generation/ID         empty; written with cluster_id when that generation begins
-    placement             empty; its revision changes whenever a run is created
     layout                the groups of nodes; absent until the cluster has enough nodes for one
     membership            empty; its revision changes whenever a node is drained or removed
     nodes/NAME
+    last_node             a copy of the entry under nodes/ that was written last
     checkpoints/NAME      and disks/NAME: see `forkline.replication.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs
-    notices/NAME/RUN_ID   the run became inactive, and node NAME has yet to act on it
+    notices/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
+    cursors/NAME          see `forkline.replication.metadata_poller`
 """
 
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+import asyncio
+from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from forkline.errors import RunNotFoundError, UnavailableError
 from forkline.metadata.history import merge_nodes
 from forkline.metadata.layout import Layout
-from forkline.metadata.model import Generation, Node, Run, decode_value, encode_value
+from forkline.metadata.model import Generation, Node, NoticeCursor, Run, decode_value, encode_value
 from forkline.metadata.store import Entry, KeyValueStore
 
 CLUSTER_ID_KEY = "forkline/cluster_id"
 GENERATION_KEY = "forkline/generation"
-PLACEMENT_KEY = "forkline/placement"
+LAST_NODE_KEY = "forkline/last_node"
 LAYOUT_KEY = "forkline/layout"
 MEMBERSHIP_KEY = "forkline/membership"
 NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
 ACTIVE_PREFIX = "forkline/active/"
 NOTICES_PREFIX = "forkline/notices/"
+CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
-PAGE_SIZE = 200
+PAGE_SIZE = 250
+NOTICE_PAGE_SIZE = 1000
+KEY_PAGE_SIZE = 20_000  # each page costs etcd a visit of all later keys
+
+
+class Notice(NamedTuple):
+    run_id: str
+    version: int
+    revision: int  # also that of the run's commit
 
 
 class Registry:
@@ -45,7 +57,9 @@ class Registry:
         self.store = store
         self.generation = Generation()
         self._guards: dict[str, int] = {}  # revisions that every commit compares
-        self._active_runs: dict[Entry, Run] = {}
+        # The last values read, with the entries that change with them.
+        self._nodes: tuple[Entry | None, list[Node]] = None, []
+        self._layout: tuple[Entry | None, Layout] = None, Layout()
 
     def adopt_generation(self, cluster: Entry | None, generation: Entry | None) -> None:
         """Commit only while the store holds these entries of `CLUSTER_ID_KEY` and `GENERATION_KEY`.
@@ -91,9 +105,18 @@ class Registry:
         return cluster.value if cluster else None
 
     async def list_nodes(self) -> list[Node]:
-        """Return all nodes by name, including removed ones."""
-        snapshot = await self.store.list_prefix(NODES_PREFIX)
-        return [decode_value(entry.value, Node) for entry in snapshot.entries]
+        """Return all nodes by name, including removed ones: the same list while none changes."""
+        last_node = await self.store.get(LAST_NODE_KEY)
+        known_entry, nodes = self._nodes
+        if last_node is None or last_node != known_entry:
+            entries, _ = await self.store.list_prefix(NODES_PREFIX)
+            nodes = [decode_value(entry.value, Node) for entry in entries]
+            # The two reads can see different histories of the store.
+            is_consistent = (
+                last_node and max((e.revision for e in entries), default=0) == last_node.revision
+            )
+            self._nodes = last_node if is_consistent else None, nodes
+        return nodes
 
     async def read_node(self, name: str) -> tuple[Node | None, int]:
         """Return the node and the revision of its entry."""
@@ -106,7 +129,7 @@ class Registry:
         """Store `node` and `writes`, if its entry has `revision` and `conditions` hold."""
         key = NODES_PREFIX + node.name
         expected = {key: revision, **conditions}
-        return bool(await self.commit(expected, {key: encode_value(node), **writes}))
+        return bool(await self.commit(expected, {**_build_node_writes(node), **writes}))
 
     async def modify_node(self, name: str, change: Callable[[Node | None], Node]) -> Node:
         """Apply `change` atomically. It may be called, and take effect, more than once."""
@@ -135,13 +158,15 @@ class Registry:
             key = NODES_PREFIX + node.name
             expected = {entry.key: entry.revision for entry in entries if entry.key == key}
             expected[MEMBERSHIP_KEY] = get_revision(guard)
-            if await self.commit(expected, {key: encode_value(node), MEMBERSHIP_KEY: b""}):
+            if await self.commit(expected, {**_build_node_writes(node), MEMBERSHIP_KEY: b""}):
                 return
 
     async def read_layout(self) -> tuple[Layout, int]:
         """Return the layout and the revision of its entry."""
         entry = await self.store.get(LAYOUT_KEY)
-        return (decode_value(entry.value, Layout), entry.revision) if entry else (Layout(), 0)
+        if entry != self._layout[0]:
+            self._layout = entry, decode_value(entry.value, Layout) if entry else Layout()
+        return self._layout[1], get_revision(entry)
 
     async def commit_layout(self, layout: Layout, revision: int) -> bool:
         """Store `layout` if its entry has `revision`."""
@@ -151,22 +176,22 @@ class Registry:
         entry = await self.store.get(RUNS_PREFIX + run_id)
         return _decode_run(entry) if entry else None
 
+    async def find_runs(self, run_ids: Iterable[str]) -> list[Run]:
+        """Return those of the runs that exist."""
+        entries = await asyncio.gather(
+            *(self.store.get(RUNS_PREFIX + run_id) for run_id in run_ids)
+        )
+        return [_decode_run(entry) for entry in entries if entry]
+
     async def get_run(self, run_id: str) -> Run:
         run = await self.find_run(run_id)
         if run is None:
             raise RunNotFoundError(f"run {run_id!r} does not exist; create it first")
         return run
 
-    async def get_placement_revision(self) -> int:
-        return get_revision(await self.store.get(PLACEMENT_KEY))
-
-    async def create_run(self, run: Run, placement_revision: int | None = None) -> Run | None:
-        """Store `run` unless its ID is taken, or another was created after `placement_revision`.
-
-        Returns the run that holds the ID, if any.
-        """
-        conditions = {} if placement_revision is None else {PLACEMENT_KEY: placement_revision}
-        return await self._commit_run(run, None, conditions) or await self.find_run(run.run_id)
+    async def create_run(self, run: Run) -> Run | None:
+        """Store `run` unless its ID is taken. Returns the run that holds the ID, if any."""
+        return await self._commit_run(run, None) or await self.find_run(run.run_id)
 
     async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted."""
@@ -174,76 +199,104 @@ class Registry:
             run = await self.get_run(run_id)
             if run.is_deleted or (changed := change(run)) == run:
                 return run
-            if committed := await self._commit_run(changed, run, {}):
+            if committed := await self._commit_run(changed, run):
                 return committed
 
     async def replace_run(self, run: Run, previous: Run) -> Run | None:
         """Store `run` if the store still holds `previous`, which may be a tombstone."""
-        return await self._commit_run(run, previous, {})
+        return await self._commit_run(run, previous)
 
     async def restore_runs(self, changes: Sequence[tuple[Run, Run | None]]) -> bool:
         """Store each (run, previous value) in one transaction, and return whether it succeeded.
 
-        It leaves no notices: after a recovery, each node compares all runs with its disk.
+        During a recovery it leaves no notices: each node then compares all runs with its disk.
         """
         expected: dict[str, int] = {}
         writes: dict[str, bytes | None] = {}
         for run, previous in changes:
             expected[RUNS_PREFIX + run.run_id] = previous.revision if previous else 0
             writes |= _build_writes(run)
+            if self.generation.state == "current":
+                writes |= self._build_notices(run, previous)
         return await self.commit(expected, writes) is not None
 
     async def iterate_runs(self, after: str = "") -> AsyncGenerator[Run, None]:
         """Yield every run whose ID sorts after `after`, including tombstones."""
-        async for page in self.iterate_pages(after):
+        async for page in self.iterate_pages(lambda run_id: run_id > after):
             for run in page:
                 yield run
 
-    async def iterate_pages(self, after: str = "") -> AsyncGenerator[list[Run], None]:
-        """Like `iterate_runs`, with one list for each read of the store."""
-        key = RUNS_PREFIX + after
+    async def iterate_pages(
+        self, is_selected: Callable[[str], bool]
+    ) -> AsyncGenerator[list[Run], None]:
+        """Yield the runs whose IDs are selected, in that order."""
+        key = ""
         while True:
-            entries, _ = await self.store.list_prefix(RUNS_PREFIX, after=key, limit=PAGE_SIZE)
-            yield [_decode_run(entry) for entry in entries]
-            if len(entries) < PAGE_SIZE:
+            entries, _ = await self.store.list_prefix(
+                RUNS_PREFIX, after=key, limit=KEY_PAGE_SIZE, keys_only=True
+            )
+            for start in range(0, len(entries), PAGE_SIZE):
+                keys = (entry.key for entry in entries[start : start + PAGE_SIZE])
+                run_ids = (key.removeprefix(RUNS_PREFIX) for key in keys)
+                yield await self.find_runs(filter(is_selected, run_ids))
+            if len(entries) < KEY_PAGE_SIZE:
                 return
             key = entries[-1].key
 
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""
         entries, revision = await self.store.list_prefix(ACTIVE_PREFIX)
-        decoded = self._active_runs
-        self._active_runs = {entry: decoded.get(entry) or _decode_run(entry) for entry in entries}
-        return list(self._active_runs.values()), revision
+        return [_decode_run(entry) for entry in entries], revision
 
-    async def list_notices(self, node_name: str, after: str) -> dict[str, int]:
-        """Return the revision of each notice by run ID, for one page after the run ID `after`."""
-        prefix = f"{NOTICES_PREFIX}{node_name}/"
-        entries, _ = await self.store.list_prefix(prefix, after=prefix + after, limit=PAGE_SIZE)
-        return {entry.key.removeprefix(prefix): entry.revision for entry in entries}
+    async def count_active_runs(self) -> int:
+        return await self.store.count_prefix(ACTIVE_PREFIX)
 
-    async def clear_notice(self, node_name: str, run_id: str, revision: int) -> None:
-        """Delete a notice unless it was written again after `revision`."""
-        key = _format_notice_key(node_name, run_id)
-        await self.commit({key: revision}, {key: None})
+    async def list_notices(self, node_name: str, after: str) -> tuple[list[Notice], int]:
+        """Return one page of notices after the run ID `after`, and the store revision."""
+        prefix = _format_notice_key(node_name, "")
+        entries, revision = await self.store.list_prefix(
+            prefix, after=prefix + after, limit=NOTICE_PAGE_SIZE
+        )
+        notices = [Notice(e.key.removeprefix(prefix), int(e.value), e.revision) for e in entries]
+        return notices, revision
 
-    async def _commit_run(
-        self, run: Run, previous: Run | None, conditions: dict[str, int]
-    ) -> Run | None:
+    async def clear_notices(
+        self, node_name: str, notices: Iterable[Notice], cursor_revision: int
+    ) -> None:
+        """Delete those that were not written again, if the node's cursor has `cursor_revision`."""
+        guards = {**self._guards, CURSORS_PREFIX + node_name: cursor_revision}
+        revisions = {_format_notice_key(node_name, n.run_id): n.revision for n in notices}
+        await asyncio.gather(
+            *(self.store.commit({**guards, key: revisions[key]}, {key: None}) for key in revisions)
+        )
+
+    async def read_notice_cursor(self, node_name: str) -> tuple[NoticeCursor | None, int]:
+        entry = await self.store.get(CURSORS_PREFIX + node_name)
+        return (decode_value(entry.value, NoticeCursor), entry.revision) if entry else (None, 0)
+
+    async def commit_notice_cursor(
+        self, node_name: str, cursor: NoticeCursor | None, revision: int
+    ) -> int | None:
+        """Store or delete the cursor if its entry has `revision`. Returns the new revision."""
+        key = CURSORS_PREFIX + node_name
+        return await self.commit({key: revision}, {key: encode_value(cursor) if cursor else None})
+
+    async def _commit_run(self, run: Run, previous: Run | None) -> Run | None:
         if previous is None:
             run = replace(run, version=1)
         else:
             revisions = (previous.revision, *previous.earlier_revisions)[:EARLIER_REVISION_COUNT]
             run = replace(run, version=previous.version + 1, earlier_revisions=revisions)
-        writes = _build_writes(run)
-        if previous is None:
-            writes[PLACEMENT_KEY] = b""
-        elif not run.is_active:
-            for stream in run.streams + previous.streams:
-                writes |= {_format_notice_key(name, run.run_id): b"1" for name in stream.replicas}
-        expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0, **conditions}
+        expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0}
+        writes = _build_writes(run) | self._build_notices(run, previous)
         revision = await self.commit(expected, writes)
         return _set_revision(run, revision) if revision else None
+
+    def _build_notices(self, run: Run, previous: Run | None) -> dict[str, bytes]:
+        """Under an outdated layout, a home that gets no notice is like one that missed a write."""
+        streams = run.streams + (previous.streams if previous else ())
+        names = self._layout[1].list_holders(run.run_id).union(*(s.replicas for s in streams))
+        return {_format_notice_key(name, run.run_id): b"%d" % run.version for name in sorted(names)}
 
 
 def get_revision(entry: Entry | None) -> int:
@@ -264,6 +317,10 @@ def set_membership_version(node: Node, previous: Node | None) -> Node:
         return node
     has_changed = node.membership != previous.membership
     return replace(node, membership_version=previous.membership_version + has_changed)
+
+
+def _build_node_writes(node: Node) -> dict[str, bytes]:
+    return dict.fromkeys((NODES_PREFIX + node.name, LAST_NODE_KEY), encode_value(node))
 
 
 def _build_writes(run: Run) -> dict[str, bytes | None]:

@@ -10,7 +10,7 @@ from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.messages import Reduction
 from forkline.reduce.placement import choose_partition_count
-from forkline.replication.messages import ListOpenStreams, OpenStream
+from forkline.replication.messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
 
@@ -19,7 +19,7 @@ POLL_INTERVAL_SECONDS = 0.04
 POLL_DELAY_SECONDS_PER_STREAM = 0.001
 # Each addition has a fixed cost, so fewer new records than this wait for the next full listing.
 MIN_NEW_RECORD_COUNT = 512
-# A full listing also shows which runs are no longer open.
+# A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
 MAX_CONCURRENT_STREAMS = 2
 
@@ -41,19 +41,20 @@ class Tailer:
         self._dispatcher = dispatcher
         self._jobs = jobs
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_STREAMS)
-        self._version = 0
+        self._version = self._full_listing_version = 0
         self._next_full_listing_at = 0.0
         self._visited_record_counts: dict[str, int] = {}  # by stream ID
 
     async def poll_replica(self) -> None:
         """Learn which streams have grown, and start to index those that are due."""
         is_full = time.monotonic() >= self._next_full_listing_at
-        request = ListOpenStreams(0 if is_full else self._version)
+        request = ListOpenStreams(self._full_listing_version if is_full else self._version)
         items = await self._storage.call_replica(request, list[OpenStream])
         self._version = max((item.version for item in items), default=self._version)
         if is_full:
             self._next_full_listing_at = time.monotonic() + FULL_LISTING_INTERVAL_SECONDS
-            open_ids = {item.stream.stream_id for item in items}
+            self._full_listing_version = self._version
+            open_ids = await self._storage.call_replica(ListOpenStreamIds(), set[str])
             self._cache.set_open_streams(open_ids)
             for stream_id in self._visited_record_counts.keys() - open_ids:
                 del self._visited_record_counts[stream_id]

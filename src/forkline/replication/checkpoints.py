@@ -19,8 +19,7 @@ from forkline.storage.log import Log
 
 CHECKPOINTS_PREFIX = "forkline/checkpoints/"
 HISTORIES_PREFIX = "forkline/disks/"
-# The interval grows with the cluster, so that all nodes together write 10 checkpoints a second.
-INTERVAL_SECONDS_PER_NODE = 0.1
+INTERVAL_SECONDS = 0.3  # while the log changes
 MIN_INTERVAL_SECONDS = 0.02  # while recoveries wait to be recorded
 
 logger = logging.getLogger(__name__)
@@ -89,9 +88,8 @@ class Checkpointer:
                 await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
                 continue
             await asyncio.sleep(MIN_INTERVAL_SECONDS)
-            interval_seconds = INTERVAL_SECONDS_PER_NODE * len(self._context.directory.nodes)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(interval_seconds - MIN_INTERVAL_SECONDS):
+                async with asyncio.timeout(INTERVAL_SECONDS - MIN_INTERVAL_SECONDS):
                     await self._streams.has_recoveries.wait()
 
     async def write_checkpoint(self, *, is_final: bool) -> None:

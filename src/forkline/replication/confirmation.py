@@ -2,8 +2,7 @@
 
 import asyncio
 import functools
-import itertools
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -143,11 +142,12 @@ class ConfirmedRuns:
 
     async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
+        await self.homes.get_layout()  # the commit leaves notices for the home group
         while True:
             try:
                 run = await self._registry.modify_run(run_id, change)
             except RunNotFoundError:
-                await self.require_absent(run_id)
+                await self._require_absent(run_id)
                 raise
             if await self._confirm_value(run, None):
                 return run
@@ -161,37 +161,17 @@ class ConfirmedRuns:
             run = later
         return run
 
-    async def select_confirmed(self, open_runs: Iterable[Run]) -> list[Run]:
-        """Return those of `open_runs` that their witnesses confirm promptly, a group at a time."""
-        layout = await self.homes.get_layout()
-        groups: dict[object, list[Run]] = {}
-        for run in open_runs:
-            key = (*layout.list_homes(run.run_id), *_list_logged_streams(run))
-            groups.setdefault(key, []).append(run)
-
-        async def confirm_group(runs: list[Run]) -> list[Run]:
-            with suppress(UnavailableError, StorageFullError):
-                homes = layout.list_homes(runs[0].run_id)
-                build_request = functools.partial(WitnessRuns, runs)
-                home_replies = self.homes.gather_groups(
-                    layout, homes, build_request, WitnessReply, OPTIONAL_REPLY_SECONDS
-                )
-                outdated_ids = await self._collect_outdated(
-                    runs, home_replies, OPTIONAL_REPLY_SECONDS
-                )
-                return [run for run in runs if run.run_id not in outdated_ids]
-            return []
-
-        confirmed = await asyncio.gather(
-            *map(confirm_group, groups.values() if layout.version else ())
-        )
-        return [run for runs in confirmed for run in runs]
+    async def is_absent(self, run_id: str) -> bool:
+        """Whether a majority of the home group has no copy of the run."""
+        build_request = functools.partial(ReadCopy, run_id, False)
+        replies = await self.homes.gather(run_id, build_request, CopyReply, None)
+        return not any(reply.run for reply in replies)
 
     async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
         try:
             run = await self._registry.get_run(run_id)
         except RunNotFoundError:
-            await self.require_absent(run_id)
+            await self._require_absent(run_id)
             raise
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
@@ -209,34 +189,28 @@ class ConfirmedRuns:
                 ) from None
             return current, False
 
-    async def require_absent(self, run_id: str) -> None:
-        """Raise `UnavailableError` unless a majority of the home group has no copy of the run."""
-        build_request = functools.partial(ReadCopy, run_id, False)
-        if any(r.run for r in await self.homes.gather(run_id, build_request, CopyReply, None)):
+    async def _require_absent(self, run_id: str) -> None:
+        if not await self.is_absent(run_id):
             raise UnavailableError(f"run {run_id!r} is new, or the metadata store has lost it")
 
     async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
         """Have the witnesses store `run`. Returns False if one of them has a later value."""
         if run.is_deleted and not run.is_unconfirmed:
             return True  # nothing follows a tombstone, so even a stale store's is current
-        home_replies = self._send_to_homes(run, timeout_seconds)
-        if await self._collect_outdated([run], home_replies, timeout_seconds):
+        streams = _list_logged_streams(run)
+        homes = (await self.homes.get_layout()).list_homes(run.run_id)
+        # The home's request also serves a stream on the same nodes, unless the slot has moved.
+        shared = [streams.pop(group.names) for group in homes if group.names in streams]
+        calls = [self._send_to_replicas(s, run, timeout_seconds) for s in streams.values()]
+        gathered = await asyncio.gather(self._send_to_homes(run, timeout_seconds), *calls)
+        for stream in shared:
+            if not any(reply.epochs.keys() == set(stream.replicas) for reply in gathered[0]):
+                gathered.append(await self._send_to_replicas(stream, run, timeout_seconds))
+        if any(r.outdated_run_ids for replies in gathered for r in replies):
             return False
         if run.is_unconfirmed:
             self._tasks.start(self._publish_confirmation(run))
         return True
-
-    async def _collect_outdated(
-        self,
-        runs: list[Run],
-        home_replies: Awaitable[list[WitnessReply]],
-        timeout_seconds: float | None,
-    ) -> set[str]:
-        """Add the replies of the streams that `runs` share. Return the IDs with later values."""
-        streams = _list_logged_streams(runs[0]).values()
-        calls = [self._send_to_replicas(stream, runs, timeout_seconds) for stream in streams]
-        replies = itertools.chain.from_iterable(await asyncio.gather(home_replies, *calls))
-        return {run_id for reply in replies for run_id in reply.outdated_run_ids}
 
     async def _recall_run(self, run_id: str) -> Run:
         context = self._context
@@ -253,7 +227,7 @@ class ConfirmedRuns:
         return await self.homes.gather(run.run_id, build_request, WitnessReply, timeout_seconds)
 
     async def _send_to_replicas(
-        self, stream: Stream, runs: list[Run], timeout_seconds: float | None
+        self, stream: Stream, run: Run, timeout_seconds: float | None
     ) -> list[WitnessReply]:
         removed_names = self._context.directory.list_removed_names()
         remaining = tuple(name for name in stream.replicas if name not in removed_names)
@@ -261,7 +235,7 @@ class ConfirmedRuns:
             return []
         if len(remaining) < stream.majority:  # its loss must still be acceptable
             stream = replace(stream, replicas=remaining)
-        request = WitnessRuns(runs, stream.replicas)
+        request = WitnessRuns([run], stream.replicas)
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
         replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
         return list(replies.values())

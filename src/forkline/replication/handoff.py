@@ -11,6 +11,7 @@ Any node can repeat or finish these steps.
 
 import asyncio
 import logging
+import operator
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext
@@ -42,12 +43,12 @@ class Handoffs:
         self._witness = witness
         self._context = replica.context
         self._copy_jobs = jobs
-        # The first sweep of the process makes the copies of this one.
-        self._swept_layout = witness.layout
+        self._followed_id: LayoutId | None = None
         self._copied_id: LayoutId | None = None  # of the last handoff whose copy is complete
         # The layout that awaits a step, and since when. A node that starts has the first turn.
         self._due: tuple[LayoutId, float] | None = None
         self._has_first_turn = True
+        self._settled_view: object = None  # the last layout and nodes that called for no step
 
     def get_handlers(self) -> Handlers:
         return {CopySlots: self.copy_slots}
@@ -61,15 +62,14 @@ class Handoffs:
     async def copy_slots(self, request: CopySlots) -> HomeReply:
         layout_id = request.layout_id
 
-        async def copy_runs() -> None:
-            layout = self._witness.layout
-            await self._witness.copy_runs()
-            if layout.layout_id == layout_id:
-                self._copied_id, self._swept_layout = layout_id, layout
+        async def copy_slots() -> None:
+            if self._witness.layout.layout_id == layout_id:
+                await self._witness.copy_slots()
+                self._copied_id = layout_id
 
         has_layout = await self._witness.adopt_layout(layout_id)
         if has_layout and self._copied_id != layout_id:
-            self._copy_jobs.start(layout_id, copy_runs)
+            self._copy_jobs.start(layout_id, copy_slots)
             raise UnavailableError(f"{self._replica.name} is copying the metadata of its new slots")
         return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
@@ -100,18 +100,26 @@ class Handoffs:
             raise UnavailableError(f"the new disk does not vote until {silent_names} answers")
 
     async def _follow_layout(self) -> None:
-        """Copy the slots of a handoff that ended without this node, and drop those it gave away."""
-        layout, swept, name = self._witness.layout, self._swept_layout, self._replica.name
-        if layout != swept and not layout.source_groups:
-            if layout.list_slots(name) != swept.list_slots(name):
-                await self._witness.copy_runs()
-            self._swept_layout = layout
+        """Copy the slots of a handoff that has ended without this node."""
+        witness, layout = self._witness, self._witness.layout
+        if (
+            witness.has_all_runs
+            and layout.layout_id != self._followed_id
+            and not layout.source_groups
+        ):
+            slots, copied = witness.build_slot_flags(), witness.copies.header.copied_slots
+            if not copied or any(map(operator.gt, slots, copied)):
+                await witness.copy_slots()
+            elif slots != copied:
+                await witness.update_header(copied_slots=slots)
+            self._followed_id = layout.layout_id
 
     async def _advance_in_turn(self) -> None:
         layout, now = self._witness.layout, asyncio.get_running_loop().time()
         has_first_turn, self._has_first_turn = self._has_first_turn, False
-        if not (layout.source_groups or self._plan_change(layout)):
-            self._due = None
+        view = layout.layout_id, self._context.directory.nodes
+        if view == self._settled_view or not (layout.source_groups or self._plan_change(layout)):
+            self._due, self._settled_view = None, view
             return
         if self._due is None or self._due[0] != layout.layout_id:
             self._due = layout.layout_id, now

@@ -68,6 +68,17 @@ class Survey(Request, frozen=True):
     streams: list[Stream]
 
 
+class ListChangedStreams(Request, frozen=True):
+    """Reply: `StreamChanges`, with the streams that have gained a batch after `after_version`."""
+
+    after_version: int
+
+
+class StreamChanges(msgspec.Struct, frozen=True):
+    stream_ids: list[str]
+    version: int  # as in `OpenStream`
+
+
 class SurveyItem(msgspec.Struct, frozen=True, array_like=True):
     batches: BatchSet
     is_caught_up: bool
@@ -128,6 +139,21 @@ class GetStatus(Request, frozen=True):
     """Reply: `ReplicaStatus`."""
 
 
+class GetLoad(Request, frozen=True):
+    """Reply: `NodeLoad`."""
+
+
+class NodeLoad(msgspec.Struct, frozen=True):
+    open_run_count: int
+    free_bytes: int
+
+
+class PlaceStream(Request, frozen=True):
+    """Reply: the names of the replicas of a new stream."""
+
+    is_new_run: bool  # it then counts as load, and toward `max_open_runs`
+
+
 class StartScrub(Request, frozen=True):
     """Compare all runs with the disk, and verify every checksum. Reply: None, at once."""
 
@@ -157,6 +183,10 @@ class ListOpenStreams(Request, frozen=True):
     """Reply: a list of `OpenStream`, for each open run that changed after `after_version`."""
 
     after_version: int
+
+
+class ListOpenStreamIds(Request, frozen=True):
+    """Reply: a list of the IDs of the open runs' first streams."""
 
 
 class OpenStream(msgspec.Struct, frozen=True):

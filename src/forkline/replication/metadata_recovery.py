@@ -376,6 +376,7 @@ class _Recovery:
             layout=(await self._registry.read_layout())[0],
             anchor=None,
             late_anchor=None,
+            noticed_revision=0,
         )
         await self._copies.write(header, nodes={})
 

@@ -1,28 +1,36 @@
-"""Keeping a replica in line with the metadata store: polling, sweeping and scrubbing."""
+"""Keeping a replica in line with the metadata store: settling, sweeping and scrubbing."""
 
 import asyncio
 import functools
 import itertools
 import logging
 import math
-from typing import NamedTuple, NoReturn
+import operator
+from collections.abc import AsyncIterator
+from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata.model import Node, Run, Stream, get_run_id
+from forkline.metadata.model import Node, Run, Stream, format_stream_id, get_run_id
 from forkline.replication.archiver import Archiver
 from forkline.replication.messages import (
     ApplyRun,
+    GetLoad,
     GetStatus,
+    ListChangedStreams,
     ListObstacles,
+    ListOpenStreamIds,
     ListOpenStreams,
+    NodeLoad,
     Obstacle,
     OpenStream,
     ReportCorruption,
     StartScrub,
+    StreamChanges,
 )
+from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.obstacles import find_removed_quorum
 from forkline.replication.repair import Repairer
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
@@ -36,22 +44,22 @@ RECOVERY_INTERVAL_SECONDS = 0.1
 ARCHIVE_CHECK_SECONDS = 1.0
 SCRUB_INTERVAL_SECONDS = 7 * 86_400.0
 MAX_JOB_COUNT = 256
+SWEEP_PAGE_SIZE = 100
 VERSIONS_PER_EPOCH = 2**40
 
 logger = logging.getLogger(__name__)
 
 
-class _Sweep(NamedTuple):
-    """A comparison of every run with the disk."""
-
-    is_scrub: bool  # whether it also verifies every checksum
+# A comparison of runs with the disk's records. local: of the disk's copies of the runs. store: of
+# all runs of the store, which also fills those copies. scrub: that, and every checksum.
+_Sweep = Literal["local", "store", "scrub"]
 
 
 class Reconciler:
     def __init__(
         self, replica: Replica, archiver: Archiver, witness: Witness, group: asyncio.TaskGroup
     ) -> None:
-        self.active_runs: list[Run] = []  # those with an unarchived stream on this node
+        self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
         self._registry = replica.context.registry
         self._archiver = archiver
@@ -59,27 +67,34 @@ class Reconciler:
         self._repairer = Repairer(replica, Jobs(group))
         self._settle_jobs: Jobs[str] = Jobs(group)
         self._verify_jobs: Jobs[str] = Jobs(group)
-        # Runs for which this node has work, with the revision of their notice if they have one.
-        self._unsettled: dict[str, int | None] = {}
+        # Runs for which this node has work, with the newest version that has shown it.
+        self._unsettled: dict[str, int] = {}
         self._missing_archives: set[str] = set()  # those of `_unsettled` that lack stored records
         self._reported_runs: set[str] = set()  # those of `_missing_archives` that were logged
         self._has_swept = False
-        self._notice_cursor = ""
         # The damage may have interrupted a scrub, and is a reason for one in any case.
-        self._requested_sweeps = [_Sweep(is_scrub=replica.store.log.has_stopped_for_damage)]
+        self._requested_sweeps: list[_Sweep] = [
+            "scrub" if replica.store.log.has_stopped_for_damage else "local"
+        ]
         self._scrubbed_at = asyncio.get_running_loop().time()
         if replica.archives.sizes and not witness.copies.header.is_complete:
             self._scrubbed_at = -math.inf  # the archives are of 0.1.0, or the disk is damaged
-        self._member_names: set[str] | None = None
+        self._nodes: dict[str, Node] | None = None
+        self._member_names: set[str] = set()
         self._removed_names: set[str] = set()
-        # Those of `_unsettled` that removals have left without a quorum, with obstacles by stream.
+        self._copied_slots = witness.copies.header.copied_slots
+        # The runs that removals have left without a quorum, with obstacles by stream.
         self._orphaned_runs: dict[str, dict[str, Obstacle]] = {}
+        self.poller.listeners += [self._mark_if_unsettled, self._repairer.track_run]
 
     def get_handlers(self) -> Handlers:
         return {
             ApplyRun: self.apply_run,
+            GetLoad: self.get_load,
             GetStatus: self.get_status,
+            ListChangedStreams: self.list_changed_streams,
             ListObstacles: self.list_obstacles,
+            ListOpenStreamIds: self.list_open_stream_ids,
             ListOpenStreams: self.list_open_streams,
             ReportCorruption: self.report_corruption,
             StartScrub: self.start_scrub,
@@ -87,59 +102,65 @@ class Reconciler:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(repeat_forever(self.poll_metadata, POLL_INTERVAL_SECONDS))
-            group.create_task(repeat_forever(self._sweep, POLL_INTERVAL_SECONDS))
-            group.create_task(repeat_forever(self._free_space, POLL_INTERVAL_SECONDS))
+            for step in (self._poll_nodes, self._poll_runs, self._sweep, self._free_space):
+                group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
 
     async def load_metadata(self) -> None:
         """Adopt every node's epoch and every fence. Must succeed before the replica serves."""
-        replica = self._replica
-        await self._witness.require_healthy()
-        nodes = await replica.context.directory.refresh()
-        replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
-        replica.require_current_epoch()
-        member_names = {name for name, node in nodes.items() if node.membership == "member"}
-        removed_names = set(replica.context.directory.list_removed_names())
-        has_changed = (self._member_names, self._removed_names) != (member_names, removed_names)
-        if self._member_names is not None and has_changed:  # archives may have to move
-            self._has_swept &= removed_names <= self._removed_names
-            self._request_sweep(_Sweep(is_scrub=False))
-        self._member_names, self._removed_names = member_names, removed_names
-        runs, revision = await self._registry.list_active_runs()
-        await self._witness.record_active_runs(runs, revision, replica.streams)
-        self.active_runs = [run for run in runs if self._list_logged_streams(run)]
-        streams = [stream for run in runs for stream in self._list_logged_streams(run)]
-        replica.streams.apply_active_streams(streams, revision)
-        for run in runs:
-            self._mark_if_unsettled(run)
-        for stream_id in replica.store.streams:
-            if stream_id not in replica.streams.states:
-                self._unsettled.setdefault(get_run_id(stream_id))
+        await self._load_nodes()
+        await self.poller.load_active_runs()
+        for stream_id in self._replica.store.streams:
+            if stream_id not in self._replica.streams.states:
+                self._unsettled.setdefault(get_run_id(stream_id), 0)
 
-    async def poll_metadata(self) -> None:
-        await self.load_metadata()
-        notices = await self._registry.list_notices(self._replica.name, self._notice_cursor)
-        self._notice_cursor = max(notices, default="")
-        self._unsettled.update(notices)
+    async def _load_nodes(self) -> None:
+        replica = self._replica
+        _, nodes = await asyncio.gather(
+            self._witness.require_healthy(), replica.context.directory.refresh()
+        )
+        if nodes is not self._nodes:
+            replica.epochs.observe({name: node.epoch for name, node in nodes.items()})
+            member_names = {name for name, node in nodes.items() if node.membership == "member"}
+            removed_names = set(replica.context.directory.list_removed_names())
+            has_changed = (self._member_names, self._removed_names) != (member_names, removed_names)
+            if self._nodes is not None and has_changed:  # archives may have to move
+                self._has_swept &= removed_names <= self._removed_names
+                self._request_sweep("local")
+            self._nodes, self._member_names, self._removed_names = (
+                nodes,
+                member_names,
+                removed_names,
+            )
+        replica.require_current_epoch()
+
+    async def _poll_nodes(self) -> None:
+        await self._load_nodes()
+        await self._report_repaired_disk()
+
+    async def _poll_runs(self) -> None:
+        await self.poller.poll_notices()
         for run_id in list(itertools.islice(self._unsettled, MAX_JOB_COUNT)):
             self._start_settling(run_id)
-        await self._report_repaired_disk()
 
     async def apply_run(self, request: ApplyRun) -> None:
         run = await self._registry.get_run(request.run_id)
         await self._witness.observe_runs([run])
         for stream in run.streams if run.is_deleted else ():
             self._replica.streams.retire(stream)
-        self._unsettled.setdefault(run.run_id)
+        self._unsettled.setdefault(run.run_id, 0)
         self._start_settling(run.run_id)
+
+    async def get_load(self, request: GetLoad) -> NodeLoad:
+        free_bytes = self._replica.store.log.disk.get_free_bytes()
+        return NodeLoad(len(self.poller.open_run_ids), free_bytes)
 
     async def get_status(self, request: GetStatus) -> ReplicaStatus:
         replica, log = self._replica, self._replica.store.log
         return ReplicaStatus(
-            open_run_count=sum(not run.streams[0].is_final for run in self.active_runs),
-            recovering_run_count=len(self._list_recovering_streams()),
+            open_run_count=len(self.poller.open_run_ids),
+            recovering_run_count=len(self._repairer.list_recovering_streams()),
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._unsettled),
             has_checked_archives=self._has_swept,
@@ -150,7 +171,7 @@ class Reconciler:
             log_bytes=sum(segment.size for segment in log.segments.values()),
             free_bytes=log.disk.get_free_bytes(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
-            is_scrubbing=bool(self._requested_sweeps),
+            is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
             has_metadata_copy=self._witness.copies.header.is_complete or self._witness.has_all_runs,
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
@@ -161,21 +182,28 @@ class Reconciler:
         )
         return orphaned | self._replica.obstacles
 
+    async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
+        store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
+        stream_ids = store.list_changed_streams(request.after_version - base_version)
+        return StreamChanges(stream_ids, base_version + store.version)
+
+    async def list_open_stream_ids(self, request: ListOpenStreamIds) -> list[str]:
+        return [format_stream_id(run_id, 0) for run_id in self.poller.open_run_ids]
+
     async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
-        store = self._replica.store
-        base_version = self._replica.epoch * VERSIONS_PER_EPOCH
+        store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
         return [
             OpenStream(
                 run.streams[0],
                 run.config,
-                store.list_batches(run.streams[0].stream_id),
-                stored.record_count,
-                base_version + stored.version,
+                store.list_batches(stream_id),
+                store.streams[stream_id].record_count,
+                base_version + store.streams[stream_id].version,
             )
-            for run in self.active_runs
-            if run.state == "open"
-            and (stored := store.streams.get(run.streams[0].stream_id))
-            and base_version + stored.version > request.after_version
+            for stream_id in store.list_changed_streams(request.after_version - base_version)
+            if (run := self.poller.active_runs.get(get_run_id(stream_id)))
+            and run.state == "open"
+            and run.streams[0].stream_id == stream_id
         ]
 
     async def report_corruption(self, request: ReportCorruption) -> None:
@@ -187,31 +215,15 @@ class Reconciler:
         self._verify_jobs.start(run_id, verify_run)
 
     async def start_scrub(self, request: StartScrub) -> None:
-        self._request_sweep(_Sweep(is_scrub=True))
+        self._request_sweep("scrub")
 
     def _request_sweep(self, sweep: _Sweep) -> None:
         # The first element may be running already, and have passed what the caller changed.
         if sweep not in self._requested_sweeps[1:]:
             self._requested_sweeps.append(sweep)
 
-    def _list_logged_streams(self, run: Run) -> list[Stream]:
-        name = self._replica.name
-        return [s for s in run.streams if s.state != "archived" and name in s.replicas]
-
-    def _list_growing_streams(self) -> list[Stream]:
-        return [
-            stream
-            for run in self.active_runs
-            for stream in self._list_logged_streams(run)
-            if not stream.is_final
-        ]
-
-    def _list_recovering_streams(self) -> list[Stream]:
-        is_caught_up = self._replica.streams.is_caught_up
-        return [stream for stream in self._list_growing_streams() if not is_caught_up(stream)]
-
     def _has_damaged_streams(self) -> bool:
-        return any(map(self._replica.streams.is_damaged, self._list_growing_streams()))
+        return any(map(self._replica.streams.is_damaged, self._repairer.list_recovering_streams()))
 
     async def _report_repaired_disk(self) -> None:
         replica = self._replica
@@ -227,21 +239,23 @@ class Reconciler:
 
     async def _repair_forever(self) -> NoReturn:
         while True:
-            await self._repairer.repair_streams(self._list_growing_streams())
+            await self._repairer.repair_changes()
             self._replica.require_current_epoch()
-            is_recovering = self._list_recovering_streams()
+            is_recovering = self._repairer.list_recovering_streams()
             await asyncio.sleep(
                 RECOVERY_INTERVAL_SECONDS if is_recovering else REPAIR_INTERVAL_SECONDS
             )
 
+    def _has_work(self, run: Run) -> bool:
+        return any(self._archiver.needs_work(run, stream) for stream in run.streams)
+
     def _mark_if_unsettled(self, run: Run) -> None:
-        if any(self._archiver.needs_work(run, stream) for stream in run.streams):
-            self._unsettled.setdefault(run.run_id)
+        if self._has_work(run):
+            self._unsettled[run.run_id] = max(run.version, self._unsettled.get(run.run_id, 0))
             self._note_missing_archives(run, has_failed=False)
-        # Such a run may have no replica left to report it, so the first member polls it.
+        # Such a run may have no replica left, so its home group reports it too.
         obstacles = find_removed_quorum(run, self._removed_names)
-        if obstacles and self._replica.name == min(self._member_names or (), default=None):
-            self._unsettled.setdefault(run.run_id)
+        if obstacles and self._witness.build_copy(run, None):
             self._orphaned_runs[run.run_id] = obstacles
         else:
             self._orphaned_runs.pop(run.run_id, None)
@@ -265,15 +279,12 @@ class Reconciler:
         self._settle_jobs.start(run_id, functools.partial(self._settle_run, run_id))
 
     async def _settle_run(self, run_id: str) -> None:
-        notice_revision = self._unsettled[run_id]
         run = None
         try:
             run = await self._registry.get_run(run_id)
             await self._witness.observe_runs([run])
             for stream in run.streams:
                 await self._archiver.settle_stream(run, stream)
-            if notice_revision is not None:
-                await self._registry.clear_notice(self._replica.name, run_id, notice_revision)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
             logger.log(level, "run %s is not settled: %s", run_id, error)
@@ -284,7 +295,8 @@ class Reconciler:
                 self._reported_runs.add(run_id)
                 logger.warning("the archive of run %s is missing: %s", run_id, error)
         else:
-            del self._unsettled[run_id]
+            if self._unsettled[run_id] <= run.version:
+                del self._unsettled[run_id]
             self._missing_archives.discard(run_id)
             self._reported_runs.discard(run_id)
             self._mark_if_unsettled(run)
@@ -294,22 +306,47 @@ class Reconciler:
         now = asyncio.get_running_loop().time()
         if self._has_swept and now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
             self._scrubbed_at = now
-            self._request_sweep(_Sweep(is_scrub=True))
-        if self._requested_sweeps:
+            self._request_sweep("scrub")
+        if self.poller.needs_store_sweep:
+            self.poller.needs_store_sweep = self._has_swept = False
+            self._requested_sweeps = ["store", *(s for s in self._requested_sweeps if s == "scrub")]
+        if self._copied_slots != self._witness.copies.header.copied_slots:
+            has_lost_slots = any(
+                map(operator.gt, self._copied_slots, self._witness.copies.header.copied_slots)
+            )
+            self._copied_slots = self._witness.copies.header.copied_slots
+            if has_lost_slots:
+                self._request_sweep("local")
+        while self._requested_sweeps:
+            sweep = self._requested_sweeps[0]
             await self._replica.context.directory.refresh()
-            async for run in self._witness.iterate_and_record_runs():
-                if self._requested_sweeps[0].is_scrub:
+            runs = (
+                self._iterate_copies()
+                if sweep == "local"
+                else self._witness.iterate_and_record_runs()
+            )
+            async for run in runs:
+                if sweep == "scrub":
                     await self._scrub_run(run)
                 self._mark_if_unsettled(run)
             del self._requested_sweeps[0]
             self._has_swept |= not self._requested_sweeps
+
+    async def _iterate_copies(self) -> AsyncIterator[Run]:
+        """Yield the disk's copies, and drop those of slots that have moved away."""
+        witness, after = self._witness, ""
+        while runs := await witness.list_runs(after, SWEEP_PAGE_SIZE):
+            for run in runs:
+                yield run
+            await witness.observe_runs([run for run in runs if not witness.build_copy(run, None)])
+            after = runs[-1].run_id
 
     async def _check_archives(self) -> None:
         """Notice files that vanish under the running process. Only a sweep finds their runs."""
         if paths := await self._replica.archives.check_next_files():
             logger.error("%d archives were removed or resized, such as %s", len(paths), paths[0])
             self._has_swept = False
-            self._request_sweep(_Sweep(is_scrub=False))
+            self._request_sweep("local")
 
     async def _scrub_run(self, run: Run) -> None:
         for stream in () if run.is_deleted else run.streams:

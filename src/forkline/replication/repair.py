@@ -8,13 +8,21 @@ from msgspec.structs import replace
 
 from forkline.batch_sets import BatchSet, unite_batches
 from forkline.concurrency import Jobs
-from forkline.metadata.model import Stream
-from forkline.replication.messages import Obstacle, Survey, SurveyItem, SurveyReply
+from forkline.metadata.model import Run, Stream
+from forkline.replication.messages import (
+    ListChangedStreams,
+    Obstacle,
+    StreamChanges,
+    Survey,
+    SurveyItem,
+    SurveyReply,
+)
 from forkline.replication.obstacles import describe_obstacle, group_obstacles
 from forkline.replication.replica import Replica
 from forkline.rpc.broadcast import call_replicas
 
 SURVEY_TIMEOUT_SECONDS = 2.0
+MAX_CHANGES_WAIT_SECONDS = 0.02
 MAX_CONCURRENT_PULLS = 4
 
 logger = logging.getLogger(__name__)
@@ -40,14 +48,72 @@ def find_obstacle(
 
 
 class Repairer:
+    """Surveys a stream until it is recovered, and afterwards only when a peer's copy has grown."""
+
     def __init__(self, replica: Replica, jobs: Jobs[str]) -> None:
         self._replica = replica
         self._jobs = jobs
         self._pull_slots = asyncio.Semaphore(MAX_CONCURRENT_PULLS)
         self._previously_missing: dict[str, BatchSet] = {}
+        self._streams: dict[str, Stream] = {}  # this node's open and fenced ones
+        self._recovering_ids: dict[str, None] = {}  # includes all that are not caught up
+        # By peer: the streams of which it may have further batches, and its version as of those.
+        self._unsurveyed_ids: dict[str, dict[str, None]] = {}
+        self._peer_versions: dict[str, int] = {}
 
-    async def repair_streams(self, streams: list[Stream]) -> None:
-        """Survey the peers once, and start pulling what `streams` lack."""
+    def track_run(self, run: Run) -> None:
+        name = self._replica.name
+        for stream in run.streams:
+            stream_id = stream.stream_id
+            if stream.is_final or run.is_deleted or name not in stream.replicas:
+                if self._streams.pop(stream_id, None):
+                    self._recovering_ids.pop(stream_id, None)
+                    for stream_ids in self._unsurveyed_ids.values():
+                        stream_ids.pop(stream_id, None)
+                continue
+            if stream_id not in self._streams:
+                self._recovering_ids[stream_id] = None
+                for peer in stream.replicas:
+                    if peer != name:
+                        self._unsurveyed_ids.setdefault(peer, {})[stream_id] = None
+            self._streams[stream_id] = stream
+
+    def list_recovering_streams(self) -> list[Stream]:
+        streams = map(self._streams.__getitem__, self._recovering_ids)
+        recovering = [s for s in streams if not self._replica.streams.is_caught_up(s)]
+        self._recovering_ids = dict.fromkeys(stream.stream_id for stream in recovering)
+        return recovering
+
+    async def repair_changes(self) -> None:
+        """Survey the peers once, and start pulling what this node lacks."""
+        changes = asyncio.ensure_future(self._find_changes())
+        if self.list_recovering_streams():  # a recovery does not wait for a silent peer twice
+            await asyncio.wait([changes], timeout=MAX_CHANGES_WAIT_SECONDS)
+        else:
+            await changes
+        streams = [*self.list_recovering_streams(), *(changes.result() if changes.done() else ())]
+        await self._repair_streams(list({s.stream_id: s for s in streams}.values()))
+
+    async def _find_changes(self) -> list[Stream]:
+        replica = self._replica
+        for name in replica.context.directory.list_removed_names():
+            self._unsurveyed_ids.pop(name, None)
+        requests = {
+            peer: ListChangedStreams(self._peer_versions.get(peer, 0))
+            for peer in self._unsurveyed_ids
+            if self._streams
+        }
+        transport = replica.context.transport
+        replies = await call_replicas(transport, requests, StreamChanges, SURVEY_TIMEOUT_SECONDS)
+        stream_ids: dict[str, None] = {}
+        for peer, changes in replies.items():
+            self._peer_versions[peer] = changes.version
+            unsurveyed_ids = self._unsurveyed_ids.setdefault(peer, {})
+            unsurveyed_ids |= dict.fromkeys(filter(self._streams.__contains__, changes.stream_ids))
+            stream_ids |= unsurveyed_ids
+        return [self._streams[stream_id] for stream_id in stream_ids]
+
+    async def _repair_streams(self, streams: list[Stream]) -> None:
         streams = [stream for stream in streams if stream.stream_id not in self._jobs]
         surveys = await self._survey_peers(streams)
         previously_missing, self._previously_missing = self._previously_missing, {}
@@ -65,6 +131,8 @@ class Repairer:
             missing = unite_batches(
                 self._replica.store.find_missing(stream_id, item.batches) for item in items.values()
             )
+            for peer in () if missing else items:
+                self._unsurveyed_ids.get(peer, {}).pop(stream_id, None)
             is_caught_up = self._replica.streams.is_caught_up(stream)
             if not is_caught_up and (obstacle := self._find_obstacle(stream, items)):
                 obstacles[stream_id] = obstacle

@@ -25,7 +25,7 @@ class StreamState:
 class StreamTable:
     """Holds only active streams, yet never mistakes a forgotten stream for a new one.
 
-    `horizon` is the revision of the last complete list of active streams. A stream that existed at
+    `horizon` is the revision up to which every change has been applied. A stream that existed at
     or before it, and is not in the table, has been retired.
     """
 
@@ -36,6 +36,8 @@ class StreamTable:
         self._node_name = node_name
         self._epoch = epoch
         self._history = history  # as stored
+        self._retired_ids: set[str] = set()  # of `states`
+        self._fenced_ids: list[str] = []
         self._recovered_ids: set[str] = set()  # not yet in `_history`
         self._store = store
 
@@ -51,10 +53,17 @@ class StreamTable:
         state = self.get_state(stream.stream_id, stream.revision)
         if state is not None:
             state.revision = max(state.revision, stream.revision)
-            state.is_fenced |= stream.state != "open"
+            if stream.state != "open" and not state.is_fenced:
+                state.is_fenced = True
+                self._fenced_ids.append(stream.stream_id)
             for name, epoch in stream.accepted_losses.items():
                 state.accepted_losses[name] = max(epoch, state.accepted_losses.get(name, 0))
         return state
+
+    def take_new_fences(self) -> list[str]:
+        """Return the IDs of the streams that were fenced since the last call."""
+        fenced_ids, self._fenced_ids = self._fenced_ids, []
+        return fenced_ids
 
     def apply_active_streams(self, streams: list[Stream], revision: int) -> None:
         """Adopt the complete list of this node's unarchived streams at `revision`."""
@@ -63,15 +72,24 @@ class StreamTable:
         for stream in streams:
             self.observe(stream)
         active_ids = {stream.stream_id for stream in streams}
-        for stream_id, state in list(self.states.items()):
+        for stream_id, state in self.states.items():
             if stream_id not in active_ids and state.revision <= revision:
+                self._retired_ids.add(stream_id)
+        self.advance_horizon(revision)
+
+    def advance_horizon(self, revision: int) -> None:
+        """Every change of this node's streams up to `revision` has been applied."""
+        self.horizon = max(self.horizon, revision)
+        for stream_id in list(self._retired_ids):
+            if self.states[stream_id].revision <= self.horizon:
                 del self.states[stream_id]
-        self.horizon = revision
+                self._retired_ids.remove(stream_id)
 
     def retire(self, stream: Stream) -> None:
         """Stop serving an archived or deleted stream."""
         if state := self.observe(stream):
             state.is_retired = True
+            self._retired_ids.add(stream.stream_id)
 
     def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
         """`opened_epochs` is the stream's `Stream.epochs`."""

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import NoReturn
 
@@ -12,8 +12,8 @@ from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.history import includes_node, includes_run
-from forkline.metadata.layout import Layout, LayoutId
-from forkline.metadata.model import Node, NodeRestartError, Run, decode_value, encode_value
+from forkline.metadata.layout import SLOT_COUNT, Layout, LayoutId, get_slot
+from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
 from forkline.metadata.registry import (
     CLUSTER_ID_KEY,
     GENERATION_KEY,
@@ -23,7 +23,6 @@ from forkline.metadata.registry import (
     decode_generation,
     get_revision,
 )
-from forkline.replication.streams import StreamTable
 from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_store import (
     ClockReading,
@@ -59,12 +58,14 @@ class Witness:
     def __init__(self, context: NodeContext, copies: WitnessStore) -> None:
         self.copies = copies
         self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
+        self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
         self._context = context
         self._registry = context.registry
         self._name = context.settings.name
         self._pending_runs: list[Run] = []
+        self._pending_fields: dict[str, object] = {}  # of the header
         self._is_check_pending = False
-        self.has_all_runs = False  # whether this process has compared every run with the disk
+        self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
         self._epoch = 0
         self._commits = Coalescer(self._commit_group)
@@ -119,6 +120,16 @@ class Witness:
     def get_stored_epoch(self) -> int:
         return _get_epoch(self.copies.nodes, self._name)
 
+    async def update_header(self, **fields: object) -> None:
+        """Store `fields`, after all runs that have been recorded."""
+        self._pending_fields |= fields
+        await self._commits.get(None)
+
+    async def mark_outdated(self) -> None:
+        """The disk has lost writes, so it does not vote until it is filled again."""
+        if self.copies.header.is_complete:
+            await self.update_header(completeness="outdated")
+
     async def check_store(self) -> None:
         """Compare the store with the disk now, and record the nodes' entries."""
         self._is_check_pending = True
@@ -140,37 +151,28 @@ class Witness:
         """Yield every run of the store. At the end, the disk has a copy of each of this node's."""
         # With a complete copy, the comparison goes on when the disk is full.
         record = self.observe_runs if self.copies.header.is_complete else self.record_runs
-        async for page in self._registry.iterate_pages():
+        slots = self.build_slot_flags()
+        async for page in self._registry.iterate_pages(lambda _: True):
+            await record(page)
             for run in page:
                 yield run
-            await record(page)
         await self.check_store()  # a stale store's list would be incomplete
         self.has_all_runs = True
-        await self.check_store()  # stores that
+        with suppress(StorageFullError):
+            await self.update_header(copied_slots=slots)
 
-    async def copy_runs(self) -> None:
-        """Make the disk hold the runs that the layout assigns to this node, and no others."""
-        async for page in self._registry.iterate_pages():
+    async def copy_slots(self) -> None:
+        """Make the disk hold the runs of which the layout makes this node a home."""
+        slots = self.build_slot_flags()
+        async for page in self._registry.iterate_pages(lambda run_id: slots[get_slot(run_id)] > 0):
             await self.record_runs(page)
         await self.check_store()
+        await self.update_header(copied_slots=slots)
 
-    async def record_active_runs(self, runs: list[Run], revision: int, table: StreamTable) -> None:
-        """Record this node's part of the list of active runs at `revision`, before `table` does.
-
-        Raises:
-            NodeRestartError: the store has lost only writes that no client was told of, but the
-                table would take new streams for retired ones.
-        """
-        runs = [run for run in runs if run.has_replica(self._name)]
-        await self.observe_runs(runs)
-        if revision < table.horizon or any(
-            run.revision <= table.horizon and stream.stream_id not in table.states
-            for run in runs
-            for stream in run.streams
-            if stream.state != "archived" and self._name in stream.replicas
-        ):
-            await self.require_healthy()
-            raise NodeRestartError("the metadata store has returned to an earlier revision")
+    def build_slot_flags(self) -> bytes:
+        """Return the layout's counterpart of `WitnessHeader.copied_slots`."""
+        slots = self.layout.list_slots(self._name)
+        return bytes(slot in slots for slot in range(SLOT_COUNT))
 
     async def read_copy(self, run_id: str) -> RunCopy | None:
         with self._defer_fatal_errors():
@@ -196,10 +198,11 @@ class Witness:
 
     async def _commit_group(self, _: None) -> dict[str, Run]:
         runs, self._pending_runs = self._pending_runs, []
+        fields, self._pending_fields = self._pending_fields, {}
         is_check, self._is_check_pending = self._is_check_pending or bool(self.refusal), False
         try:
             with self._defer_fatal_errors():
-                return await self._compare_and_write(runs, is_check)
+                return await self._compare_and_write(runs, fields, is_check)
         except StaleMetadataError as error:
             if self.refusal is None:
                 logger.error("%s", error)
@@ -216,7 +219,9 @@ class Witness:
             self._fatal_error = error
             raise UnavailableError(f"{self._name} is restarting: {error}") from None
 
-    async def _compare_and_write(self, runs: list[Run], is_check: bool) -> dict[str, Run]:
+    async def _compare_and_write(
+        self, runs: list[Run], fields: dict[str, object], is_check: bool
+    ) -> dict[str, Run]:
         """Return the latest value of each of `runs`."""
         stored = await self.copies.read_copies(dict.fromkeys(run.run_id for run in runs))
         latest = {run_id: copy.run for run_id, copy in stored.items()}
@@ -229,14 +234,19 @@ class Witness:
         changes = [
             (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
         ]
-        if changes or is_check:
-            nodes, layout = await self._compare_store() if is_check else (None, self.layout)
-            if not is_check:
-                await self._require_anchors()
-            await self._write(changes, latest.values(), nodes, layout)
+        nodes = None
+        if is_check:
+            nodes, layout = await self._compare_store()
+            fields = {**fields, "layout": layout}
+        elif changes:
+            await self._require_anchors()
+        if changes or fields:
+            await self._write(changes, latest.values(), nodes, fields)
         for run_id, copy in copies.items():
             is_polled = latest[run_id].is_active and latest[run_id].has_replica(self._name)
             self.copies.cache_copy(run_id, copy, is_polled=is_polled)
+            for listener in self.listeners if copy != stored.get(run_id) else ():
+                listener(latest[run_id])
         return latest
 
     async def _write(
@@ -244,7 +254,7 @@ class Witness:
         changes: list[tuple[RunCopy | None, RunCopy | None]],
         runs: Iterable[Run],
         nodes: dict[str, Node] | None,
-        layout: Layout,
+        fields: dict[str, object],
     ) -> None:
         stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
         changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
@@ -257,11 +267,11 @@ class Witness:
             anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
         header = replace(
             stored,
-            layout=layout,
             anchor=anchor,
             late_anchor=late_anchor,
             completeness=self._judge_completeness(nodes or {}),
         )
+        header = replace(header, **fields)
         nodes = None if nodes == self.copies.nodes else nodes
         is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
         if changes or nodes or is_due or header != stored:
@@ -298,19 +308,16 @@ class Witness:
     async def _compare_store(self) -> tuple[dict[str, Node], Layout]:
         """Raise unless the store includes everything on the disk. Returns its nodes and layout."""
         layout_read = asyncio.ensure_future(self._registry.read_layout())
-        listing = asyncio.ensure_future(self._registry.store.list_prefix(NODES_PREFIX))
+        listing = asyncio.ensure_future(self._registry.list_nodes())
         # Concurrently, because confirmations wait for this.
         checks = (self._require_generation(), self._require_anchors())
         for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome
-        entries = listing.result().entries
-        nodes = {node.name: node for node in (decode_value(e.value, Node) for e in entries)}
-        for name, witnessed in self.copies.nodes.items():
+        nodes = {node.name: node for node in listing.result()}
+        for name, witnessed in () if nodes == self.copies.nodes else self.copies.nodes.items():
             if not includes_node(nodes.get(name), witnessed):
-                key = NODES_PREFIX + name
-                evidence = {key: next((e.revision for e in entries if e.key == key), 0)}
-                await self._refuse(f"it lacks a start or a drain of node {name!r}", evidence)
+                await self._refuse_node(witnessed)
         layout, revision = layout_read.result()
         if not layout.includes(self.layout):
             await self._refuse(f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision})
@@ -319,15 +326,16 @@ class Witness:
         if self.refusal:
             logger.info("the metadata store includes this node's disk again")
             self.refusal = None
-        return {name: replace(node, shutdown_marker=None) for name, node in nodes.items()}, layout
+        for name in [name for name, node in nodes.items() if node.shutdown_marker]:
+            nodes[name] = replace(nodes[name], shutdown_marker=None)
+        return nodes, layout
 
     async def _require_generation(self) -> dict[str, int]:
         """Raise unless the store has the disk's generation. Returns the revision of that key."""
         store, own = self._registry.store, self.copies.header.generation
-        cluster = await store.get(CLUSTER_ID_KEY)
+        cluster, entry = await asyncio.gather(store.get(CLUSTER_ID_KEY), store.get(GENERATION_KEY))
         if cluster is None or cluster.value != self.copies.header.cluster_id:
             raise self._build_refusal("it is empty, or belongs to another cluster")
-        entry = await store.get(GENERATION_KEY)
         generation = decode_generation(entry)
         if generation.state == "stale":
             raise StaleMetadataError(generation.reason)
@@ -337,6 +345,13 @@ class Witness:
         if generation != own:
             await self._mark_stale(f"it lacks recovery {own.number}", evidence)
         return evidence
+
+    async def _refuse_node(self, witnessed: Node) -> NoReturn:
+        current, revision = await self._registry.read_node(witnessed.name)
+        if includes_node(current, witnessed):
+            raise UnavailableError("the metadata store changed while it was compared with the disk")
+        reason = f"it lacks a start or a drain of node {witnessed.name!r}"
+        await self._refuse(reason, {NODES_PREFIX + witnessed.name: revision})
 
     async def _refuse_run(self, current: Run | None, witnessed: Run) -> NoReturn:
         evidence = {RUNS_PREFIX + witnessed.run_id: current.revision if current else 0}

@@ -28,7 +28,7 @@ Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
 FORMAT_VERSION = 2  # version 1 has no layout
-MAX_RECENT_COPIES = 1024
+MAX_RECENT_COPIES = 4096
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
@@ -73,6 +73,8 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # explains a higher epoch in the store.
     epoch_before_start: int = 0
     uptime_seconds: float = 0.0
+    noticed_revision: int = 0  # as in `NoticeCursor`; 0: the disk must be compared with all runs
+    copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
 
     @property
     def is_complete(self) -> bool:

@@ -5,8 +5,6 @@ confirms it before the next step or the reply.
 """
 
 import asyncio
-import math
-from collections import Counter
 
 import msgspec
 from msgspec.structs import replace
@@ -15,26 +13,23 @@ from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
 from forkline.documents import convert_document
 from forkline.errors import (
-    LimitExceededError,
     RunDeletedError,
     RunExistsError,
     RunIncompleteError,
+    UnavailableError,
 )
-from forkline.metadata.model import Run, Stream, format_stream_id, get_replication_factor
+from forkline.metadata.model import Node, Run, Stream, format_stream_id
 from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.messages import ApplyRun, GetStatus
+from forkline.replication.messages import ApplyRun
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_by_quorum, select_final
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.rpc.transport import Endpoint
-from forkline.schema import MissingWorkers, ReplicaStatus, RunConfig
+from forkline.schema import MissingWorkers, RunConfig
 from forkline.service.cluster import STATUS_TIMEOUT_SECONDS, broadcast
-from forkline.service.placement import choose_replicas, list_replica_groups
+from forkline.service.placer import request_replicas
 
-HEALTH_CACHE_SECONDS = 2.0
 MAX_NAMED_WORKER_COUNT = 5
-PLACEMENT_TIMEOUT_SECONDS = 1.0
-PLACEMENT_BACKOFF_SECONDS = 0.05
 
 
 def require_live(run: Run) -> Run:
@@ -53,8 +48,6 @@ class Lifecycle:
         self.runs = ConfirmedRuns(context, self.quorums)
         self._registry = context.registry
         self._closings = Coalescer(self._close_stream)
-        self._healthy_names: set[str] = set()
-        self._health_checked_at = -math.inf
 
     async def read_run(self, run_id: str) -> Run:
         """Return the run's current metadata."""
@@ -66,12 +59,11 @@ class Lifecycle:
 
     async def create_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
         """Return the run, whose `created_at` tells whether this call created it."""
-        run = await self._registry.find_run(run_id)
+        run, nodes = await asyncio.gather(
+            self._registry.find_run(run_id), self.context.directory.refresh()
+        )
         if run is None:
-            if self._registry.generation.last_forced_number:
-                # A given-up disk may return with the run, and would contradict a second creation.
-                await self.runs.require_absent(run_id)
-            run = await self._place_run(run_id, config, created_at)
+            run = await self._place_run(run_id, config, created_at, nodes)
         run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
             stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
@@ -106,7 +98,8 @@ class Lifecycle:
 
     async def open_late_stream(self, run: Run) -> Run:
         """Add a stream after the final streams of `run`, unless another process has done so."""
-        stream = await self._plan_stream(run.run_id, len(run.streams))
+        nodes = await self.context.directory.refresh()
+        stream = await self._plan_stream(run.run_id, len(run.streams), nodes)
 
         def add_stream(current: Run) -> Run:
             is_first = len(current.streams) == len(run.streams)
@@ -265,59 +258,28 @@ class Lifecycle:
 
         return require_live(await self.runs.modify_run(selection.run_id, close))
 
-    async def _place_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
-        """Create the run, and choose its replicas again if another run was created meanwhile.
+    async def _place_run(
+        self, run_id: str, config: RunConfig, created_at: float, nodes: dict[str, Node]
+    ) -> Run:
+        """The home group is asked first: a creation that it refuses must not stay in the store."""
+        stream, is_absent = await asyncio.gather(
+            self._plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
+        )
+        roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))
+        streams = (stream, roster_stream) if config.roster_digest else (stream,)
+        planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
+        registry = self._registry
+        if run := await (registry.create_run(planned) if is_absent else registry.find_run(run_id)):
+            return run
+        raise UnavailableError(f"the metadata store has lost run {run_id!r}")
 
-        Concurrent creations would otherwise all choose the same least loaded group. After
-        `PLACEMENT_TIMEOUT_SECONDS` of conflicts, a choice from outdated loads is accepted.
-        """
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + PLACEMENT_TIMEOUT_SECONDS
-        while True:
-            revision: int | None = await self._registry.get_placement_revision()
-            stream = await self._plan_stream(run_id, 0)
-            has_choice = len(self.context.directory.nodes) > len(stream.replicas)
-            if not has_choice or loop.time() > deadline:
-                revision = None
-            roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))
-            streams = (stream, roster_stream) if config.roster_digest else (stream,)
-            planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
-            if run := await self._registry.create_run(planned, revision):
-                return run
-            await asyncio.sleep(self.context.rng.uniform(0, PLACEMENT_BACKOFF_SECONDS))
-
-    async def _plan_stream(self, run_id: str, index: int) -> Stream:
-        settings = self.context.settings
-        active_runs, _ = await self._registry.list_active_runs()
-        open_streams = [run.streams[0] for run in active_runs if not run.streams[0].is_final]
-        if index == 0 and len(open_streams) >= settings.max_open_runs:
-            raise LimitExceededError(
-                f"the cluster has {len(open_streams)} open runs, and max_open_runs is "
-                f"{settings.max_open_runs}; seal or delete some"
-            )
-        nodes = await self.context.directory.refresh()
-        members = [node for node in nodes.values() if node.membership == "member"]
-        replication_factor = get_replication_factor(settings, members)
-        if len(members) > replication_factor or any(n.damaged_before_epoch for n in members):
-            await self._refresh_health([node.name for node in members])
-        loads = Counter(name for stream in open_streams for name in stream.replicas)
-        layout = await self.runs.homes.get_layout()
-        groups = list_replica_groups(members, replication_factor, layout)
-        replicas = choose_replicas(groups, self._healthy_names, loads, self.context.rng)
+    async def _plan_stream(self, run_id: str, index: int, nodes: dict[str, Node]) -> Stream:
+        replicas = await request_replicas(self.context, is_new_run=index == 0)
+        if not nodes.keys() >= set(replicas):
+            raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")
         return Stream(
             stream_id=format_stream_id(run_id, index),
             replicas=replicas,
             epochs={name: nodes[name].epoch for name in replicas},
             opened_at=self.context.get_unix_time(),
         )
-
-    async def _refresh_health(self, names: list[str]) -> None:
-        now = asyncio.get_running_loop().time()
-        if now > self._health_checked_at + HEALTH_CACHE_SECONDS:
-            statuses = await broadcast(self.context, names, GetStatus(), ReplicaStatus)
-            self._health_checked_at = now
-            self._healthy_names = {
-                name
-                for name, status in statuses.items()
-                if status.free_bytes > self.context.settings.reserved_disk_bytes
-            }

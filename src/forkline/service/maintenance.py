@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import RunIncompleteError
-from forkline.metadata.model import Run, Stream
+from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.archiver import get_turn
-from forkline.replication.reconciler import Reconciler
+from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.service.lifecycle import Lifecycle
 
@@ -23,16 +23,23 @@ METADATA_COMPACTION_SECONDS = 300.0
 
 class Maintenance:
     def __init__(
-        self, lifecycle: Lifecycle, replica: Replica, reconciler: Reconciler, jobs: Jobs[str]
+        self, lifecycle: Lifecycle, replica: Replica, poller: MetadataPoller, jobs: Jobs[str]
     ) -> None:
         self._lifecycle = lifecycle
         self._context = lifecycle.context
         self._replica = replica
-        self._reconciler = reconciler
+        self._poller = poller
         self._jobs = jobs
         self._seen_since: dict[str, float] = {}  # of open late streams, on the monotonic clock
         self._due_since: dict[str, float] = {}
         self._incomplete_counts: dict[str, int] = {}  # stored records at the last refused seal
+        # Includes every run that is due, or can become so without a change of its value or batches.
+        self._watched_ids = dict.fromkeys(poller.active_runs)
+        self._store_version = 0
+        poller.listeners.append(self._watch_run)
+
+    def _watch_run(self, run: Run) -> None:
+        self._watched_ids[run.run_id] = None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -42,14 +49,17 @@ class Maintenance:
     async def _close_due_streams(self) -> None:
         now = asyncio.get_running_loop().time()
         due_since = {}
-        for run in self._reconciler.active_runs:
+        for run in self._take_watched_runs():
             stream = next((s for s in reversed(run.streams) if not s.is_final), run.streams[0])
             state = self._replica.streams.states.get(stream.stream_id)
             if state and state.is_fenced and stream.state == "open":
                 # A restored store can have lost a fence that no disk had witnessed yet.
                 stream = replace(stream, state="fenced")
+            if run.state == "sealed" and not stream.is_final:
+                self._watch_run(run)
             if self._replica.name not in stream.replicas or not self._is_due(run, stream):
                 continue
+            self._watch_run(run)
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
             # Whoever fenced the stream has the first turn.
             turn = get_turn(stream, self._replica.name) + (stream.state == "fenced")
@@ -57,8 +67,15 @@ class Maintenance:
                 self._jobs.start(stream.stream_id, functools.partial(self._close, run, stream))
         self._due_since = due_since
         for values in self._incomplete_counts, self._seen_since:
-            for stream_id in values.keys() - self._replica.streams.states.keys():
+            for stream_id in [key for key in values if key not in self._replica.streams.states]:
                 del values[stream_id]
+
+    def _take_watched_runs(self) -> list[Run]:
+        store, table = self._replica.store, self._replica.streams
+        stream_ids = [*store.list_changed_streams(self._store_version), *table.take_new_fences()]
+        run_ids = self._watched_ids | dict.fromkeys(map(get_run_id, stream_ids))
+        self._watched_ids, self._store_version = {}, store.version
+        return list(filter(None, map(self._poller.active_runs.get, run_ids)))
 
     def _is_due(self, run: Run, stream: Stream) -> bool:
         if stream.state != "open":
@@ -91,12 +108,24 @@ class Maintenance:
             self._incomplete_counts[stream.stream_id] = record_count
 
     async def _compact_metadata(self) -> None:
-        """Also clear the notices of removed nodes. One that rejoins sweeps all runs anyway."""
+        """The nodes take turns, since each compaction reads the whole store."""
+        context, registry = self._context, self._context.registry
+        names = sorted(context.directory.nodes.keys() - context.directory.list_removed_names())
+        turn = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
+        if names and names[turn % len(names)] == self._replica.name:
+            await registry.store.compact()
+            for name in context.directory.list_removed_names():
+                await self._discard_notices(name)
+
+    async def _discard_notices(self, node_name: str) -> None:
+        """A removed node that rejoins finds no cursor, and so compares all runs with its disk."""
         registry = self._context.registry
-        await registry.store.compact()
-        for name in self._context.directory.list_removed_names():
-            while notices := await registry.list_notices(name, after=""):
-                if (await self._context.directory.refresh())[name].membership != "removed":
-                    break
-                for run_id, revision in notices.items():
-                    await registry.clear_notice(name, run_id, revision)
+        cursor, revision = await registry.read_notice_cursor(node_name)
+        if (await self._context.directory.refresh())[node_name].membership != "removed":
+            return
+        if cursor:
+            await registry.commit_notice_cursor(node_name, None, revision)
+        while (notices := (await registry.list_notices(node_name, ""))[0]) and not (
+            await registry.read_notice_cursor(node_name)
+        )[0]:
+            await registry.clear_notices(node_name, notices, 0)

@@ -6,12 +6,13 @@ from collections.abc import Collection, Mapping
 
 from forkline.errors import UnavailableError
 from forkline.metadata.layout import Layout, plan_groups
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, get_replication_factor
 from forkline.replication.obstacles import format_nodes
+from forkline.settings import NodeSettings
 
 
 def list_replica_groups(
-    members: list[Node], replication_factor: int, layout: Layout
+    members: list[Node], settings: NodeSettings, layout: Layout
 ) -> list[list[Node]]:
     """Return the groups on which a stream can be placed. They depend on no node's health.
 
@@ -19,6 +20,7 @@ def list_replica_groups(
     and each window on that ring is a group. With few distinct groups, runs share requests to their
     replicas, and few combinations of lost disks can destroy a majority.
     """
+    replication_factor = get_replication_factor(settings, members)
     if len(members) < replication_factor:
         raise UnavailableError(
             f"the cluster has {len(members)} nodes; replication factor {replication_factor} "

@@ -26,6 +26,7 @@ from forkline.replication.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.maintenance import Maintenance
+from forkline.service.placer import Placer
 from forkline.service.retention import Retention
 from forkline.storage.log import Log
 from forkline.storage.sorted_table import SortedTable
@@ -112,9 +113,10 @@ async def _serve_and_maintain(
         await retry_until_available(lambda: _load_first_metadata(reconciler))
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
-        parts = (replica, reconciler, retention, handoffs, WitnessService(replica, witness, homes))
+        services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
+        parts = (replica, reconciler, retention, handoffs, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(handoffs.run())
             group.create_task(retention.run())
-            group.create_task(Maintenance(lifecycle, replica, reconciler, Jobs(group)).run())
+            group.create_task(Maintenance(lifecycle, replica, reconciler.poller, Jobs(group)).run())
             await reconciler.run()

@@ -5,7 +5,7 @@ import functools
 from collections.abc import Callable
 from itertools import takewhile
 
-from forkline.concurrency import Coalescer, retry_while_unavailable
+from forkline.concurrency import retry_while_unavailable
 from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.layout import RECORD_ID_SIZE
@@ -18,8 +18,6 @@ from forkline.service.roster import require_stored_roster
 
 # Of the node's memory budget, for all ingress processes together.
 PENDING_BUDGET_FRACTION = 1 / 16
-# A process that starts under load meets every open run at once, and then lists them in one read.
-MAX_SEPARATE_READS = 4
 # Submissions that arrived together fail with their group's error, which names the cause. Only one
 # that is older than its group by this fraction of the timeout expires alone.
 EXPIRY_DELAY_FRACTION = 0.02
@@ -58,7 +56,6 @@ class Submissions:
         self._late_writers: dict[str, StreamWriter] = {}  # by stream ID
         self._unrouted: dict[str, list[Submission]] = {}
         self._routers: dict[str, asyncio.Task[None]] = {}
-        self._open_run_loads = Coalescer(self._load_open_runs)
 
     def submit(self, run_id: str, records: list[bytes]) -> asyncio.Future[None]:
         """Store `records`. The future resolves once a majority of the run's replicas has them.
@@ -161,8 +158,6 @@ class Submissions:
 
     async def _route(self, run_id: str, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
-        if len(self._routers) > MAX_SEPARATE_READS and run_id not in self.open_runs:
-            await self._open_run_loads.get(None)
         # An empty submission reaches no replica, so no fence would reveal a stale cache entry.
         run = self.open_runs.get(run_id) if all(s.records for s in submissions) else None
         run = run or await self._lifecycle.read_run(run_id)
@@ -177,12 +172,6 @@ class Submissions:
                 self._appender.append(self._writers[run_id], submission)
             else:
                 self._finish([submission], None)
-
-    async def _load_open_runs(self, _: None) -> None:
-        runs, _revision = await self._lifecycle.context.registry.list_active_runs()
-        new_runs = [run for run in runs if run.state == "open" and run.run_id not in self.open_runs]
-        for run in await self._lifecycle.runs.select_confirmed(new_runs):
-            self.remember_run(run)
 
     async def _route_late(self, run: Run, submissions: list[Submission]) -> None:
         missing_ids = [_get_id(record) for s in submissions for record in s.records]

@@ -2,7 +2,8 @@
 
 import asyncio
 import functools
-from collections import Counter, defaultdict
+import itertools
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import AsyncGenerator, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -55,7 +56,7 @@ class BatchStore:
 
     def __init__(self, log: Log) -> None:
         self.log = log
-        self.streams: dict[str, StoredStream] = {}
+        self.streams: OrderedDict[str, StoredStream] = OrderedDict()  # by ascending `version`
         self.version = 0
         self._live_bytes: Counter[int] = Counter()  # by segment number
 
@@ -70,6 +71,13 @@ class BatchStore:
 
     def list_batches(self, stream_id: str) -> BatchSet:
         return copy_batches(self.streams.get(stream_id, _EMPTY_STREAM).batches)
+
+    def list_changed_streams(self, after_version: int) -> list[str]:
+        """Return the IDs of the streams that have gained a batch, in the time that they take."""
+        newest_first = reversed(self.streams)
+        return list(
+            itertools.takewhile(lambda i: self.streams[i].version > after_version, newest_first)
+        )
 
     def get_record_count(self, stream_id: str) -> int:
         return self.streams.get(stream_id, _EMPTY_STREAM).record_count
@@ -199,6 +207,7 @@ class BatchStore:
             add_batch(stream.batches, batch.origin, batch.sequence)
             stream.record_count += batch.record_count
             stream.version = self.version = self.version + 1
+            self.streams.move_to_end(batch.stream_id)
         table[start : start + EXTENT.size] = EXTENT.pack(
             segment_number, offset, size, batch.record_count, batch.checksum
         )

@@ -1,0 +1,178 @@
+"""A replica's view of its runs, kept current at a cost that follows their changes."""
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+
+from forkline.errors import StorageFullError, UnavailableError
+from forkline.metadata.model import NodeRestartError, NoticeCursor, Run, Stream
+from forkline.metadata.registry import NOTICE_PAGE_SIZE, Notice
+from forkline.replication.replica import Replica
+from forkline.replication.witness import Witness
+
+
+class MetadataPoller:
+    """Lists the active runs once, and then reads only the runs of which the store has a notice.
+
+    Invariants:
+        Each commit of a run leaves a notice for its replicas and its home group.
+        Only the process that owns the node's `NoticeCursor` clears one, once it has applied it.
+        A notice is cleared only after the disk has the run and the cursor. So a disk whose cursor
+        is behind the store's has lost writes, and any other needs no comparison with all runs.
+
+    Args:
+        has_local_work: Whether the disk has yet to follow the run.
+    """
+
+    def __init__(
+        self, replica: Replica, witness: Witness, has_local_work: Callable[[Run], bool]
+    ) -> None:
+        self.active_runs: dict[str, Run] = {}  # those with an unarchived stream on this node
+        self.open_run_ids: set[str] = set()  # those of them that are not sealed
+        self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
+        self.needs_store_sweep = False  # set if the disk may lack changes that have no notice
+        self._replica = replica
+        self._witness = witness
+        self._has_local_work = has_local_work
+        self._registry = replica.context.registry
+        self._cursor = NoticeCursor(replica.epoch, 0)
+        self._cursor_revision = 0  # of the stored cursor; 0: the next poll starts afresh
+        self._is_disk_current = False  # whether the disk has all runs whose notices were cleared
+        witness.listeners.append(self._track_run)
+
+    def list_logged_streams(self, run: Run) -> list[Stream]:
+        name = self._replica.name
+        streams = () if run.is_deleted else run.streams
+        return [s for s in streams if s.state != "archived" and name in s.replicas]
+
+    async def load_active_runs(self) -> None:
+        """Take over the node's notices, and adopt every fence."""
+        cursor_revision = await self._claim_cursor()
+        runs, revision = await self._registry.list_active_runs()
+        runs = [run for run in runs if run.has_replica(self._replica.name)]
+        await self._witness.observe_runs(runs)
+        await self._require_later_history(runs, revision)
+        streams = [stream for run in runs for stream in self.list_logged_streams(run)]
+        self._replica.streams.apply_active_streams(streams, revision)
+        ended_ids = self.active_runs.keys() - {run.run_id for run in runs}
+        for run in runs + await self._registry.find_runs(sorted(ended_ids)):
+            self._track_run(run)
+        self._cursor_revision = cursor_revision
+
+    async def poll_notices(self) -> None:
+        if not self._cursor_revision:
+            await self.load_active_runs()
+        horizon, after = 0, ""
+        while True:
+            notices, revision = await self._registry.list_notices(self._replica.name, after)
+            horizon = horizon or revision
+            await self._apply_notices(notices, revision)
+            if len(notices) < NOTICE_PAGE_SIZE:
+                break
+            after = notices[-1].run_id
+        self._replica.streams.advance_horizon(horizon)
+        self._witness.has_all_runs |= self._is_disk_current
+
+    async def _claim_cursor(self) -> int:
+        """Keep earlier processes of this node from clearing notices. Returns the new revision."""
+        name, epoch = self._replica.name, self._replica.epoch
+        while True:
+            stored, revision = await self._registry.read_notice_cursor(name)
+            if stored and stored.epoch > epoch:
+                raise UnavailableError(f"epoch {epoch} of {name} has ended")
+            header = self._witness.copies.header
+            if stored and 0 < header.noticed_revision < stored.revision:
+                with suppress(StorageFullError):
+                    await self._witness.mark_outdated()
+            if stored is None or (stored.epoch < epoch and not self._is_current(stored)):
+                self._witness.has_all_runs = self._is_disk_current = False
+                self.needs_store_sweep = True
+            elif stored.epoch < epoch:
+                self._is_disk_current = True
+            # A missing cursor restarts ahead of the disk, until that has been compared.
+            cursor = NoticeCursor(epoch, stored.revision if stored else header.noticed_revision + 1)
+            if committed := await self._registry.commit_notice_cursor(name, cursor, revision):
+                self._cursor = cursor
+                return committed
+
+    def _is_current(self, stored: NoticeCursor) -> bool:
+        header = self._witness.copies.header
+        return header.completeness == "complete" and header.noticed_revision >= stored.revision
+
+    async def _apply_notices(self, notices: list[Notice], revision: int) -> None:
+        runs = await self._read_runs(notices)
+        await self._witness.observe_runs(runs)
+        await self._require_later_history(runs, revision)
+        for run in runs:
+            self._apply_streams(run)
+            self._track_run(run)
+        # A disk drops its copy of a run that has moved away, so the notice stands for that work.
+        name = self._replica.name
+        kept_ids = {r.run_id for r in runs if not r.has_replica(name) and self._has_local_work(r)}
+        with suppress(StorageFullError):  # deleting runs must free the disk
+            await self._witness.record_runs(runs)
+            await self._clear_notices([n for n in notices if n.run_id not in kept_ids], revision)
+
+    async def _read_runs(self, notices: list[Notice]) -> list[Run]:
+        """Most values have already arrived with their confirmation."""
+        runs, unknown_ids = [], []
+        for notice in notices:
+            copy = self._witness.copies.get_cached_copy(notice.run_id)
+            if copy and (copy.run.revision, copy.run.version) == (notice.revision, notice.version):
+                runs.append(copy.run)
+            else:
+                unknown_ids.append(notice.run_id)
+        return runs + await self._registry.find_runs(unknown_ids)
+
+    async def _clear_notices(self, notices: list[Notice], revision: int) -> None:
+        name, witness = self._replica.name, self._witness
+        is_current = self._is_disk_current or witness.has_all_runs
+        cursor = self._cursor
+        if notices:
+            cursor = NoticeCursor(cursor.epoch, max(revision, cursor.revision + 1))
+        if is_current and witness.copies.header.noticed_revision < cursor.revision:
+            await witness.update_header(noticed_revision=cursor.revision)
+        if not notices:
+            return
+        previous_revision, self._cursor_revision = self._cursor_revision, 0
+        if committed := await self._registry.commit_notice_cursor(name, cursor, previous_revision):
+            self._cursor, self._cursor_revision = cursor, committed
+            await self._registry.clear_notices(name, notices, committed)
+        else:
+            raise UnavailableError(f"the notice cursor of {name} has changed")
+
+    async def _require_later_history(self, runs: Iterable[Run], revision: int) -> None:
+        """Raise `NodeRestartError` if the table would take new streams for retired ones.
+
+        The store has then lost only writes that no client was told of.
+        """
+        table = self._replica.streams
+        if revision < table.horizon or any(
+            run.revision <= table.horizon and stream.stream_id not in table.states
+            for run in runs
+            for stream in self.list_logged_streams(run)
+        ):
+            await self._witness.require_healthy()
+            raise NodeRestartError("the metadata store has returned to an earlier revision")
+
+    def _apply_streams(self, run: Run) -> None:
+        table, logged_streams = self._replica.streams, self.list_logged_streams(run)
+        for stream in run.streams:
+            if stream in logged_streams:
+                table.observe(stream)
+            elif self._replica.name in stream.replicas or stream.stream_id in table.states:
+                table.retire(stream)
+
+    def _track_run(self, run: Run) -> None:
+        """A value that is already outdated is followed by a notice."""
+        if not self.list_logged_streams(run):
+            self.active_runs.pop(run.run_id, None)
+            self.open_run_ids.discard(run.run_id)
+        elif run.version >= self.active_runs.get(run.run_id, run).version:
+            self.active_runs[run.run_id] = run
+            stream = run.streams[0]
+            if stream.is_final:
+                self.open_run_ids.discard(run.run_id)
+            else:
+                self.open_run_ids.add(run.run_id)
+        for listener in self.listeners:
+            listener(run)
