@@ -20,6 +20,7 @@ from typing import Any
 import numpy as np
 
 from forkline.records import archive, batch
+from forkline.records.archive_writer import write_archive
 from forkline.records.encoding import deduplicate_records, encode_record
 from forkline.records.export import render_ndjson
 from forkline.records.ingest import encode_records, parse_body
@@ -160,9 +161,11 @@ def report_batches(label: str, records: list[bytes]) -> None:
 
 
 def report_archive(label: str, records: list[bytes], path: Path) -> None:
-    buffers = [b"".join(records[start : start + 500]) for start in range(0, len(records), 500)]
+    buffers = [
+        batch.pack_batch(records[start : start + 125]) for start in range(0, len(records), 125)
+    ]
     steps: dict[str, Callable[[Path], object]] = {
-        "write": lambda path: archive.write_archive(path, buffers),
+        "write": lambda path: write_archive(path, buffers),
         "read": lambda path: sum(map(len, archive.iterate_archive(path))),
         "checksums": archive.verify_checksums,
         "full check": archive.verify_archive,

@@ -15,7 +15,8 @@ import msgspec
 import forkline
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, explain_stored, pool_stored
-from forkline.records.archive import write_archive
+from forkline.records.archive_writer import write_archive
+from forkline.records.batch import pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.reduce.archiver import iterate_pages
 from forkline.reduce.local_storage import StreamFiles
@@ -67,7 +68,7 @@ def measure_workload(workload: Workload, repeat_count: int) -> dict[str, float]:
         figures["pool_dicts_ms"] = measure_ms(lambda: forkline.pool(dicts), repeat_count)
     with tempfile.TemporaryDirectory() as directory:
         path = str(Path(directory) / "archive")
-        write_archive(path, stored)
+        write_archive(path, [pack_raw_batch(stored)])
         files = StreamFiles(path, b"", {})
         figures["export_ms"] = measure_ms(lambda: all(iterate_pages(files, b"")), repeat_count)
     return figures

@@ -35,6 +35,8 @@ from forkline.errors import (
 )
 from forkline.records import archive
 from forkline.records.archive_description import ArchiveDescription
+from forkline.records.archive_writer import write_archive
+from forkline.records.batch import pack_raw_batch
 from forkline.records.encoding import deduplicate_records, split_records
 from forkline.records.ingest import parse_body
 from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
@@ -176,9 +178,11 @@ def _save_records(
         sealed_at=run.sealed_at,
         result=msgspec.Raw(result or b"null"),
     )
-    buffers = (b"".join(parse_body(c)) for c in client.export_ndjson(run.run_id, late=is_late))
+    buffers = (
+        pack_raw_batch(parse_body(c)) for c in client.export_ndjson(run.run_id, late=is_late)
+    )
     with _create_temporary_path(directory / ARCHIVE_DIRECTORY) as temporary_path:
-        info = archive.write_archive(temporary_path, buffers, msgspec.json.encode(description))
+        info = write_archive(temporary_path, buffers, msgspec.json.encode(description))
         if not info.record_count:
             return None
         temporary_path.replace(_get_archive_path(directory, run.run_id, info.record_set_digest))

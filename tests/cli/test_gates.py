@@ -14,8 +14,9 @@ from scipy import stats
 
 import forkline
 from forkline.cli import early_stopping
-from forkline.records.archive import write_archive
 from forkline.records.archive_description import ArchiveDescription
+from forkline.records.archive_writer import write_archive
+from forkline.records.batch import pack_raw_batch
 from forkline.schema import RunConfig
 from tests.cluster.helpers import generate_records
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, write_log
@@ -292,7 +293,7 @@ def test_archive_of_an_open_run_does_not_pass(run_command):
         run_id="r", content="records", config=RunConfig(), created_at=0
     )
     records = [record.to_stored() for record in build_worker_records(range(10), 10)]
-    write_archive("r.archive", records, msgspec.json.encode(description))
+    write_archive("r.archive", [pack_raw_batch(records)], msgspec.json.encode(description))
     assert "not sealed" in run_command("check", "r.archive", "--at-least", 0.5, exit_code=4).stderr
 
 
@@ -311,7 +312,9 @@ def test_archive_is_gated_as_its_run(run_command):
         created_at=0,
         result=msgspec.Raw(msgspec.json.encode(sealed)),
     )
-    write_archive("r.archive", [record.to_stored()], msgspec.json.encode(description))
+    write_archive(
+        "r.archive", [pack_raw_batch([record.to_stored()])], msgspec.json.encode(description)
+    )
     gate = ["check", "r.archive", "--at-least", 0.3]
     assert "1 of 2 workers" in run_command(*gate, exit_code=4).stderr
     archive = Path("r.archive").read_bytes()

@@ -5,6 +5,7 @@ Usage: export NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d)
 The empty cache directory matters: cached kernels have no bounds checks.
 """
 
+import contextlib
 import hashlib
 import json
 import random
@@ -20,6 +21,7 @@ import numpy as np
 from forkline.errors import CorruptDataError, InvalidRecordError
 from forkline.records import canonical
 from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
+from forkline.records.batch_outline import outline_batches
 from forkline.records.compiled.record_writer import convert_records
 from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
@@ -29,6 +31,7 @@ from forkline.records.json_parser import extract_declined_record
 from forkline.records.json_record import encode_json_record
 from forkline.records.layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
 from forkline.records.shortcuts import count_ordinary_records
+from forkline.records.span_dictionary import SpanDecoder, SpanEncoder
 from forkline.records.verification import verify_record
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
@@ -50,6 +53,7 @@ JSON_SEEDS, FULL_SIZE_JSON_SEEDS = (
     ]
     for items in (FIELDS, FULL_SIZE_FIELDS)
 )
+CODED_BATCHES = pack_coded_batch(RECORDS) * 2
 BATCH_SEEDS = [
     pack_raw_batch(RECORDS),
     pack_coded_batch(RECORDS * 2) * 2,
@@ -184,6 +188,20 @@ def check_stored(stored: bytes) -> bool:
     return is_accepted
 
 
+def check_archive_chunk(batches: bytes, rng: random.Random) -> bool:
+    """Outline mutated batches, and decode their mutated chunk: to the same bytes, or not at all."""
+    try:
+        outline = outline_batches(batches)
+    except CorruptDataError:
+        return False
+    assert (outline.metadata_spans.sum(axis=1) <= len(batches)).all(), batches
+    chunk = SpanEncoder().encode(batches, outline.entry_spans)
+    assert SpanDecoder().decode(chunk).tobytes() == batches, batches
+    with contextlib.suppress(CorruptDataError):
+        assert SpanDecoder().decode(mutate(chunk, rng)).tobytes() == batches, batches
+    return True
+
+
 def are_bounds_checked() -> bool:
     try:
         # The key is out of the view's bounds but inside its allocation.
@@ -202,6 +220,7 @@ def run_fuzzer(trial_count: int, seed: int = 0) -> dict[str, int]:
         accepted_counts["json"] += check_json(mutate(rng.choice(JSON_SEEDS), rng), rng)
         accepted_counts["generated"] += check_json(generate_json(rng), rng)
         accepted_counts["batch"] += check_batches(mutate(rng.choice(BATCH_SEEDS), rng))
+        accepted_counts["chunk"] += check_archive_chunk(mutate(CODED_BATCHES, rng), rng)
         accepted_counts["stored"] += check_stored(mutate(rng.choice(RECORDS), rng))
         if trial % 20 == 0:
             text = mutate(rng.choice(FULL_SIZE_JSON_SEEDS), rng)

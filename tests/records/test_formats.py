@@ -71,3 +71,11 @@ def test_archive_of_version_2():
     assert verify_archive(path).record_count == len(ALL_RECORDS)
     assert b"".join(iterate_archive(path)) == b"".join(ALL_RECORDS)
     assert read_description(path) == b"description"
+
+
+def test_archive_of_version_3():
+    """The archive holds each record twice, and one of record version 3."""
+    path, null_record = FIXTURE_DIRECTORY / "archive-v3.bin", Record("w", scores={"a": [1, None]})
+    assert verify_archive(path).record_count == len(ALL_RECORDS) + 1
+    assert b"".join(iterate_archive(path)) == b"".join([*ALL_RECORDS, null_record.to_stored()])
+    assert read_description(path) == b"description"

@@ -19,5 +19,5 @@ def test_decoders_stay_in_bounds_and_agree_with_the_reference(tmp_path, pytestco
         | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(tmp_path), "NUMBA_CPU_NAME": "generic"},
     )
     accepted_counts = json.loads(output)
-    assert len(accepted_counts) == 6
+    assert len(accepted_counts) == 7
     assert all(0 < count < TRIAL_COUNT for count in accepted_counts.values())

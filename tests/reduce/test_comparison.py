@@ -9,7 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.records.archive import write_archive
+from forkline.records.archive_writer import write_archive
+from forkline.records.batch import pack_raw_batch
 from forkline.reduce import stream_reader
 from forkline.reduce.placement import list_candidate_nodes
 from forkline.schema import PoolingOptions
@@ -69,7 +70,7 @@ def test_a_stream_of_another_group_is_read_from_its_next_replica(tmp_path, fault
             replica = cluster.replicas[name]
             replica.path = tmp_path / f"{name}.archive"
             replica.archive_path = str(replica.path)
-            write_archive(replica.path, cluster.list_records(b))
+            write_archive(replica.path, [pack_raw_batch(cluster.list_records(b))])
         digest = expected["b"]["record_set_digest"]
         stream = replace(STREAM_B, state="archived", record_set_digest=digest)
         b, expected["b"]["state"] = replace(b, stream=stream, batches={}), "sealed"

@@ -6,6 +6,7 @@
     footer   a frame of fixed size that locates the last two frames
 
 A frame's checksum is seeded with its offset, so a frame in the wrong position is also corrupt.
+From version 3 the seed also holds the version, which no other checksum covers.
 """
 
 import os
@@ -14,14 +15,16 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import BinaryIO
 
+import numpy as np
 import xxhash
 
 from forkline.errors import CorruptDataError
 from forkline.records.encoding import Buffer
 from forkline.records.layout import ARCHIVE_MAGIC
 
-ARCHIVE_VERSION = 2
-_VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2)}
+ARCHIVE_VERSION = 3
+ORDINAL = np.dtype("<u8")  # the position of a copy among all records of the chunks
+_VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2, 3)}
 HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)
 HEADER_WITHOUT_DESCRIPTION = ARCHIVE_MAGIC + struct.pack("<I", 1)  # of release 0.1.0
 _FRAME_HEADER = struct.Struct("<QQ")  # payload size, XXH3-64 of the payload
@@ -38,10 +41,16 @@ class ArchiveInfo:
     size: int
 
 
+def _compute_checksum(payload: Buffer, offset: int, version: int) -> int:
+    return xxhash.xxh3_64_intdigest(payload, seed=offset | (version << 56 if version > 2 else 0))
+
+
 def write_frame(file: BinaryIO, payload: Buffer) -> int:
     """Append a frame and return its offset."""
     offset = file.tell()
-    file.write(_FRAME_HEADER.pack(len(payload), xxhash.xxh3_64_intdigest(payload, seed=offset)))
+    file.write(
+        _FRAME_HEADER.pack(len(payload), _compute_checksum(payload, offset, ARCHIVE_VERSION))
+    )
     file.write(payload)
     return offset
 
@@ -106,7 +115,7 @@ class FrameReader:
         if size > end - offset - _FRAME_HEADER.size:
             raise self.build_error(f"frame at offset {offset} has invalid size {size}")
         payload = self._file.read(size)
-        if xxhash.xxh3_64_intdigest(payload, seed=offset) != checksum:
+        if _compute_checksum(payload, offset, self.version) != checksum:
             raise self.build_error(f"frame at offset {offset} fails its checksum")
         return payload
 

@@ -5,6 +5,7 @@ buffer or one dictionary-coded block. The log and the transport add the checksum
 """
 
 import struct
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -27,7 +28,7 @@ from forkline.records.structure import is_record_buffer
 
 # The format tag is b"FB", the version and the coding: 0, or the version of the block.
 _HEADER = struct.Struct("<II")  # format tag, payload size
-_HEADER_SIZE = _HEADER.size
+BATCH_HEADER_SIZE = _HEADER.size
 _RAW = int.from_bytes(b"FB\x01\x00", "little")
 _CODING_SHIFT = 24
 _DICTIONARY_CODED = _RAW | BLOCK_VERSION << _CODING_SHIFT
@@ -75,13 +76,13 @@ def pack_batch(records: list[bytes]) -> bytes:
 
 
 @compile_inline_helper
-def _read_batch(batches: Bytes, offset: int) -> tuple[int, int, int]:
+def read_batch_header(batches: Bytes, offset: int) -> tuple[int, int, int]:
     """Return the coding, or -1 if unknown or incomplete, the payload's end and the batch's."""
-    if offset + _HEADER_SIZE > len(batches):
+    if offset + BATCH_HEADER_SIZE > len(batches):
         return -1, offset, offset
     tag, end = (
         load_uint32(batches, offset),
-        offset + _HEADER_SIZE + load_uint32(batches, offset + 4),
+        offset + BATCH_HEADER_SIZE + load_uint32(batches, offset + 4),
     )
     coding, next_offset = tag >> _CODING_SHIFT, (end + ALIGNMENT - 1) & -ALIGNMENT
     if (
@@ -98,8 +99,8 @@ def _measure_batches(batches: Bytes) -> tuple[int, int, int, int]:
     """Return the end of the valid batches, their decoded size and the capacities that they need."""
     offset = total_size = capacity = text_capacity = 0
     while offset < len(batches):
-        coding, end, next_offset = _read_batch(batches, offset)
-        payload = batches[offset + _HEADER_SIZE : end]
+        coding, end, next_offset = read_batch_header(batches, offset)
+        payload = batches[offset + BATCH_HEADER_SIZE : end]
         if coding == 0 and is_record_buffer(payload):
             total_size += len(payload)
         elif coding > 0:
@@ -119,8 +120,8 @@ def _decode_batches(batches: Bytes, dictionary: Dictionary, output: Bytes) -> in
     """Decode batches that `_measure_batches` accepted; return the end of the valid ones."""
     offset = start = 0
     while offset < len(batches):
-        coding, end, next_offset = _read_batch(batches, offset)
-        payload = batches[offset + _HEADER_SIZE : end]
+        coding, end, next_offset = read_batch_header(batches, offset)
+        payload = batches[offset + BATCH_HEADER_SIZE : end]
         size = read_block_header(payload, coding)[0] if coding else len(payload)
         if coding == 0:
             copy_bytes(payload, 0, output, start, size)
@@ -144,3 +145,18 @@ def unpack_batches(buffer: Buffer) -> memoryview:
         if valid_size == len(batches):
             return output.data
     raise CorruptDataError(f"the batch at offset {valid_size} is malformed or of another version")
+
+
+def split_batches(buffer: Buffer) -> Iterator[tuple[memoryview, int]]:
+    """Yield each batch of a concatenation, with its decoded size if it has the current coding.
+
+    The size is 0 for any other batch. Only `unpack_batches` validates them.
+    """
+    view = memoryview(buffer)
+    while len(view) >= BATCH_HEADER_SIZE + 4:
+        tag, payload_size, decoded_size = struct.unpack_from("<III", view)
+        end = BATCH_HEADER_SIZE + payload_size + -payload_size % ALIGNMENT
+        yield view[:end], decoded_size if tag == _DICTIONARY_CODED else 0
+        view = view[end:]
+    if len(view):
+        yield view, 0

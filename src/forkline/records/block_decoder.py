@@ -114,7 +114,7 @@ def _read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
 
 
 @compile_inline_helper
-def _read_token(block: Bytes, position: int) -> tuple[int, int]:
+def read_token(block: Bytes, position: int) -> tuple[int, int]:
     """Return the token, or _MALFORMED if incomplete or too long, and the position after it."""
     token = 0
     for index in range(min(MAX_TOKEN_SIZE, len(block) - position)):
@@ -184,7 +184,7 @@ def _decode_record(
     row = previous = 0
     row_count = key_count
     while row < row_count:
-        token, position = _read_token(block, position)
+        token, position = read_token(block, position)
         if token >= FIRST_REFERENCE_TOKEN:
             token -= FIRST_REFERENCE_TOKEN
             index = to_int(successors[np.uint64(previous)]) + ((token >> 1) ^ -(token & 1))
@@ -212,7 +212,7 @@ def _decode_record(
             tags_size = _write_element(dictionary, 2 * index + 1, tags, tags_size)
         row += 1
         if row == key_count and len(names) and not is_scored:
-            name_count, position = _read_token(block, position)
+            name_count, position = read_token(block, position)
             names_size, row_count = _start_section(names, name_count), key_count + name_count
     rest_size = size - tags_end
     if (names_size, tags_size) != (len(names), len(tags)) or position + path_size + rest_size > len(

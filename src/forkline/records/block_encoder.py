@@ -54,7 +54,7 @@ _MALFORMED = -1
 
 
 @compile_inline_helper
-def _mix_word(state: Any, word: Any) -> Any:
+def mix_word(state: Any, word: Any) -> Any:
     state = (state ^ word) * _HASH_MULTIPLIER
     return state ^ state >> np.uint64(32)
 
@@ -66,11 +66,11 @@ def _hash_entry(records: Bytes, entry: tuple[int, int, int, int], seed: int) -> 
     state = np.uint64(seed ^ descriptor)
     if descriptor & ALL_KINDS_MASK:
         for offset in range(key_offset, key_offset + KEY_SIZE, 8):
-            state = _mix_word(state, load_word(records, offset))
+            state = mix_word(state, load_word(records, offset))
     # Each word ends within the value. The first can start before it, in the same record.
     for end in range(value_size, 0, -8):
         word = load_word(records, value_offset + end - 8)
-        state = _mix_word(state, word >> np.uint64(8 * max(0, 8 - end)))
+        state = mix_word(state, word >> np.uint64(8 * max(0, 8 - end)))
     return to_int((state * _HASH_MULTIPLIER) >> np.uint64(1))
 
 
@@ -120,7 +120,7 @@ def _find_entry(
 
 
 @compile_inline_helper
-def _write_token(stream: Bytes, position: int, token: int) -> int:
+def write_token(stream: Bytes, position: int, token: int) -> int:
     while token >= 0x80:
         store_byte(stream, position, token | 0x80)
         token, position = token >> 7, position + 1
@@ -190,7 +190,7 @@ def _encode_record(
                 value_size, tags_offset = _measure_element(record, tags_offset, tags_end)
         else:
             if row == key_count:
-                position = _write_token(stream, position, keyless_count)
+                position = write_token(stream, position, keyless_count)
             value_offset = name_offset
             value_size, name_offset = _measure_element(record, name_offset, names_end)
         descriptor = mask | HAS_NAME * (name_size > 0) | HAS_VALUE * (value_size > 0)
@@ -212,12 +212,12 @@ def _encode_record(
                 )
                 count += 1
                 successors[np.uint64(count)] = count
-                position = _write_token(stream, position, 0)
+                position = write_token(stream, position, 0)
                 continue
             successors[np.uint64(previous)] = index
         distance = index - prediction
         token = FIRST_REFERENCE_TOKEN + ((distance << 1) ^ (distance >> 63))
-        position, previous = _write_token(stream, position, token), index + 1
+        position, previous = write_token(stream, position, token), index + 1
     if name_offset != names_end or tags_offset != tags_end:
         return _MALFORMED, count
     path_size = load_uint32(record, PATH_SIZE_OFFSET)

@@ -1,6 +1,9 @@
 """Loading of this package's compiled kernels, so that no request waits for the compiler."""
 
-from forkline.records.batch import pack_batch, unpack_batches
+import numpy as np
+
+from forkline.records.batch import pack_batch, pack_coded_batch, unpack_batches
+from forkline.records.batch_outline import outline_batches
 from forkline.records.block_decoder import BlockDecoder
 from forkline.records.block_encoder import BlockEncoder
 from forkline.records.block_format import BLOCK_VERSION
@@ -9,6 +12,7 @@ from forkline.records.ingest import parse_body
 from forkline.records.json_scan import count_line_feeds, find_record_end
 from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.score_policy import ScorePolicy
+from forkline.records.span_dictionary import SpanDecoder, SpanEncoder
 
 _SAMPLE = b'{"worker_id":"w","scores":{"a":1}}' * 2
 
@@ -23,3 +27,6 @@ def load_kernels() -> None:
     buffer = records[0]
     BlockDecoder(1, len(buffer), BLOCK_VERSION).decode(BlockEncoder(1, len(buffer)).encode(buffer))
     find_incorrect_id(buffer, list_records(buffer))
+    batch = pack_batch(records)
+    SpanDecoder().decode(SpanEncoder().encode(batch, np.array([[0, 8]])))
+    outline_batches(pack_coded_batch(records))

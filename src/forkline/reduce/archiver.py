@@ -13,6 +13,7 @@ from pathlib import Path
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.records import archive
+from forkline.records.archive_writer import write_archive
 from forkline.records.canonical import join_sections, split_sections
 from forkline.records.encoding import get_metadata, rank_metadata, split_records
 from forkline.records.export import render_ndjson
@@ -37,23 +38,23 @@ class Archiver:
         self._exports: dict[ReadExport, _Export] = {}  # by the request that each waits for
 
     async def build_archive(self, request: BuildArchive) -> str:
-        def write_archive(files: StreamFiles) -> str:
+        def write_file(files: StreamFiles) -> str:
             try:
-                archive.write_archive(
-                    request.path, files.iterate_buffers(), description=request.description
+                info = write_archive(
+                    request.path, files.iterate_batch_buffers(), request.description
                 )
             except OSError as error:
                 if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
                     raise
                 raise StorageFullError(f"cannot write {request.path}: {error}") from None
-            return archive.verify_archive(request.path).record_set_digest
+            return info.record_set_digest
 
         selection = request.selection
         with _hold_caller_file(request.path):
-            return await self._storage.read_stream(selection, selection.batches, write_archive)
+            return await self._storage.read_stream(selection, selection.batches, write_file)
 
     async def verify_archive(self, request: VerifyArchive) -> str:
-        """Checksums suffice: the archive's builder has decoded and hashed every record."""
+        """Checksums suffice: the archive's builder has checked that it decodes."""
         try:
             info = await asyncio.to_thread(archive.verify_checksums, request.path)
         except OSError as error:

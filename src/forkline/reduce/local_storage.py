@@ -12,7 +12,8 @@ from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.records.archive import iterate_archive, read_archive_info
-from forkline.records.batch import unpack_batches
+from forkline.records.batch import pack_raw_batch, unpack_batches
+from forkline.records.encoding import Buffer
 from forkline.replication.archiver import check_archive_digest
 from forkline.replication.messages import CountRecords, Locate, Location, ReportCorruption
 from forkline.replication.reducers import Selection
@@ -41,7 +42,13 @@ class StreamFiles:
     def iterate_buffers(self) -> Iterator[memoryview]:
         """Yield verified record buffers. Blocks. Raises `CorruptDataError` or `OSError`."""
         if self.archive_path is not None:
-            yield from iterate_archive(self.archive_path)
+            return iterate_archive(self.archive_path)
+        return map(unpack_batches, self.iterate_batch_buffers())
+
+    def iterate_batch_buffers(self) -> Iterator[Buffer]:
+        """Yield the records of `iterate_buffers` as concatenations of batches."""
+        if self.archive_path is not None:
+            yield from (pack_raw_batch([bytes(item)]) for item in self.iterate_buffers())
             return
         extents: list[tuple[int, ...]] = []
         size = record_count = 0
@@ -49,10 +56,10 @@ class StreamFiles:
             extents.append(extent)
             size, record_count = size + extent[2], record_count + extent[3]
             if size >= READ_BYTES or record_count >= READ_RECORD_COUNT:
-                yield unpack_batches(self.read_extents(extents, size))
+                yield self.read_extents(extents, size)
                 extents, size, record_count = [], 0, 0
         if extents:
-            yield unpack_batches(self.read_extents(extents, size))
+            yield self.read_extents(extents, size)
 
     def read_extents(self, extents: list[tuple[int, ...]], total_size: int) -> memoryview:
         buffer = remainder = memoryview(bytearray(total_size))
