@@ -220,9 +220,9 @@ class Registry:
                 writes |= self._build_notices(run, previous)
         return await self.commit(expected, writes) is not None
 
-    async def iterate_runs(self, after: str = "") -> AsyncGenerator[Run, None]:
-        """Yield every run whose ID sorts after `after`, including tombstones."""
-        async for page in self.iterate_pages(lambda run_id: run_id > after):
+    async def iterate_runs(self) -> AsyncGenerator[Run, None]:
+        """Yield every run by ID, including tombstones."""
+        async for page in self.iterate_pages(lambda _: True):
             for run in page:
                 yield run
 

@@ -23,6 +23,7 @@ from forkline.metadata.registry import (
     decode_generation,
     get_revision,
 )
+from forkline.replication.listing_index import IndexPage
 from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_store import (
     ClockReading,
@@ -31,6 +32,7 @@ from forkline.replication.witness_store import (
     WitnessDamagedError,
     WitnessStore,
 )
+from forkline.schema import RunFilter
 
 UPTIME_SAVE_SECONDS = 60.0
 # A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
@@ -181,6 +183,10 @@ class Witness:
     async def list_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():
             return await self.copies.list_runs(after, limit)
+
+    async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
+        with self._defer_fatal_errors():
+            return await self.copies.search_copies(run_filter, after, limit)
 
     def read_clocks(self) -> ClockReading:
         now = asyncio.get_running_loop().time()

@@ -5,9 +5,11 @@ import msgspec
 from forkline.errors import UnavailableError
 from forkline.metadata.layout import Layout, LayoutId
 from forkline.metadata.model import Node, Run
+from forkline.replication.listing_index import IndexPage
 from forkline.replication.messages import QuorumReply
 from forkline.replication.witness_store import Completeness
 from forkline.rpc.transport import Request
+from forkline.schema import RunFilter
 
 
 class StaleMetadataError(UnavailableError):
@@ -66,6 +68,20 @@ class ReadCopy(Request, frozen=True):
 
 class CopyReply(HomeReply, frozen=True):
     run: Run | None
+
+
+class SearchCopies(Request, frozen=True):
+    """Like `AuditHome`, and search the copies after the position `after`. Reply: `SearchReply`."""
+
+    run_filter: RunFilter
+    after: str
+    limit: int
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+
+
+class SearchReply(HomeReply, frozen=True):
+    page: IndexPage
 
 
 class RecallRun(Request, frozen=True):

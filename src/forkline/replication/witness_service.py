@@ -19,6 +19,8 @@ from forkline.replication.witness_messages import (
     ReadCopy,
     RecallRun,
     Recollection,
+    SearchCopies,
+    SearchReply,
     WitnessReply,
     WitnessRuns,
 )
@@ -40,6 +42,7 @@ class WitnessService:
             CheckStore: self.check_store,
             AuditHome: self.audit_home,
             ReadCopy: self.read_copy,
+            SearchCopies: self.search_copies,
             RecallRun: self.recall_run,
         }
 
@@ -73,6 +76,14 @@ class WitnessService:
         epochs = self._replica.get_epochs(request.replicas)
         has_layout = request.layout_id == witness.layout.layout_id
         return CopyReply(epochs, has_layout, copy.run if copy else None)
+
+    async def search_copies(self, request: SearchCopies) -> SearchReply:
+        witness = self._witness
+        await witness.check_store()
+        await self._prepare_vote(request.layout_id)
+        page = await witness.search_copies(request.run_filter, request.after, request.limit)
+        has_layout = request.layout_id == witness.layout.layout_id
+        return SearchReply(self._replica.get_epochs(request.replicas), has_layout, page)
 
     async def recall_run(self, request: RecallRun) -> Recollection:
         run = await self._recalls.get(request.run_id)

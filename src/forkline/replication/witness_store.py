@@ -6,6 +6,7 @@ Keys of the table:
     nodes                    every `Node` of the cluster
     runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
     expiry/UPTIME/RUN_ID     empty; the replica's sealed, unpinned runs in the order of their seals
+    i/ and t/                see `forkline.replication.listing_index`
 """
 
 import functools
@@ -18,6 +19,8 @@ import msgspec
 from forkline.errors import CorruptDataError
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import Generation, Node, Run
+from forkline.replication.listing_index import IndexPage, list_index_keys, search_index
+from forkline.schema import RunFilter
 from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
 
@@ -27,8 +30,9 @@ T = TypeVar("T")
 Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
-FORMAT_VERSION = 2  # version 1 has no layout
+FORMAT_VERSION = 2  # version 1 has no layout and no listing index
 MAX_RECENT_COPIES = 4096
+MIGRATION_PAGE_SIZE = 5000
 HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
@@ -108,7 +112,16 @@ class WitnessStore:
         self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
+        if version == 1:
+            await self._index_copies()
         return True
+
+    async def _index_copies(self) -> None:
+        after = ""
+        while runs := await self.list_runs(after, MIGRATION_PAGE_SIZE):
+            await self._run(self._table.write, {k: b"" for r in runs for k in list_index_keys(r)})
+            after = runs[-1].run_id
+        await self.write(self.header)
 
     def get_cached_copy(self, run_id: str) -> RunCopy | None:
         return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
@@ -134,6 +147,9 @@ class WitnessStore:
         values = await self._run(self._table.scan, start, end, limit)
         return [copy.run for copy in _decode_copies(values).values()]
 
+    async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
+        return await self._run(search_index, self._table, run_filter, after, limit)
+
     async def list_sealed_before(self, uptime_seconds: float, after: str, limit: int) -> list[str]:
         """Return the index keys, after the key `after`, of unpinned runs with an earlier seal."""
         start = f"{after or EXPIRY_PREFIX}\x01"
@@ -149,8 +165,11 @@ class WitnessStore:
         """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
         values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
         for previous, copy in changes:
-            values |= dict.fromkeys(_encode_copy(previous))
-            values |= _encode_copy(copy)
+            old_keys, new_keys = _list_empty_keys(previous), _list_empty_keys(copy)
+            values |= {key: b"" if key in new_keys else None for key in sorted(old_keys ^ new_keys)}
+            if changed := copy or previous:
+                encoded = msgspec.msgpack.encode(copy) if copy else None
+                values[COPIES_PREFIX + changed.run.run_id] = encoded
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
         await self._run(self._table.write, values)
@@ -180,14 +199,14 @@ def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
     return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
 
 
-def _encode_copy(copy: RunCopy | None) -> dict[str, bytes]:
+def _list_empty_keys(copy: RunCopy | None) -> set[str]:
     if copy is None:
-        return {}
+        return set()
     run = copy.run
-    values = {COPIES_PREFIX + run.run_id: msgspec.msgpack.encode(copy)}
+    keys = set(list_index_keys(run))
     if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):
-        values[_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id)] = b""
-    return values
+        keys.add(_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id))
+    return keys
 
 
 def _decode_copies(values: Mapping[str, bytes]) -> dict[str, RunCopy]:

@@ -1,67 +1,76 @@
-"""Finding runs by state, label, ID prefix and creation time, one page at a time."""
+"""Finding runs by state, label, ID prefix and creation time, one page at a time.
 
-import heapq
-import math
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
+Every confirmed run is in the index of a member of each majority of its home group. So the groups
+name the candidates, and the store supplies their current values.
+"""
 
-from forkline.errors import InvalidRequestError
+import functools
+
+from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
-from forkline.schema import RunFilter
+from forkline.replication.homes import HomeGroups
+from forkline.replication.listing_index import (
+    decode_position,
+    encode_position,
+    is_in_range,
+    merge_pages,
+)
+from forkline.replication.witness_messages import SearchCopies, SearchReply
+from forkline.schema import RunFilter, RunOrder
 
 
 async def find_runs(
-    registry: Registry, run_filter: RunFilter, limit: int, cursor: str | None
+    homes: HomeGroups, registry: Registry, run_filter: RunFilter, limit: int, cursor: str | None
 ) -> tuple[list[Run], str | None]:
     """Return up to `limit` runs after `cursor`, and the cursor of the next page if there is one."""
-    runs: list[Run] = []
-    if run_filter.order == "id":
-        async with aclosing(_iterate_matches(registry, run_filter, cursor or "")) as matches:
-            async for run in matches:
-                if len(runs) == limit:
-                    return runs, runs[-1].run_id
-                runs.append(run)
-        return runs, None
-    end = _parse_time_cursor(cursor) if cursor else (math.inf, "")
-    runs = [run async for run in _iterate_matches(registry, run_filter, "") if _get_key(run) < end]
-    page = heapq.nlargest(limit, runs, _get_key)
-    return page, "{!r},{}".format(*_get_key(page[-1])) if len(runs) > limit else None
-
-
-async def _iterate_matches(
-    registry: Registry, run_filter: RunFilter, after: str
-) -> AsyncGenerator[Run, None]:
-    if run_filter.state in ("open", "sealing"):
-        for run in (await registry.list_active_runs())[0]:
-            if run.run_id > after and _is_match(run, run_filter):
-                yield run
-        return
-    async with aclosing(registry.iterate_runs(after)) as runs:
-        async for run in runs:
-            if _is_match(run, run_filter):
-                yield run
+    order = run_filter.order
+    runs: dict[str, Run] = {}
+    after: str | None = _parse_cursor(order, cursor) if cursor else ""
+    while after is not None and len(runs) <= limit:
+        build_request = functools.partial(SearchCopies, run_filter, after, limit + 1)
+        replies = await homes.gather(None, build_request, SearchReply, None)
+        page = merge_pages([reply.page for reply in replies], limit + 1)
+        run_ids = dict.fromkeys(decode_position(order, position)[1] for position in page.positions)
+        candidates = await registry.find_runs(run_ids)
+        if len(candidates) < len(run_ids):
+            raise UnavailableError("the metadata store lacks runs that the nodes have stored")
+        # A copy can be outdated, even in its creation time.
+        positions = set(page.positions)
+        runs |= {
+            run.run_id: run
+            for run in candidates
+            if _is_match(run, run_filter) and _get_position(order, run) in positions
+        }
+        after = page.end
+    await homes.audit_homes()  # another store may have been put in place since the search
+    ordered = sorted(runs.values(), key=functools.partial(_get_position, order))
+    return ordered[:limit], _format_cursor(order, ordered[limit - 1]) if len(runs) > limit else None
 
 
 def _is_match(run: Run, run_filter: RunFilter) -> bool:
-    start, end = run_filter.created_after, run_filter.created_before
     return (
         (run.state == run_filter.state if run_filter.state else not run.is_deleted)
-        and run.run_id.startswith(run_filter.prefix)
         and run_filter.labels.items() <= run.labels.items()
-        and (start is None or start <= run.created_at)
-        and (end is None or run.created_at < end)
+        and is_in_range(run_filter, run.created_at, run.run_id)
     )
 
 
-def _get_key(run: Run) -> tuple[float, str]:
-    return run.created_at, run.run_id
+def _get_position(order: RunOrder, run: Run) -> str:
+    return encode_position(order, run.created_at, run.run_id)
 
 
-def _parse_time_cursor(cursor: str) -> tuple[float, str]:
+def _format_cursor(order: RunOrder, run: Run) -> str:
+    return run.run_id if order == "id" else f"{run.created_at!r},{run.run_id}"
+
+
+def _parse_cursor(order: RunOrder, cursor: str) -> str:
+    """Return the last position that precedes the page."""
+    if order == "id":
+        return encode_position(order, float("inf"), cursor)
     try:
         created_at, run_id = cursor.split(",")
-        return float(created_at), run_id
+        return encode_position(order, float(created_at), run_id)
     except ValueError:
         raise InvalidRequestError(
             f"cursor must be the next_cursor of a page with order=newest, got {cursor!r}",

@@ -83,15 +83,10 @@ class RunService:
         return info
 
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
-        async def find_complete_page() -> tuple[list[Run], str | None]:
-            # A store that lacks runs can be put in place, or be taken away, during the read.
-            homes = self._lifecycle.runs.homes
-            await homes.audit_homes()
-            page = await find_runs(self._context.registry, run_filter, limit, cursor)
-            await homes.audit_homes()
-            return page
-
-        runs, next_cursor = await self._retry(find_complete_page)
+        homes, registry = self._lifecycle.runs.homes, self._context.registry
+        runs, next_cursor = await self._retry(
+            lambda: find_runs(homes, registry, run_filter, limit, cursor)
+        )
         descriptions = await describe_runs(self._context, self._reducers, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
 
