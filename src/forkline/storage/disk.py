@@ -77,7 +77,8 @@ class LocalDisk:
         path.mkdir(parents=True, exist_ok=True)
         self.sync(f"{directory}/..")
         self.sync(directory)
-        return {entry.name: entry.stat().st_size for entry in path.iterdir() if entry.is_file()}
+        with os.scandir(path) as entries:
+            return {entry.name: entry.stat().st_size for entry in entries if entry.is_file()}
 
     def read_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         try:
