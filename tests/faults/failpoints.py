@@ -52,18 +52,10 @@ def install_failpoints(directory: Path) -> None:
     def is_fenced(_, stream):
         return stream.state == "fenced"
 
-    def has_result(_selection, _counts, result):
-        return result is not None
-
     wrap_method(Lifecycle, "_require_complete", name_nothing, name_step("checked"))
     wrap_method(Quorums, "gather", name_step("fenced", is_fence), name_step("listed", is_fence))
     wrap_method(Lifecycle, "_select_by_quorum", name_nothing, name_step("written_back", is_fenced))
-    wrap_method(
-        Lifecycle,
-        "_commit_closed",
-        name_step("reduced", has_result),
-        name_step("committed", has_result),
-    )
+    wrap_method(Lifecycle, "_commit_sealed", name_step("reduced"), name_step("committed"))
     wrap_method(
         TreeNode,
         "_answer_own_partition",

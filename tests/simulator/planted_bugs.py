@@ -306,7 +306,7 @@ def never_rebuild_archives() -> Patch:
 
 @register_bug
 def seal_without_reading_epochs() -> Patch:
-    return mock.patch.object(lifecycle.Lifecycle, "_read_epochs", do_nothing)
+    return mock.patch.object(lifecycle.Lifecycle, "read_epochs", do_nothing)
 
 
 @register_bug

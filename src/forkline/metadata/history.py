@@ -29,6 +29,8 @@ def list_facts(run: Run) -> set[Fact]:
         facts.add(("opened", *identity))
         if stream.state != "open":
             facts.add(("fenced", *identity))
+        if stream.is_evacuated:
+            facts.add(("evacuated", *identity))
         if stream.is_final:
             facts.add(("closed", *identity, stream.record_set_digest))
     return facts
@@ -41,6 +43,7 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
         or (
             later.version >= earlier.version
             and later.pin_version >= earlier.pin_version
+            and later.placement_version >= earlier.placement_version
             and later.label_version >= earlier.label_version
             and list_facts(later) >= list_facts(earlier)
         )
@@ -132,4 +135,5 @@ def _list_witnesses(copies: Mapping[str, Run], layout: Layout) -> list[HomeGroup
         return homes[:1]
     if layout.version and len(copies.keys() & homes[-1].names) >= homes[-1].quorum_size:
         return homes[-1:]
-    return [HomeGroup(run.streams[0].replicas, run.streams[0].majority) for run in copies.values()]
+    streams = [run.primary_stream for run in copies.values()]
+    return [HomeGroup(stream.replicas, stream.majority) for stream in streams]

@@ -1,5 +1,6 @@
 """Values in the metadata store. Each is one version byte followed by MessagePack."""
 
+import zlib
 from collections.abc import Collection
 from typing import Literal, TypeVar
 
@@ -13,6 +14,7 @@ from forkline.settings import NodeSettings
 FORMAT_VERSION = 1
 
 T = TypeVar("T")
+StreamKind = Literal["records", "roster", "late_records"]
 
 
 class NodeRestartError(Exception):
@@ -68,7 +70,7 @@ class NoticeCursor(msgspec.Struct, frozen=True):
     revision: int  # increases whenever notices are cleared
 
 
-class Stream(msgspec.Struct, frozen=True, kw_only=True):
+class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A grow-only set of batches on a fixed group of replicas.
 
     open: accepts batches. fenced: being closed. closed: `manifest` is its final content.
@@ -79,11 +81,19 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     replicas: tuple[str, ...]
     epochs: dict[str, int]  # of `replicas` when the stream was opened
     opened_at: float
+    kind: StreamKind = "records"
     state: Literal["open", "fenced", "closed", "archived"] = "open"
     manifest: BatchSet | None = None
     record_set_digest: str | None = None
     # The nodes whose earlier disks an operator gave up, with their epochs at that time.
     accepted_losses: dict[str, int] = {}
+    # The same in all record streams of a run. It increases whenever one is added, rerouted or
+    # moved, so a replica's reply shows that a cached run is outdated.
+    placement_version: int = 0
+    # Whether new records go here. Set only once the other streams' replicas know of this one.
+    is_routed: bool = True
+    is_evacuated: bool = False  # fenced while its run stayed open, so that it can leave its nodes
+    record_count: int = 0  # of an evacuated stream, once it is final
     # A store revision at which the stream existed in this state. Set on read, not stored.
     revision: int = 0
 
@@ -97,9 +107,14 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Run(msgspec.Struct, frozen=True, kw_only=True):
-    """`streams[0]` holds the run's records, and `streams[1]` its roster if it has one.
+    """A run's records are the union of its record streams, which can overlap.
 
-    Later streams hold disjoint sets of late records.
+    Its late streams hold disjoint sets of the records that missed the seal.
+
+    Invariants:
+        Streams are only appended, and record streams only while the run is open.
+        An open run has a routed, open record stream.
+        One commit fences all open record streams, and one closes them and stores the result.
     """
 
     run_id: str
@@ -119,6 +134,15 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
+
+    def __post_init__(self) -> None:
+        """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""
+        first, *others = self.streams
+        if others and others[0].kind == "records" and not others[0].placement_version:
+            others = [msgspec.structs.replace(stream, kind="late_records") for stream in others]
+            if self.config.roster_digest:
+                others[0] = msgspec.structs.replace(others[0], kind="roster")
+            msgspec.structs.force_setattr(self, "streams", (first, *others))
 
     @property
     def labels(self) -> dict[str, str]:
@@ -141,12 +165,32 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
             return "deleted"
         if self.result is not None:
             return "sealed"
-        return "open" if self.streams[0].state == "open" else "sealing"
+        return "open" if self.primary_stream.state == "open" else "sealing"
 
     @property
     def is_active(self) -> bool:
         """Whether any stream still lives in the replicas' logs."""
         return not self.is_deleted and any(stream.state != "archived" for stream in self.streams)
+
+    @property
+    def record_streams(self) -> list[Stream]:
+        return [stream for stream in self.streams if stream.kind == "records"]
+
+    @property
+    def primary_stream(self) -> Stream:
+        """The record stream whose nodes reduce the run. It is final once the run is sealed."""
+        for stream in self.streams:
+            if stream.kind == "records" and not stream.is_evacuated:
+                return stream
+        raise CorruptDataError(f"run {self.run_id!r} has only evacuated streams")
+
+    @property
+    def routed_streams(self) -> list[Stream]:
+        return [stream for stream in self.record_streams if stream.is_routed]
+
+    @property
+    def placement_version(self) -> int:
+        return self.streams[0].placement_version
 
     @property
     def roster_stream(self) -> Stream | None:
@@ -158,8 +202,33 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
         return self.roster_stream is not None and not self.roster_stream.is_final
 
     @property
-    def late_streams(self) -> tuple[Stream, ...]:
-        return self.streams[2 if self.config.roster_digest else 1 :]
+    def late_streams(self) -> list[Stream]:
+        return [stream for stream in self.streams if stream.kind == "late_records"]
+
+    def choose_record_stream(self, node_name: str) -> Stream:
+        """Return the stream of an open run to which the node appends: its own, if it has one."""
+        routed = self.routed_streams
+        for stream in routed:
+            if node_name in stream.replicas:
+                return stream
+        # The nodes of a group that the run has left take different streams.
+        indexes = (s.replicas.index(node_name) for s in self.streams if node_name in s.replicas)
+        return routed[next(indexes, zlib.crc32(node_name.encode())) % len(routed)]
+
+    def fence_records(self) -> "Run":
+        """Return the run with all of its record streams fenced, which begins the seal."""
+        run = self
+        for stream in self.record_streams:
+            if stream.state == "open":
+                run = run.replace_stream(stream.stream_id, state="fenced")
+        return run
+
+    def advance_placement(self) -> "Run":
+        """Return the run with the next `placement_version`."""
+        run, version = self, max(stream.placement_version for stream in self.streams) + 1
+        for stream in reversed(self.record_streams):
+            run = run.replace_stream(stream.stream_id, placement_version=version)
+        return run
 
     def get_stream(self, stream_id: str) -> Stream:
         for stream in self.streams:

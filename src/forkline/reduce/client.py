@@ -14,6 +14,7 @@ from forkline.reduce.messages import (
     BuildArchive,
     CompareSelections,
     ComputeDocument,
+    CountParts,
     CountProgress,
     CountSelection,
     ExportPage,
@@ -47,6 +48,9 @@ class ReducerClient:
 
     async def count_records(self, selection: Selection) -> RecordCounts:
         return await self._call_root(selection, CountSelection(selection), RecordCounts)
+
+    async def count_parts(self, selection: Selection) -> list[RecordCounts]:
+        return await self._call_root(selection, CountParts(selection), list[RecordCounts])
 
     async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
         """Send one request to each reducer that is the root of some of `selections`."""

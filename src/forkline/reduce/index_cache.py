@@ -67,6 +67,18 @@ class IndexCache:
         )
         return [value for part in parts for value in part]
 
+    async def read_parts(
+        self, reduction: Reduction, read: Callable[[RunIndex, RecordOrder], T]
+    ) -> list[T]:
+        """Like `read_indexes` of partition 0, for each part of the one selection."""
+        [(key, [selection])] = _list_keys(reduction, 0)
+        entry = self._get_entry(key)
+        async with entry.lock:
+            await entry.add_missing_batches(self._reader, selection)
+            return await asyncio.to_thread(
+                lambda: [read(entry.index, *entry.sort_records([p])) for p in selection.parts]
+            )
+
     async def extend_index(self, reduction: Reduction, partition: int) -> None:
         """Index a run's batches ahead of a reduce, if the index is likely to be kept."""
         [(key, [selection])] = _list_keys(reduction, partition)

@@ -19,6 +19,12 @@ class CountSelection(Request, frozen=True):
     selection: Selection
 
 
+class CountParts(Request, frozen=True):
+    """Reply: `RecordCounts` for each of the selection's parts."""
+
+    selection: Selection
+
+
 class ComputeDocument(Request, frozen=True):
     """Reply: the result or the explanation as JSON."""
 

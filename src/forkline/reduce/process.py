@@ -45,6 +45,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     handlers: Handlers = {
         Ping: storage.answer_ping,
         messages.CountSelection: root.count_selection,
+        messages.CountParts: root.count_parts,
         messages.ComputeDocument: root.compute_document,
         messages.CompareSelections: root.compare_selections,
         messages.ListRecordIds: root.list_record_ids,

@@ -13,6 +13,7 @@ from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
 from forkline.concurrency import BackgroundTasks, discard_outcome
 from forkline.pooling.arrays import Array
 from forkline.records.roster import iterate_paths
+from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import CountProgress
 from forkline.reduce.stream_reader import StreamReader
@@ -29,7 +30,8 @@ class _Counter:
 
     def __init__(self, roster: list[str] | None) -> None:
         self.lock = asyncio.Lock()
-        self.batches: BatchSet = {}
+        self.batches: BatchSet = {}  # of all streams: an origin belongs to one
+        self.archived_ids: set[str] = set()  # streams whose archives were read
         self.progress = Progress(0, 0, None if roster is None else len(roster))
         self._records = self._workers = _hash_values([])
         self._roster = None if roster is None else _hash_values(roster)
@@ -65,20 +67,23 @@ class ProgressCounter:
         create = functools.partial(self._create_counter, selection)
         counter = await self._counters.get(selection.stream.stream_id, create)
         async with counter.lock:
-            if missing := subtract_batches(selection.batches, counter.batches):
-                async with self._slots:
-                    await self._reader.read_stream(
-                        selection,
-                        missing,
-                        lambda files: counter.add_paths(
-                            [
-                                (key, path[-1])
-                                for key, path in iterate_paths(files.iterate_buffers())
-                            ]
-                        ),
-                    )
-                counter.batches = unite_batches([counter.batches, missing])
+            for part in selection.parts:
+                await self._count_part(counter, part)
         return counter.progress
+
+    async def _count_part(self, counter: _Counter, part: Selection) -> None:
+        def add_files(files: StreamFiles) -> None:
+            paths = iterate_paths(files.iterate_buffers())
+            counter.add_paths([(key, path[-1]) for key, path in paths])
+
+        stream_id, is_archived = part.stream.stream_id, part.stream.state == "archived"
+        missing = subtract_batches(part.batches, counter.batches)
+        if missing or (is_archived and stream_id not in counter.archived_ids):
+            async with self._slots:
+                await self._reader.read_stream(part, missing, add_files)
+            counter.batches = unite_batches([counter.batches, missing])
+            if is_archived:
+                counter.archived_ids.add(stream_id)
 
     async def _create_counter(self, selection: Selection) -> _Counter:
         async with self._slots:

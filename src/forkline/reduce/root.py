@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
 from typing import Literal, TypeVar
 
 import msgspec
@@ -29,6 +29,7 @@ from forkline.reduce.messages import (
     AnswerRound,
     CompareSelections,
     ComputeDocument,
+    CountParts,
     CountSelection,
     FindMissing,
     FindMissingWorkers,
@@ -82,6 +83,11 @@ class Root:
         selection = request.selection
         count = functools.partial(self._read_index, selection, _count_records)
         return await self._counts.get(selection.compute_key(), count)
+
+    async def count_parts(self, request: CountParts) -> list[RecordCounts]:
+        selection = request.selection
+        async with self._admit_reduction("seal", selection.config, selection) as reduction:
+            return await self._cache.read_parts(reduction, _count_records)
 
     async def compute_document(self, request: ComputeDocument) -> bytes:
         selection, state = request.selection, request.state
@@ -141,20 +147,33 @@ class Root:
         )
 
     async def _read_worker_ids(self, selection: Selection) -> set[str]:
-        if selection.stream.state == "archived":
-            return await self._reader.read_stream(
-                selection,
-                {},
-                lambda files: {path[-1] for _, path in iterate_paths(files.iterate_buffers())},
+        if _is_archived(selection):
+            return await self._read_buffers(
+                selection, lambda buffers: {path[-1] for _, path in iterate_paths(buffers)}
             )
         return await self._read_index(selection, _get_worker_ids)
 
     async def _read_record_ids(self, selection: Selection) -> bytes:
-        if selection.stream.state == "archived":
+        if not _is_archived(selection):
+            return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
+        parts = [
+            await self._reader.read_stream(part, {}, lambda f: read_record_ids(str(f.archive_path)))
+            for part in selection.parts
+        ]
+        return await asyncio.to_thread(_unite_ids, parts) if selection.others else parts[0]
+
+    async def _read_buffers(
+        self, selection: Selection, consume: Callable[[Iterator[memoryview]], T]
+    ) -> T:
+        """Run `consume` in a thread on the records of all parts, copies included."""
+        [first, *others] = selection.parts
+        with contextlib.ExitStack() as stack:
+            copies = await self._reader.open_parts(others, stack)
             return await self._reader.read_stream(
-                selection, {}, lambda files: read_record_ids(str(files.archive_path))
+                first,
+                first.batches,
+                lambda files: consume(b for f in (files, *copies) for b in f.iterate_buffers()),
             )
-        return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
 
     async def _set_run_fields(
         self, result: Result, selection: Selection, state: ResultState
@@ -175,7 +194,7 @@ class Root:
             expected_workers=selection.config.expected_workers,
             is_incomplete=is_incomplete,
             max_sample_ratio=result.max_sample_ratio if is_incomplete else None,
-            lost_disks=tuple(sorted(selection.stream.accepted_losses)),
+            lost_disks=tuple(selection.lost_disks),
             missing_worker_count=missing_count,
         )
         return add_sequential_interval(result)
@@ -201,10 +220,8 @@ class Root:
             explanation = await self._run_method(reduction, explain)
             sums = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
             candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
-            most_shared = await self._reader.read_stream(
-                selection,
-                selection.batches,
-                lambda files: merge_shared_evidence(candidates, files.iterate_buffers()),
+            most_shared = await self._read_buffers(
+                selection, functools.partial(merge_shared_evidence, candidates)
             )
         return replace(explanation, most_shared_evidence=most_shared)
 
@@ -227,8 +244,9 @@ class Root:
 
         async with self._admit_reduction("comparison", options, a, b) as reduction:
             comparison = None
-            first_batch = next(split_batches(a.batches, 1))
-            if await self._reader.read_stream(a, first_batch, _starts_with_scores):
+            part = max(a.parts, key=lambda part: bool(part.batches))
+            first_batch = next(split_batches(part.batches, 1))
+            if await self._reader.read_stream(part, first_batch, _starts_with_scores):
                 comparison = await self._run_method(reduction, compare)
             comparison = comparison or await self._run_method(
                 replace(reduction, is_joint=True), compare
@@ -315,6 +333,18 @@ def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
     if not (counts := columns.sample_counts.tolist()):
         return result
     return replace(result, max_sample_ratio=max(counts) * len(counts) / sum(counts))
+
+
+def _is_archived(selection: Selection) -> bool:
+    return all(part.stream.state == "archived" for part in selection.parts)
+
+
+def _unite_ids(parts: list[bytes]) -> bytes:
+    record_ids = np.frombuffer(b"".join(parts), f"S{RECORD_ID_SIZE}")
+    record_ids = np.sort(record_ids, kind="stable")  # which merges the sorted parts
+    is_first = np.ones(len(record_ids), bool)
+    is_first[1:] = record_ids[1:] != record_ids[:-1]
+    return record_ids[is_first].tobytes()
 
 
 def _get_state(selection: Selection) -> ResultState:

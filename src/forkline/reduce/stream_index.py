@@ -22,7 +22,7 @@ _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 
 
 class StreamIndex:
-    """Holds one stream, or both of a comparison that needs their union.
+    """Holds the streams of one run, or of both runs of a comparison that needs their union.
 
     Hold `lock` across `add_missing_batches` and any use of `index`.
     """
@@ -38,6 +38,10 @@ class StreamIndex:
 
     async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
         """Index those batches of `selection` that the index lacks."""
+        for part in selection.parts:
+            await self._add_part(reader, part)
+
+    async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
         stream_rows = self._streams[stream.stream_id]
         if stream.is_final and stream_rows.archive_rows is not None:
@@ -53,19 +57,26 @@ class StreamIndex:
 
     def sort_records(self, selections: Sequence[Selection]) -> list[RecordOrder]:
         """Return exactly the records of each selection, and of several also their union. Blocks."""
-        orders = []
-        for selection in selections:
-            stream = selection.stream
-            order = self.index.sort_records(self._streams[stream.stream_id].select_rows(selection))
-            expected_digest = stream.record_set_digest
-            if stream.is_final and expected_digest not in (None, order.digest):
-                raise CorruptDataError(
-                    f"{stream.stream_id!r} has digest {order.digest}, not {expected_digest}"
-                )
-            orders.append(order)
+        orders = list(map(self._sort_selection, selections))
         if len(orders) > 1:
             orders.append(self.index.sort_records(np.concatenate([item.rows for item in orders])))
         return orders
+
+    def _sort_selection(self, selection: Selection) -> RecordOrder:
+        part_rows = []
+        for part in selection.parts:
+            stream = part.stream
+            part_rows.append(self._streams[stream.stream_id].select_rows(part))
+            if stream.is_final and stream.record_set_digest is not None:
+                order = self.index.sort_records(part_rows[-1])
+                if order.digest != stream.record_set_digest:
+                    raise CorruptDataError(
+                        f"{stream.stream_id!r} has digest {order.digest}, not "
+                        f"{stream.record_set_digest}"
+                    )
+                if not selection.others:
+                    return order
+        return self.index.sort_records(np.concatenate(part_rows))
 
     def _add_buffer(self, buffer: memoryview) -> Array:
         rows = self.index.add_records(buffer)

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 import tempfile
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack
 from typing import IO, TypeVar
 
@@ -48,7 +48,9 @@ class StreamReader:
         self._dispatcher = dispatcher
 
     async def count_records(self, selection: Selection) -> int:
-        """Return about how many records the selected stream has."""
+        """Return about how many records the selected streams have."""
+        if selection.others:
+            return sum(await asyncio.gather(*map(self.count_records, selection.parts)))
         if self._context.settings.name in selection.stream.replicas:
             return await self._storage.count_records(selection)
         return await self._dispatcher.call_reducer(selection.stream, 0, CountStored(selection), int)
@@ -56,13 +58,36 @@ class StreamReader:
     async def read_stream(
         self, selection: Selection, batches: BatchSet, consume: Callable[[StreamFiles], T]
     ) -> T:
-        """Run `consume` in a thread on `batches` of the selected stream, or on its archive.
+        """Run `consume` in a thread on `batches` of the one selected stream, or on its archive.
 
         `consume` runs again on another copy if it meets a checksum failure.
         """
-        stream = selection.stream
-        if self._context.settings.name in stream.replicas:
+        assert not selection.others
+        if self._context.settings.name in selection.stream.replicas:
             return await self._storage.read_stream(selection, batches, consume)
+        return await self._use_copy(selection, batches, lambda f: asyncio.to_thread(consume, f))
+
+    async def open_parts(self, parts: Iterable[Selection], stack: ExitStack) -> list[StreamFiles]:
+        """Return the files of each part. Copies are verified, and last until `stack` is closed."""
+
+        async def open_part(part: Selection) -> StreamFiles:
+            if self._context.settings.name in part.stream.replicas:
+                return await self._storage.locate_files(part, part.batches)
+            return await self._use_copy(
+                part, part.batches, lambda files: asyncio.to_thread(_verify_files, files), stack
+            )
+
+        return [await open_part(part) for part in parts]
+
+    async def _use_copy(
+        self,
+        selection: Selection,
+        batches: BatchSet,
+        use: Callable[[StreamFiles], Awaitable[T]],
+        owner: ExitStack | None = None,
+    ) -> T:
+        """Try each replica's copy in turn. The one that succeeds is passed to `owner`, if any."""
+        stream = selection.stream
         request = ReadStreamPart(replace(selection, batches=batches), 0)
         sources = await self._dispatcher.list_reducers(stream, 0)
         while True:
@@ -71,7 +96,10 @@ class StreamReader:
             try:
                 with ExitStack() as stack:
                     files = await self._copy_stream(source, request, part, stack)
-                    return await asyncio.to_thread(consume, files)
+                    value = await use(files)
+                    if owner is not None:
+                        owner.push(stack.pop_all())
+                    return value
             except (CorruptDataError, UnavailableError, OSError) as error:
                 if isinstance(error, CorruptDataError):
                     report = ReportCorruption(stream.stream_id)
@@ -155,6 +183,12 @@ def _read_part(archive_offset: int, files: StreamFiles) -> StreamPart:
             break
     data = bytes(files.read_extents(extents, size))
     return StreamPart(data, files.extent_table[: len(extents) * EXTENT.size])
+
+
+def _verify_files(files: StreamFiles) -> StreamFiles:
+    for _ in files.iterate_buffers():
+        pass
+    return files
 
 
 def _is_full(files: list[IO[bytes]]) -> bool:

@@ -76,12 +76,14 @@ class Appender:
         *,
         on_done: Callable[[list[Submission], BaseException | None], None],
         on_fenced: Callable[[Stream, list[Submission]], None],
+        on_outdated: Callable[[Stream], None] = lambda _: None,
     ) -> None:
         self._quorums = quorums
         self._rng = rng
         self._pack_batch = pack_batch
         self._on_done = on_done
         self._on_fenced = on_fenced
+        self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
         self._tasks = BackgroundTasks()
@@ -203,8 +205,11 @@ class Appender:
     ) -> None:
         if any(stream.stream_id in reply.fenced_stream_ids for reply in replies.values()):
             self._on_fenced(stream, submissions)
-        else:
-            self._on_done(submissions, None)
+            return
+        self._on_done(submissions, None)
+        for reply in replies.values():
+            if reply.placement_versions.get(stream.stream_id, 0) > stream.placement_version:
+                self._on_outdated(stream)
 
     def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> Batch:
         records = [record for submission in submissions for record in submission.records]

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream
-from forkline.records.archive_description import ArchiveContent, ArchiveDescription
+from forkline.records.archive_description import ArchiveDescription
 from forkline.records.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
@@ -260,20 +260,20 @@ class Archiver:
         else:
             raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
         moved = run.replace_stream(stream.stream_id, replicas=replicas)
+        if stream.is_evacuated and run.state == "open":
+            moved = moved.advance_placement()
         if committed := await self._context.registry.replace_run(moved, run):
             await self._runs.confirm_run(committed)
 
 
 def describe_archive(run: Run, stream: Stream) -> bytes:
-    is_first = stream.stream_id == run.streams[0].stream_id
-    content: ArchiveContent = "late_records" if stream in run.late_streams else "roster"
     description = ArchiveDescription(
         run_id=run.run_id,
-        content="records" if is_first else content,
+        content=stream.kind,
         config=run.config,
         created_at=run.created_at,
         sealed_at=run.sealed_at,
-        result=msgspec.Raw(run.result if is_first and run.result else b"null"),
+        result=msgspec.Raw(run.result if stream.kind == "records" and run.result else b"null"),
     )
     return msgspec.json.encode(description)
 

@@ -28,7 +28,8 @@ def merge_returning_copy(own: Run, stored: Run) -> Run | None:
     """Return `stored` with the facts of a disk that the recovery went on without.
 
     Returns None if the two contradict each other: the ID was created again, or a stream that `own`
-    shows closed was closed differently, or was continued on other disks.
+    shows closed was closed differently, or was continued on other disks, or one of them was
+    sealed without a record stream of the other.
     """
     streams = []
     for own_stream, stored_stream in zip_longest(own.streams, stored.streams):
@@ -38,8 +39,10 @@ def merge_returning_copy(own: Run, stored: Run) -> Run | None:
             streams.append(stream)
         else:
             streams.append(own_stream or stored_stream)
+    if all(stream.is_evacuated for stream in streams if stream.kind == "records"):
+        return None
     labelled = max(stored, own, key=lambda run: run.label_version)
-    base = max(stored, own, key=lambda run: (run.is_deleted, run.streams[0].is_final))
+    base = max(stored, own, key=lambda run: (run.is_deleted, run.primary_stream.is_final))
     merged = replace(
         base,
         streams=tuple(streams),
@@ -49,6 +52,12 @@ def merge_returning_copy(own: Run, stored: Run) -> Run | None:
         edited_labels=None if base.is_deleted else labelled.edited_labels,
         label_version=labelled.label_version,
     )
+    if own.placement_version != stored.placement_version:
+        merged = merged.advance_placement()
+        if not merged.routed_streams:
+            merged = merged.replace_stream(merged.primary_stream.stream_id, is_routed=True)
+    if base.primary_stream.is_final and len(merged.record_streams) > len(base.record_streams):
+        return None
     return merged if list_facts(merged) >= list_facts(own) | list_facts(stored) else None
 
 
@@ -59,8 +68,8 @@ def _merge_streams(own: Stream, stored: Stream) -> Stream | None:
             for name, epoch in stored.accepted_losses.items()
         )
         return None if is_continued else own
-    return (
-        replace(stored, state="fenced")
-        if (own.state, stored.state) == ("fenced", "open")
-        else stored
-    )
+    if (own.state, stored.state) == ("fenced", "open"):
+        return replace(
+            stored, state="fenced", is_evacuated=own.is_evacuated, is_routed=own.is_routed
+        )
+    return stored

@@ -33,10 +33,11 @@ class Refusal(msgspec.Struct, frozen=True):
 
 
 class AppendReply(QuorumReply, frozen=True):
-    """The batches of the streams in either field were not stored."""
+    """The batches of fenced and refused streams were not stored."""
 
     fenced_stream_ids: list[str]
     refusals: dict[str, Refusal]  # by stream ID
+    placement_versions: dict[str, int] = {}  # by stream ID; those that are not 0
 
 
 class ListBatches(Request, frozen=True):
@@ -59,6 +60,7 @@ class Listing(QuorumReply, frozen=True):
     batches: BatchSet | None  # None: the stream was archived or deleted
     is_fenced: bool
     accepted_losses: dict[str, int]  # as in `Stream`; the sender's may be newer than the request's
+    placement_version: int = 0  # likewise
 
 
 class Survey(Request, frozen=True):

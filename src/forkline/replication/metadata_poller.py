@@ -169,8 +169,7 @@ class MetadataPoller:
             self.open_run_ids.discard(run.run_id)
         elif run.version >= self.active_runs.get(run.run_id, run).version:
             self.active_runs[run.run_id] = run
-            stream = run.streams[0]
-            if stream.is_final:
+            if run.primary_stream.is_final:
                 self.open_run_ids.discard(run.run_id)
             else:
                 self.open_run_ids.add(run.run_id)

@@ -334,7 +334,7 @@ class _Recovery:
             )
         if missing and not self._layouts[0].has_homes:
             # Runs that no responding node has seen may have as few replicas as this one.
-            replicas = run.streams[0].replicas
+            replicas = run.primary_stream.replicas
             missing_count = len(missing) + len(removed.intersection(replicas))
             self._require_few_missing(missing_count, len(replicas), missing)
         if missing and self._is_forced:

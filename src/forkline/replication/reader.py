@@ -1,5 +1,7 @@
 """Agreeing on a stream's content: the quorum read, and the fence that ends a stream."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
@@ -19,6 +21,18 @@ def select_final(run: Run, stream: Stream) -> Selection:
     return Selection(run.run_id, run.config, stream, stream.manifest or {}, (), get_roster(run))
 
 
+def select_sealed(run: Run) -> Selection:
+    """Return the records of a sealed run."""
+    return unite_parts(run, (select_final(run, stream) for stream in run.record_streams))
+
+
+def unite_parts(run: Run, parts: Iterable[Selection]) -> Selection:
+    """Return the selection of a run's records, given that of each record stream."""
+    parts_by_id = {part.stream.stream_id: part for part in parts}
+    primary = parts_by_id.pop(run.primary_stream.stream_id)
+    return replace(primary, others=tuple(parts_by_id.values()))
+
+
 async def select_by_quorum(
     quorums: Quorums, run: Run, stream: Stream, timeout_seconds: float
 ) -> Selection:
@@ -30,7 +44,7 @@ async def select_by_quorum(
     given the seal a listing without the union.
 
     Raises:
-        StaleStreamError: `stream` is no longer in the given state.
+        StaleStreamError: `stream` is no longer in the given state, or its run has other streams.
     """
     listings = await quorums.gather(stream, ListBatches(stream), Listing, timeout_seconds)
     batch_sets = _get_batch_sets(stream, listings)
@@ -56,5 +70,7 @@ def _get_batch_sets(stream: Stream, listings: dict[str, Listing]) -> dict[str, B
     for node, listing in listings.items():
         if listing.batches is None or (listing.is_fenced and stream.state == "open"):
             raise StaleStreamError(f"{node} has fenced {stream.stream_id!r}")
+        if listing.placement_version > stream.placement_version and stream.state == "open":
+            raise StaleStreamError(f"{node} knows a later placement of {stream.stream_id!r}")
         batch_sets[node] = listing.batches
     return batch_sets

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata.model import Node, Run, Stream, format_stream_id, get_run_id
+from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archiver import Archiver
 from forkline.replication.messages import (
     ApplyRun,
@@ -188,13 +188,14 @@ class Reconciler:
         return StreamChanges(stream_ids, base_version + store.version)
 
     async def list_open_stream_ids(self, request: ListOpenStreamIds) -> list[str]:
-        return [format_stream_id(run_id, 0) for run_id in self.poller.open_run_ids]
+        runs = self.poller.active_runs
+        return [runs[run_id].primary_stream.stream_id for run_id in self.poller.open_run_ids]
 
     async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
         return [
             OpenStream(
-                run.streams[0],
+                run.primary_stream,
                 run.config,
                 store.list_batches(stream_id),
                 store.streams[stream_id].record_count,
@@ -203,7 +204,7 @@ class Reconciler:
             for stream_id in store.list_changed_streams(request.after_version - base_version)
             if (run := self.poller.active_runs.get(get_run_id(stream_id)))
             and run.state == "open"
-            and run.streams[0].stream_id == stream_id
+            and run.primary_stream.stream_id == stream_id
         ]
 
     async def report_corruption(self, request: ReportCorruption) -> None:

@@ -1,7 +1,7 @@
 """What the protocol needs from the reducers. `forkline.reduce.client` implements it."""
 
 import hashlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Hashable
 from typing import Literal, Protocol
 
 import msgspec
@@ -16,8 +16,9 @@ ResultState = Literal["provisional", "sealed"]
 class Selection(msgspec.Struct, frozen=True):
     """An exact set of records.
 
-    If `stream.is_final` it is the whole stream, whose digest is `stream.record_set_digest`.
-    Otherwise it is the records of `batches`.
+    It is the union of its `parts`. If a part's `stream.is_final`, the part is the whole stream,
+    whose digest is `stream.record_set_digest`. Otherwise it is the records of its `batches`.
+    The replicas of `stream` reduce the selection.
     """
 
     run_id: str
@@ -27,9 +28,26 @@ class Selection(msgspec.Struct, frozen=True):
     holders: tuple[str, ...]  # replicas that just confirmed `batches`; the others may pull them
     roster: Stream | None = None  # the run's roster, once it is stored
     sealed_missing_count: int | None = None  # of the sealed result, if the run has a roster
+    others: tuple["Selection", ...] = ()  # the run's other record streams
 
-    def compute_key(self) -> tuple[str, bytes | None]:
+    @property
+    def parts(self) -> tuple["Selection", ...]:
+        """One selection for each stream."""
+        return (msgspec.structs.replace(self, others=()), *self.others) if self.others else (self,)
+
+    @property
+    def has_records(self) -> bool:
+        """Only for the selection of a run that is not sealed."""
+        return any(part.batches or part.stream.record_count for part in self.parts)
+
+    @property
+    def lost_disks(self) -> list[str]:
+        return sorted({name for part in self.parts for name in part.stream.accepted_losses})
+
+    def compute_key(self) -> Hashable:
         """Return a cache key. Selections with equal keys have the same records."""
+        if self.others:
+            return tuple(part.compute_key() for part in self.parts)
         if self.stream.state == "archived":
             return self.stream.stream_id, None
         encoded_batches = msgspec.msgpack.encode(sorted(self.batches.items()))
@@ -67,6 +85,9 @@ class Reducers(Protocol):
     """Each method tries the stream's replicas in turn, and then raises `UnavailableError`."""
 
     async def count_records(self, selection: Selection) -> RecordCounts: ...
+
+    async def count_parts(self, selection: Selection) -> list[RecordCounts]:
+        """Count each of `selection.parts` alone."""
 
     async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
         """Count at least the records of each open selection. None: no answer; this never raises."""

@@ -111,7 +111,12 @@ class Replica:
             self.require_disk_space(1.0)
             self._add_batches(b for b in request.batches if b.stream_id not in skipped_ids)
         await self.store.log.flush()
-        return AppendReply(self.get_epochs(request.replicas), fenced_ids, refusals)
+        versions = {
+            stream_id: state.placement_version
+            for stream_id in request.revisions
+            if (state := self.streams.states.get(stream_id)) and state.placement_version
+        }
+        return AppendReply(self.get_epochs(request.replicas), fenced_ids, refusals, versions)
 
     async def list_batches(self, request: ListBatches) -> Listing:
         stream = request.stream
@@ -236,8 +241,10 @@ class Replica:
         batches = self.store.list_batches(stream.stream_id) if state else None
         is_fenced = state is None or state.is_fenced
         accepted_losses = state.accepted_losses if state else {}
+        version = state.placement_version if state else 0
         await self.store.log.flush()
-        return Listing(self.get_epochs(stream.replicas), batches, is_fenced, accepted_losses)
+        epochs = self.get_epochs(stream.replicas)
+        return Listing(epochs, batches, is_fenced, accepted_losses, version)
 
     def get_epochs(self, node_names: Iterable[str]) -> dict[str, int]:
         if self.store.log.is_closed:  # a successor trusts the final checkpoint at once

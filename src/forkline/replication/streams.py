@@ -20,6 +20,8 @@ class StreamState:
     is_fenced: bool = False
     is_retired: bool = False  # archived here, or deleted
     accepted_losses: dict[str, int] = field(default_factory=dict)  # as in `Stream`
+    placement_version: int = 0  # likewise
+    is_evacuated: bool = False  # likewise
 
 
 class StreamTable:
@@ -56,6 +58,8 @@ class StreamTable:
             if stream.state != "open" and not state.is_fenced:
                 state.is_fenced = True
                 self._fenced_ids.append(stream.stream_id)
+            state.is_evacuated |= stream.is_evacuated
+            state.placement_version = max(state.placement_version, stream.placement_version)
             for name, epoch in stream.accepted_losses.items():
                 state.accepted_losses[name] = max(epoch, state.accepted_losses.get(name, 0))
         return state

@@ -88,7 +88,7 @@ class WitnessService:
     async def recall_run(self, request: RecallRun) -> Recollection:
         run = await self._recalls.get(request.run_id)
         nodes = self._replica.context.directory.nodes
-        return Recollection(run, [nodes[name] for name in run.streams[0].replicas if name in nodes])
+        return Recollection(run, [node for name, node in nodes.items() if run.has_replica(name)])
 
     async def _prepare_vote(self, layout_id: LayoutId) -> bool:
         """Raise if this node may not vote. Returns whether it has stored the layout."""
@@ -104,7 +104,8 @@ class WitnessService:
     def _apply_fences(self, runs: list[Run]) -> None:
         """Obey each stored fence. A replica that only lists forgets it on a restored store."""
         for stream in (stream for run in runs for stream in run.streams):
-            if stream.state == "fenced" and self._replica.name in stream.replicas:
+            is_rerouted = stream.state == "open" and stream.placement_version
+            if (stream.state == "fenced" or is_rerouted) and self._replica.name in stream.replicas:
                 self._replica.streams.observe(stream)
 
     async def _recall_run(self, run_id: str) -> Run:

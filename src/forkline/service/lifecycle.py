@@ -5,6 +5,7 @@ confirms it before the next step or the reply.
 """
 
 import asyncio
+from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 from msgspec.structs import replace
@@ -22,7 +23,7 @@ from forkline.metadata.model import Node, Run, Stream, format_stream_id
 from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.messages import ApplyRun
 from forkline.replication.quorum import Quorums
-from forkline.replication.reader import select_by_quorum, select_final
+from forkline.replication.reader import select_by_quorum, select_final, unite_parts
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.rpc.transport import Endpoint
 from forkline.schema import MissingWorkers, RunConfig
@@ -38,6 +39,20 @@ def require_live(run: Run) -> Run:
     return run
 
 
+def _list_digests(streams: Iterable[Stream]) -> dict[str, str | None]:
+    return {stream.stream_id: stream.record_set_digest for stream in streams}
+
+
+def _close_part(run: Run, part: Selection, counts: RecordCounts) -> Run:
+    return run.replace_stream(
+        part.stream.stream_id,
+        state="closed",
+        manifest=part.batches,
+        record_set_digest=counts.record_set_digest,
+        accepted_losses=part.stream.accepted_losses,
+    )
+
+
 class Lifecycle:
     """A method raises `UnavailableError` if it was interrupted; repeating it is always safe."""
 
@@ -48,6 +63,7 @@ class Lifecycle:
         self.runs = ConfirmedRuns(context, self.quorums)
         self._registry = context.registry
         self._closings = Coalescer(self._close_stream)
+        self._seals = Coalescer(self._close_records)
 
     async def read_run(self, run_id: str) -> Run:
         """Return the run's current metadata."""
@@ -75,6 +91,10 @@ class Lifecycle:
             raise RunExistsError(f"run {run_id!r} exists with {differences}")
         return run
 
+    async def select_records(self, run: Run) -> Selection:
+        """Return everything acknowledged in the record streams of an open or sealed run."""
+        return await self._select_parts(run, self.select_stream)
+
     async def select_stream(self, run: Run, stream: Stream) -> Selection:
         """Return everything acknowledged in `stream`, finishing its close if one has begun."""
         if stream.state == "fenced":
@@ -90,16 +110,21 @@ class Lifecycle:
             await self._require_complete(run)
         elif run.state == "open":
             await self._require_records(run)
-        return run if run.result else await self.close_stream(run_id, run.streams[0].stream_id)
+        return run if run.result else await self.close_records(run_id)
+
+    async def close_records(self, run_id: str) -> Run:
+        """Fix the content of all record streams forever, and store the result. This is the seal."""
+        return await self._seals.get(run_id)
 
     async def close_stream(self, run_id: str, stream_id: str) -> Run:
-        """Fix the stream's content forever. For the run's first stream, this is the seal."""
+        """Fix the stream's content forever. A record stream that is not evacuated seals the run."""
         return await self._closings.get((run_id, stream_id))
 
     async def open_late_stream(self, run: Run) -> Run:
         """Add a stream after the final streams of `run`, unless another process has done so."""
         nodes = await self.context.directory.refresh()
         stream = await self._plan_stream(run.run_id, len(run.streams), nodes)
+        stream = replace(stream, kind="late_records")
 
         def add_stream(current: Run) -> Run:
             is_first = len(current.streams) == len(run.streams)
@@ -155,9 +180,16 @@ class Lifecycle:
         timeout_seconds = self.context.settings.request_timeout_seconds
         return await select_by_quorum(self.quorums, run, stream, timeout_seconds)
 
+    async def _select_parts(
+        self, run: Run, select: Callable[[Run, Stream], Awaitable[Selection]]
+    ) -> Selection:
+        if len(streams := run.record_streams) == 1:
+            return await select(run, streams[0])
+        return unite_parts(run, await asyncio.gather(*(select(run, item) for item in streams)))
+
     async def _require_records(self, run: Run) -> Selection:
-        selection = await self._select_by_quorum(run, run.streams[0])
-        if not selection.batches:
+        selection = await self.select_records(run)
+        if not selection.has_records:
             raise RunIncompleteError(f"run {run.run_id!r} has no records")
         return selection
 
@@ -196,25 +228,41 @@ class Lifecycle:
         run_id, stream_id = key
 
         def fence_stream(run: Run) -> Run:
-            is_open = run.get_stream(stream_id).state == "open"
-            return run.replace_stream(stream_id, state="fenced") if is_open else run
+            stream = run.get_stream(stream_id)
+            is_due = stream.state == "open" and stream.kind != "records"
+            return run.replace_stream(stream_id, state="fenced") if is_due else run
 
         run = require_live(await self.runs.modify_run(run_id, fence_stream))
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
-        await self._read_epochs()
-        selection = await self._select_by_quorum(run, stream)
-        if stream is run.streams[0]:
-            result = await self._compute_sealed_result(run, selection)
-            counts = msgspec.json.decode(result, type=RecordCounts)
-        else:
-            result, counts = None, await self.reducers.count_records(selection)
-        run = await self._commit_closed(selection, counts, result)
-        for name in stream.replicas:
-            endpoint = Endpoint(name)
-            self.context.transport.call(endpoint, ApplyRun(run_id), object, STATUS_TIMEOUT_SECONDS)
+        if stream.kind != "records" or (stream.is_evacuated and run.state == "open"):
+            await self.read_epochs()
+            selection = await self._select_by_quorum(run, stream)
+            run = await self._commit_closed(selection, await self.reducers.count_records(selection))
+            self._notify_replicas(run, [stream])
+        return run if run.get_stream(stream_id).is_final else await self.close_records(run_id)
+
+    async def _close_records(self, run_id: str) -> Run:
+        async def select_part(run: Run, stream: Stream) -> Selection:
+            if stream.is_final:
+                return select_final(run, stream)
+            return await self._select_by_quorum(run, stream)
+
+        run = require_live(await self.runs.modify_run(run_id, Run.fence_records))
+        if run.result:
+            return run
+        await self.read_epochs()
+        selection = await self._select_parts(run, select_part)
+        result = await self._compute_sealed_result(run, selection)
+        run = await self._commit_sealed(selection, result)
+        self._notify_replicas(run, run.record_streams)
         return run
+
+    def _notify_replicas(self, run: Run, streams: list[Stream]) -> None:
+        request = ApplyRun(run.run_id)
+        for name in dict.fromkeys(name for stream in streams for name in stream.replicas):
+            self.context.transport.call(Endpoint(name), request, object, STATUS_TIMEOUT_SECONDS)
 
     async def _compute_sealed_result(self, run: Run, selection: Selection) -> bytes:
         if run.restoration and run.restoration.result:
@@ -224,36 +272,49 @@ class Lifecycle:
                 return result
         return await self.reducers.compute_result(selection, "sealed")
 
-    async def _read_epochs(self) -> None:
+    async def read_epochs(self) -> None:
         """Exclude superseded processes from the seal. One that starts later reads the fence."""
         nodes = await self.context.directory.refresh()
         self.quorums.epochs.observe({name: node.epoch for name, node in nodes.items()})
 
-    async def _commit_closed(
-        self, selection: Selection, counts: RecordCounts, result: bytes | None
-    ) -> Run:
-        """Publish `selection`, unless a competing sealer has published its own."""
-        stream_id = selection.stream.stream_id
+    async def _commit_closed(self, selection: Selection, counts: RecordCounts) -> Run:
+        """Publish `selection`, unless another closer has, or a seal has taken the stream over."""
 
         def close(run: Run) -> Run:
-            if run.get_stream(stream_id).is_final:
+            stream = run.get_stream(selection.stream.stream_id)
+            if stream.is_final or (stream.kind == "records" and run.state != "open"):
                 return run
-            if result is not None:
-                original_time = run.restoration.sealed_at if run.restoration else None
-                run = replace(
-                    run,
-                    result=result,
-                    record_count=counts.record_count,
-                    sealed_at=original_time or self.context.get_unix_time(),
-                    is_unconfirmed=True,
-                    restoration=None,
-                )
-            return run.replace_stream(
-                stream_id,
-                state="closed",
-                manifest=selection.batches,
-                record_set_digest=counts.record_set_digest,
-                accepted_losses=selection.stream.accepted_losses,
+            if stream.kind != "records":
+                return _close_part(run, selection, counts)
+            if not stream.is_evacuated:
+                raise UnavailableError(f"the metadata store has lost a fence of {run.run_id!r}")
+            run = run.replace_stream(stream.stream_id, record_count=counts.record_count)
+            return _close_part(run, selection, counts).advance_placement()
+
+        return require_live(await self.runs.modify_run(selection.run_id, close))
+
+    async def _commit_sealed(self, selection: Selection, result: bytes) -> Run:
+        """Publish `selection`, unless a competing sealer has published its own."""
+        counts = msgspec.json.decode(result, type=RecordCounts)
+        part_counts = await self.reducers.count_parts(selection) if selection.others else [counts]
+
+        def close(run: Run) -> Run:
+            if run.result:
+                return run
+            if _list_digests(run.record_streams) != _list_digests(
+                p.stream for p in selection.parts
+            ):
+                raise UnavailableError(f"the streams of run {run.run_id!r} changed during its seal")
+            for part, item in zip(selection.parts, part_counts, strict=True):
+                run = run if part.stream.is_final else _close_part(run, part, item)
+            original_time = run.restoration.sealed_at if run.restoration else None
+            return replace(
+                run,
+                result=result,
+                record_count=counts.record_count,
+                sealed_at=original_time or self.context.get_unix_time(),
+                is_unconfirmed=True,
+                restoration=None,
             )
 
         return require_live(await self.runs.modify_run(selection.run_id, close))
@@ -265,7 +326,7 @@ class Lifecycle:
         stream, is_absent = await asyncio.gather(
             self._plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
         )
-        roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1))
+        roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1), kind="roster")
         streams = (stream, roster_stream) if config.roster_digest else (stream,)
         planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
         registry = self._registry

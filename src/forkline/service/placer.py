@@ -108,7 +108,7 @@ class Placer:
         count = await registry.count_active_runs()
         if count >= self._context.settings.max_open_runs:
             runs, _revision = await registry.list_active_runs()
-            count = sum(not run.streams[0].is_final for run in runs)
+            count = sum(not run.primary_stream.is_final for run in runs)
             delay_seconds = (self._loop.time() - started_at) / MAX_LISTING_SHARE
             self._listed_until = self._loop.time() + delay_seconds - MIN_LISTING_DELAY_SECONDS
         self._open_count, self._counted_at = count, started_at

@@ -6,8 +6,9 @@ import msgspec
 
 from forkline.batch_sets import unite_batches
 from forkline.context import NodeContext
-from forkline.metadata.model import Run
+from forkline.metadata.model import Run, Stream
 from forkline.replication.messages import Survey, SurveyItem, SurveyReply
+from forkline.replication.reader import unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.results import Interval, MissingScores
 from forkline.rpc.transport import Endpoint
@@ -28,21 +29,19 @@ class _SealedSummary(msgspec.Struct):
 
 
 async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run]) -> list[RunInfo]:
-    groups: dict[tuple[str, ...], list[Run]] = {}
-    for run in runs:
-        if run.state in ("open", "sealing"):
-            groups.setdefault(run.streams[0].replicas, []).append(run)
     progress_by_id = {
         run.run_id: msgspec.json.decode(run.result, type=Progress) for run in runs if run.result
     }
-    for group_progress in await asyncio.gather(
-        *(_count_progress(context, reducers, group) for group in groups.values())
-    ):
-        progress_by_id |= group_progress
-    names = sorted({name for run in runs for name in run.streams[0].replicas})
+    unsealed = [run for run in runs if run.state in ("open", "sealing")]
+    progress_by_id |= await _count_progress(context, reducers, unsealed)
+    names = sorted({name for run in runs for name in _list_names(run.routed_streams)})
     nodes = await asyncio.gather(*map(context.directory.get_node, names))
     urls = {node.name: node.url for node in nodes}
     return [_describe_run(run, urls, progress_by_id.get(run.run_id)) for run in runs]
+
+
+def _list_names(streams: list[Stream]) -> list[str]:
+    return list(dict.fromkeys(name for stream in streams for name in stream.replicas))
 
 
 def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> RunInfo:
@@ -57,8 +56,8 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         **msgspec.structs.asdict(msgspec.structs.replace(run.config, labels=run.labels)),
         created_at=run.created_at,
         sealed_at=run.sealed_at,
-        nodes=list(run.streams[0].replicas),
-        urls=[urls[name] for name in run.streams[0].replicas],
+        nodes=_list_names(run.record_streams),
+        urls=[urls[name] for name in _list_names(run.routed_streams)],
         received_count=progress.record_count if progress else run.record_count,
         worker_count=worker_count,
         missing_worker_count=missing_count,
@@ -78,34 +77,45 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
 async def _count_progress(
     context: NodeContext, reducers: Reducers, runs: list[Run]
 ) -> dict[str, Progress]:
-    """Return the progress of `runs`, which have the same replicas, as far as nodes answer."""
-    surveys = await _survey_majority(context, runs)
+    """Return the progress of unsealed `runs`, as far as nodes answer."""
+    groups: dict[tuple[str, ...], list[Stream]] = {}
+    for stream in (stream for run in runs for stream in run.record_streams if not stream.is_final):
+        groups.setdefault(stream.replicas, []).append(stream)
+    replies = await asyncio.gather(*(_survey_majority(context, item) for item in groups.values()))
+    surveys = dict(zip(groups, replies, strict=True))
     progress_by_id, selections = {}, []
     for run in runs:
-        stream = run.streams[0]
-        items = {
-            node: survey[stream.stream_id]
-            for node, survey in surveys.items()
-            if stream.stream_id in survey
-        }
-        if any(item.is_damaged for item in items.values()):
+        parts = [_select_part(run, s, surveys.get(s.replicas, {})) for s in run.record_streams]
+        if not all(parts):
             continue
-        if batches := unite_batches(item.batches for item in items.values()):
-            # The configuration is left out, because the labels of 1,000 runs can be large.
-            selections.append(
-                Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
-            )
-        elif items:
+        if (selection := unite_parts(run, filter(None, parts))).has_records:
+            selections.append(selection)
+        else:
             progress_by_id[run.run_id] = Progress(0, 0)
     counts = zip(selections, await reducers.count_progress(selections), strict=True)
     return progress_by_id | {item.run_id: progress for item, progress in counts if progress}
 
 
+def _select_part(
+    run: Run, stream: Stream, surveys: dict[str, dict[str, SurveyItem]]
+) -> Selection | None:
+    """Return None if `surveys`, which are by node, may lack acknowledged batches of `stream`."""
+    stream_id = stream.stream_id
+    items = {node: survey[stream_id] for node, survey in surveys.items() if stream_id in survey}
+    if stream.is_final:
+        batches = stream.manifest or {}
+    elif items and not any(item.is_damaged for item in items.values()):
+        batches = unite_batches(item.batches for item in items.values())
+    else:
+        return None
+    # The configuration is left out, because the labels of 1,000 runs can be large.
+    return Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
+
+
 async def _survey_majority(
-    context: NodeContext, runs: list[Run]
+    context: NodeContext, streams: list[Stream]
 ) -> dict[str, dict[str, SurveyItem]]:
     """List the batches of the first majority that answers, which has all acknowledged ones."""
-    streams = [run.streams[0] for run in runs]
     request = Survey({}, streams)
     calls = {
         context.transport.call(Endpoint(name), request, SurveyReply, STATUS_TIMEOUT_SECONDS): name

@@ -21,9 +21,9 @@ async def restore_run(lifecycle: Lifecycle, run_id: str, restoration: RunRestora
         raise InvalidRequestError(f"auto_seal is true, but run {run_id!r} has no expected_workers")
     if run.state == "open" and restoration.result is not None:
         expected_digest = _decode_result(run_id, restoration.result).record_set_digest
-        selection = await lifecycle.select_stream(run, run.streams[0])
+        selection = await lifecycle.select_records(run)
         digest = (await lifecycle.reducers.count_records(selection)).record_set_digest
-        if digest != expected_digest or not selection.batches:
+        if digest != expected_digest or not selection.has_records:
             raise ConflictError(
                 f"run {run_id!r} has record set digest {digest}, and the result {expected_digest}"
             )
@@ -31,7 +31,7 @@ async def restore_run(lifecycle: Lifecycle, run_id: str, restoration: RunRestora
     def apply_restoration(run: Run) -> Run:
         if run.state != "open":
             return run
-        stream = run.streams[0]
+        stream = run.primary_stream
         # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
         config = replace(run.config, auto_seal=restoration.auto_seal)
@@ -40,13 +40,11 @@ async def restore_run(lifecycle: Lifecycle, run_id: str, restoration: RunRestora
         if restoration.result is None:
             return run
         # Stored with the fence, so that whichever node finishes the seal publishes these bytes.
-        return replace(run, restoration=restoration).replace_stream(
-            stream.stream_id, state="fenced"
-        )
+        return replace(run, restoration=restoration).fence_records()
 
     run = require_live(await lifecycle.runs.modify_run(run_id, apply_restoration))
     if restoration.result is not None:
-        run = await lifecycle.close_stream(run_id, run.streams[0].stream_id)
+        run = await lifecycle.close_records(run_id)
         if run.result != restoration.result.encode():
             raise ConflictError(f"run {run_id!r} is sealed with another result")
     elif run.state != "open" and run.created_at != restoration.created_at:

@@ -69,7 +69,7 @@ class Retention:
             await self._witness.observe_runs([run])
             if run.is_deleted or run.is_pinned:
                 return
-            stream = run.streams[0]
+            stream = run.primary_stream
             vote = CheckExpiry(run_id, stream.replicas)
             await self._lifecycle.quorums.gather(stream, vote, QuorumReply, VOTE_TIMEOUT_SECONDS)
             logger.info("deleting run %s: its retention period has ended", run_id)

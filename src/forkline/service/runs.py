@@ -112,7 +112,8 @@ class RunService:
     async def get_roster(self, run_id: str) -> bytes:
         async def read_roster() -> bytes:
             run = _require_roster(await self._lifecycle.read_result_run(run_id))
-            return await self._reducers.read_roster(select_final(run, run.streams[1]))
+            assert run.roster_stream is not None
+            return await self._reducers.read_roster(select_final(run, run.roster_stream))
 
         return await self._retry(read_roster)
 
@@ -153,7 +154,7 @@ class RunService:
             ):
                 options = resolve_pooling_options([run_a.config, run_b.config], overrides)
                 for selection in a, b:
-                    if not (selection.batches or selection.stream.is_final):
+                    if not (selection.stream.is_final or selection.has_records):
                         raise RunIncompleteError(f"run {selection.run_id!r} has no records")
                 return await self._reducers.compute_comparison(a, b, options)
 
@@ -202,7 +203,7 @@ class RunService:
         try:
             yield run, selection
         except UnavailableError:
-            if selection.roster:  # its archive may have moved since the run was cached
+            if selection.roster or selection.others:  # an archive may have moved since the caching
                 self._submissions.forget_run(run_id)
             raise
 
@@ -210,18 +211,19 @@ class RunService:
         """Return the run and its records. A read that meets a fence waits for the seal."""
         if run := self._submissions.open_runs.get(run_id):
             try:
-                return run, await self._lifecycle.select_stream(run, run.streams[0])
+                return run, await self._lifecycle.select_records(run)
             except StaleStreamError:
                 self._submissions.forget_run(run_id)
             except UnavailableError:
                 # The run may have been sealed, and its result needs no replica.
-                if (await self._lifecycle.read_result_run(run_id)).state == "open":
+                current = await self._lifecycle.read_result_run(run_id)
+                if (current.state, current.placement_version) == ("open", run.placement_version):
                     raise
         run = await self._lifecycle.read_result_run(run_id)
         self._submissions.remember_run(run)
         if run.state == "sealing":
-            run = await self._lifecycle.close_stream(run_id, run.streams[0].stream_id)
-        return run, await self._lifecycle.select_stream(run, run.streams[0])
+            run = await self._lifecycle.close_records(run_id)
+        return run, await self._lifecycle.select_records(run)
 
     async def _select_export(self, run_id: str, late: bool) -> list[Selection]:
         if not late:

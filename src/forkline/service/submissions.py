@@ -5,14 +5,20 @@ import functools
 from collections.abc import Callable
 from itertools import takewhile
 
-from forkline.concurrency import retry_while_unavailable
-from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
+from forkline.concurrency import MAX_RETRY_DELAY_SECONDS, retry_while_unavailable
+from forkline.errors import (
+    ForklineError,
+    InvalidRecordError,
+    OverloadedError,
+    RunSealedError,
+    UnavailableError,
+)
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.reader import select_final
+from forkline.replication.reader import select_final, select_sealed
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.roster import require_stored_roster
 
@@ -50,12 +56,15 @@ class Submissions:
             pack_batch,
             on_done=self._finish,
             on_fenced=self._reroute,
+            on_outdated=self._refresh_later,
         )
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
         self._policies: dict[str, ScorePolicy] = {}  # likewise
         self._late_writers: dict[str, StreamWriter] = {}  # by stream ID
         self._unrouted: dict[str, list[Submission]] = {}
         self._routers: dict[str, asyncio.Task[None]] = {}
+        self._refreshes: dict[str, asyncio.Task[None]] = {}
+        self._node_name = settings.name
 
     def submit(self, run_id: str, records: list[bytes]) -> asyncio.Future[None]:
         """Store `records`. The future resolves once a majority of the run's replicas has them.
@@ -84,12 +93,21 @@ class Submissions:
         """Update the cache of open runs with `run`."""
         if run.state != "open" or run.awaits_roster:
             self.forget_run(run.run_id)
-        elif run.run_id not in self.open_runs:
+        elif (cached := self.open_runs.get(run.run_id)) is None:
             if len(self.open_runs) >= self._max_cached_runs:
                 self.forget_run(next(iter(self.open_runs)))
             self.open_runs[run.run_id] = run
-            self._writers[run.run_id] = self._appender.create_writer(run.streams[0])
+            self._writers[run.run_id] = self._appender.create_writer(
+                run.choose_record_stream(self._node_name)
+            )
             self._policies[run.run_id] = build_score_policy(run)
+        elif run.placement_version > cached.placement_version:
+            self.open_runs[run.run_id] = run
+            stream, writer = run.choose_record_stream(self._node_name), self._writers[run.run_id]
+            if stream.stream_id == writer.stream.stream_id:
+                writer.stream = stream
+            else:
+                self._writers[run.run_id] = self._appender.create_writer(stream)
 
     def forget_run(self, run_id: str) -> None:
         self.open_runs.pop(run_id, None)
@@ -136,6 +154,21 @@ class Submissions:
         self._late_writers.pop(stream.stream_id, None)
         self._route_later(run_id, submissions)
 
+    def _refresh_later(self, stream: Stream) -> None:
+        """Learn the run's placement. Its submissions meanwhile go to the same stream."""
+        run_id = get_run_id(stream.stream_id)
+        writer = self._writers.get(run_id)
+        if writer and writer.stream is stream and run_id not in self._refreshes:
+            self._refreshes[run_id] = self._loop.create_task(self._refresh_run(run_id))
+
+    async def _refresh_run(self, run_id: str) -> None:
+        try:
+            self.remember_run(await self._lifecycle.read_run(run_id))
+        except ForklineError:
+            await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
+        finally:
+            del self._refreshes[run_id]
+
     def _route_later(self, run_id: str, submissions: list[Submission]) -> None:
         self._unrouted.setdefault(run_id, []).extend(submissions)
         if run_id not in self._routers:
@@ -175,26 +208,29 @@ class Submissions:
 
     async def _route_late(self, run: Run, submissions: list[Submission]) -> None:
         missing_ids = [_get_id(record) for s in submissions for record in s.records]
-        late_ids: set[bytes] = set()
+        if missing_ids:
+            if run.state == "sealing":
+                run = await self._lifecycle.close_records(run.run_id)
+            sealed = select_sealed(run)
+            missing_ids = await self._lifecycle.reducers.find_missing(sealed, missing_ids)
+        late_ids = set(missing_ids)
         index = 0
         while missing_ids:
-            if index == len(run.streams):
+            if index == len(run.late_streams):
                 run = await self._lifecycle.open_late_stream(run)
-            if run.streams[index].state == "open":
+            if (stream := run.late_streams[index]).state == "open":
                 break
-            if run.streams[index].state == "fenced":
-                run = await self._lifecycle.close_stream(run.run_id, run.streams[index].stream_id)
-            selection = select_final(run, run.streams[index])
+            if stream.state == "fenced":
+                run = await self._lifecycle.close_stream(run.run_id, stream.stream_id)
+            selection = select_final(run, run.late_streams[index])
             missing_ids = await self._lifecycle.reducers.find_missing(selection, missing_ids)
-            if index == 0:
-                late_ids = set(missing_ids)
-            index += 2 if index == 0 and run.roster_stream else 1
+            index += 1
         unstored_ids = set(missing_ids)
         for submission in submissions:
             _report_late_records(run, submission, late_ids)
             submission.records = [r for r in submission.records if _get_id(r) in unstored_ids]
             if submission.records:
-                self._appender.append(self._get_late_writer(run.streams[index]), submission)
+                self._appender.append(self._get_late_writer(run.late_streams[index]), submission)
             else:
                 self._finish([submission], None)
 
