@@ -27,7 +27,7 @@ PERMISSIONS_BY_ROLE: dict[Role, frozenset[Permission]] = {
     "admin": frozenset({"submit", "read", "operate", "admin"}),
 }
 
-_VERSION = "fl1"
+TOKEN_VERSION = "fl1"
 # Separates token signatures from the secret's other uses, such as peer authentication.
 _KEY_PURPOSE = b"forkline token signing key"
 
@@ -82,7 +82,7 @@ def create_token(
     if expires_at is not None and not math.isfinite(expires_at):
         raise InvalidRequestError(f"expires_at must be finite, got {expires_at!r}")
     claims = json.dumps([role, run_id, expires_at], separators=(",", ":"))
-    message = f"{_VERSION}.{_encode_base64(claims.encode())}"
+    message = f"{TOKEN_VERSION}.{_encode_base64(claims.encode())}"
     return f"{message}.{_sign_message(secret, message)}"
 
 
@@ -96,16 +96,20 @@ def verify_token(secret: str, token: str) -> Claims:
     version, _, claims = message.partition(".")
     if not (
         token.isascii()
-        and version == _VERSION
+        and version == TOKEN_VERSION
         and hmac.compare_digest(signature, _sign_message(secret, message))
     ):
         raise UnauthenticatedError("the token is malformed or was signed with another secret")
     return Claims(*json.loads(base64.urlsafe_b64decode(claims + "==")))
 
 
+def derive_signing_key(secret: str) -> bytes:
+    """Return the HMAC key of the tokens of `secret`."""
+    return hmac.digest(secret.encode(), _KEY_PURPOSE, "sha256")
+
+
 def _sign_message(secret: str, message: str) -> str:
-    key = hmac.digest(secret.encode(), _KEY_PURPOSE, "sha256")
-    return _encode_base64(hmac.digest(key, message.encode(), "sha256"))
+    return _encode_base64(hmac.digest(derive_signing_key(secret), message.encode(), "sha256"))
 
 
 def _encode_base64(data: bytes) -> str:

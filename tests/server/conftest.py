@@ -1,7 +1,7 @@
 import pytest
 
 from forkline.records import warmup as record_warmup
-from forkline.server.compiled import warmup as server_warmup
+from forkline.server.http.compiled import warmup as server_warmup
 from tests.server.harness import run_server
 
 

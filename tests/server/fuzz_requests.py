@@ -4,6 +4,7 @@ Usage: export NUMBA_BOUNDSCHECK=1 NUMBA_CACHE_DIR=$(mktemp -d)
        python -m tests.server.fuzz_requests TRIAL_COUNT [SEED]
 """
 
+import gzip
 import json
 import random
 import re
@@ -11,14 +12,22 @@ import socket
 import sys
 import time
 
+import zstandard
+
 from forkline.records.score_policy import ScorePolicy
-from forkline.server.compiled.warmup import load_kernels
+from forkline.server.http.compiled.warmup import load_kernels
 from forkline.tokens import create_token
 from tests.records.fuzz import FULL_SIZE_JSON_SEEDS, JSON_SEEDS, are_bounds_checked, mutate
 from tests.server.harness import run_server
 
 SECRET = "a secret for the fuzzer"
-TOKENS = [create_token(SECRET, "submit", "r1", time).encode() for time in (None, 4e9, 1.0)]
+EXPIRIES = [*[None, 4e9, 4 * 10**9, 4e9 + 0.125] * 5, 1.0, -4e9, 4e-9, 4e19]
+SCOPES = [*[("submit", "r1")] * 20, ("operate", None), ("read", "r1"), ("submit", "r" * 100)]
+COMPRESSORS = [
+    (b"gzip", gzip.compress),
+    (b"zstd", zstandard.compress),
+    (b"zstd", zstandard.ZstdCompressor(write_content_size=False, write_checksum=True).compress),
+]
 HEADER_LINES = [
     *(b"Connection: " + value for value in (b"close", b"keep-alive", b"Upgrade", b"x, Close")),
     b"Proxy-Connection: close",
@@ -73,14 +82,19 @@ def encode_chunks(rng, body):
 
 def generate_request(rng):
     """Return a head and what follows it."""
-    body = generate_body(rng)
+    body, lines = generate_body(rng), []
+    if rng.random() < 0.2:
+        encoding, compress = rng.choice(COMPRESSORS)
+        lines.append(b"Content-Encoding: " + encoding)
+        body = mutate_framing(rng, compress(body), 0.1)
+        body += rng.choice([*[b""] * 8, b"\0", compress(b" ")])
     if rng.random() < 0.3:
         framing, body = b"Transfer-Encoding: chunked", encode_chunks(rng, body)
     else:
         size = len(body) + (rng.choice([-1, 1]) if rng.random() < 0.05 else 0)
         framing = rng.choice([b"Content-Length: %d", b"content-length:   %07d"]) % size
-    [token] = rng.choices(TOKENS, [10, 10, 1])
-    lines = [b"Host: h", b"Authorization: Bearer " + token, framing]
+    token = create_token(SECRET, *rng.choice(SCOPES), rng.choice(EXPIRIES)).encode()
+    lines += [b"Host: h", b"Authorization: Bearer " + token, framing]
     lines += rng.choices(HEADER_LINES, k=rng.choice([0, 0, 1, 1, 2]))
     rng.shuffle(lines)
     [version] = rng.choices([b"1.1", b"1.0"], [10, 1])
@@ -123,7 +137,7 @@ def run_fuzzer(trial_count: int, seed: int = 0) -> dict[str, int]:
                 offset = rng.randrange(len(body) - 1) * rng.randint(0, 1)
                 segments = [head + body[:offset], body[offset:]]
                 assert exchange_bytes(server, segments) == expected, segments
-        states = server.http._poller.states
+        states = server.http.poll_states
         guards = [name for name in states.dtype.names if name.endswith("_guard")]
         assert guards
         assert not any(states[name].any() for name in guards)

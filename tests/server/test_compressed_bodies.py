@@ -9,7 +9,7 @@ import zstandard
 
 from forkline.records.limits import MAX_BODY_SIZE
 from forkline.server import submission
-from forkline.server.decompression import MAX_MEMBER_COUNT
+from forkline.server.http.decompression import MAX_MEMBER_COUNT
 from tests.server.harness import compute_record_id, make_record
 
 RECORDS = [make_record(index, id_count=200) for index in range(40)]
@@ -29,6 +29,16 @@ def test_one_member_or_concatenated_members_are_accepted(server, encoding, count
     expected = {"record_ids": list(map(compute_record_id, RECORDS[:count]))}
     for body in (compress(b"".join(lines)), b"".join(map(compress, lines))):
         assert submit_body(server, body, encoding).json() == expected
+
+
+def test_one_member_takes_the_fast_path(server, encoding):
+    bodies = [COMPRESSORS[encoding](line) for line in LINES[:2]]
+    if encoding == "zstd":
+        bodies.append(zstandard.ZstdCompressor(write_content_size=False).compress(LINES[2]))
+    for body, record in zip(bodies, RECORDS, strict=False):
+        expected = {"record_ids": [compute_record_id(record)]}
+        assert submit_body(server, body, encoding).json() == expected
+    assert server.converted_count == len(bodies) - 1
 
 
 def test_damaged_or_oversized_body_stores_nothing(server, encoding):
@@ -51,8 +61,8 @@ def test_damaged_or_oversized_body_stores_nothing(server, encoding):
 
 def test_decompressed_bytes_have_a_budget(server, encoding, monkeypatch):
     content = b"".join(LINES)
-    monkeypatch.setattr(submission, "MAX_DECOMPRESSED_BYTES", len(content))
-    bodies = [COMPRESSORS[encoding](content * count) for count in (1, 2, 1)]
+    monkeypatch.setattr(submission, "MAX_DECOMPRESSED_BYTES", 2 * len(content))
+    bodies = [COMPRESSORS[encoding](content) * count for count in (2, 3, 2)]
     assert [submit_body(server, body, encoding).status_code for body in bodies] == [200, 429, 200]
 
 

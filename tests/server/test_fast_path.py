@@ -8,7 +8,7 @@ import pytest
 
 from forkline.errors import OverloadedError, RunSealedError
 from forkline.records.score_policy import ScorePolicy
-from forkline.server import fast_path
+from forkline.server.http import fast_path
 from forkline.tokens import create_token
 from tests.cluster.helpers import wait_until
 from tests.server.harness import (
@@ -125,6 +125,27 @@ def test_token_expires_although_its_head_has_a_template():
         wait_until(lambda: time.time() > expires_at)
         assert exchange(server.connect(), request_bytes)[0] == 401
         assert exchange(server.connect(), SUBMISSION)[0] == 401
+
+
+def test_tokens_that_differ_only_in_expiry_share_a_template():
+    def get_status(token):
+        headers = b"Authorization: Bearer %b\r\n" % token.encode()
+        return exchange(server.connect(), encode_submission(RECORD, headers))[0]
+
+    now = time.time()
+    with run_server("secret") as server:
+        for expires_at in (now + 100, now + 200.5, int(now) + 300, None):
+            assert get_status(create_token("secret", "submit", "r1", expires_at)) == 200
+        for expires_at in (now - 1, -4e9, 4e-9, 0):
+            assert get_status(create_token("secret", "submit", "r1", expires_at)) == 401
+        assert get_status(create_token("other secret", "submit", "r1", now + 100)) == 401
+        assert get_status(create_token("secret", "submit", "r11", now + 100)) == 403
+        assert get_status(create_token("secret", "read", "r1", now + 100)) == 403
+        token = create_token("secret", "submit", "r1", now + 100)
+        for index, character in enumerate(token):
+            replacement = "B" if character == "A" else "A"
+            assert get_status(token[:index] + replacement + token[index + 1 :]) == 401
+        assert server.converted_count == 3
 
 
 def test_full_template_table_starts_again(server, monkeypatch):

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from forkline.records.limits import MAX_BODY_SIZE
-from forkline.server import limits
+from forkline.server.http import limits
 from forkline.settings import MIB
 from tests.cluster.helpers import wait_until
 from tests.server.harness import (

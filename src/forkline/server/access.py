@@ -5,7 +5,7 @@ from functools import lru_cache, partial
 
 from forkline.browser_guard import refuse_foreign_page
 from forkline.errors import UnauthenticatedError
-from forkline.server.parsing import RequestHead
+from forkline.server.http.parsing import RequestHead
 from forkline.settings import NodeSettings
 from forkline.tokens import Claims, Permission, verify_token
 

@@ -19,19 +19,21 @@ from forkline.errors import (
 )
 from forkline.schema import RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
-from forkline.server.decompression import CONTENT_ENCODINGS
 from forkline.server.handlers import Backend
-from forkline.server.limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
+from forkline.server.http.context import GroupResponder, Request
+from forkline.server.http.decompression import CONTENT_ENCODINGS
+from forkline.server.http.limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
+from forkline.server.http.parsing import RequestHead, parse_head
+from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
-from forkline.server.parsing import RequestHead, parse_head
-from forkline.server.responses import Response, build_problem_response
 from forkline.server.routes import ROUTES, SUBMIT_ROUTE
-from forkline.server.routing import UNMATCHED_ROUTE_NAME, Request, Route, match_route, parse_query
-from forkline.server.submission import GroupResponder, Submitter
+from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
+from forkline.server.submission import Submitter, build_acknowledgement
 from forkline.service.cluster import ClusterService
 from forkline.service.runs import RunService
 from forkline.settings import NodeSettings
+from forkline.tokens import derive_signing_key
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +50,7 @@ class Application:
     def __init__(
         self, settings: NodeSettings, runs: RunService, cluster: ClusterService, metrics: Metrics
     ) -> None:
+        self.signing_key = derive_signing_key(settings.secret) if settings.secret else None
         self._access = AccessPolicy(settings)
         self._submitter = Submitter(runs, metrics)
         self._backend = Backend(
@@ -79,20 +82,20 @@ class Application:
         self, request: Request, body: bytes, respond: Callable[[Response], None]
     ) -> None:
         """Call `respond` exactly once, now or later."""
+        is_small = len(body) <= SMALL_BODY_BYTES and not request.content_encoding
         if request.rejection is not None:
             respond(request.rejection)
-        elif self.is_plain_submission(request) and len(body) <= SMALL_BODY_BYTES:
+        elif self.is_permitted_submission(request) and is_small:
             self._submitter.submit_small_body(request, body, respond)
         else:
             self._tasks.start(self._run_handler(request, body, respond))
 
-    def is_plain_submission(self, request: Request) -> bool:
-        """Return whether `request` is permitted to submit its body, which is not compressed."""
-        return (
-            request.route_name == _SUBMIT_ROUTE_NAME
-            and request.rejection is None
-            and not request.content_encoding
-        )
+    def is_permitted_submission(self, request: Request) -> bool:
+        """Return whether `request` may submit the records of its body."""
+        return request.route_name == _SUBMIT_ROUTE_NAME and request.rejection is None
+
+    def build_acknowledgement(self, record_ids: list[str]) -> Response:
+        return build_acknowledgement(record_ids)
 
     def submit_converted(
         self,

@@ -17,16 +17,16 @@ from forkline.schema import (
     RunEdit,
     RunRestoration,
 )
-from forkline.server.limits import MAX_CONCURRENT_EXPORTS
-from forkline.server.metrics import METRICS_TYPE, Metrics
-from forkline.server.request_documents import DocumentDecoder
-from forkline.server.responses import (
+from forkline.server.http.context import Request
+from forkline.server.http.limits import MAX_CONCURRENT_EXPORTS
+from forkline.server.http.responses import (
     NO_CONTENT,
     Response,
     build_json_response,
     format_content_headers,
 )
-from forkline.server.routing import Request
+from forkline.server.metrics import METRICS_TYPE, Metrics
+from forkline.server.request_documents import DocumentDecoder
 from forkline.server.submission import Submitter
 from forkline.service.cluster import ClusterService
 from forkline.service.runs import RunService

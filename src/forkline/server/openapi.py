@@ -11,7 +11,7 @@ import msgspec
 from forkline import errors
 from forkline.records.partial_format import PARTIAL_MEDIA_TYPE
 from forkline.schema import NDJSON_TYPE, RUN_ID_PATTERN
-from forkline.server.responses import JSON_TYPE, PROBLEM_TYPE, Problem
+from forkline.server.http.responses import JSON_TYPE, PROBLEM_TYPE, Problem
 from forkline.server.routing import Route
 
 _Schema = dict[str, Any]

@@ -5,8 +5,8 @@ from importlib.resources import files
 from pathlib import PurePath
 
 from forkline.errors import NotFoundError
-from forkline.server.responses import Response, format_content_headers
-from forkline.server.routing import Request
+from forkline.server.http.context import Request
+from forkline.server.http.responses import Response, format_content_headers
 
 _CONTENT_TYPES = {
     ".html": "text/html; charset=utf-8",

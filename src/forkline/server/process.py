@@ -6,8 +6,8 @@ import socket
 from forkline.context import NodeContext
 from forkline.reduce.client import ReducerClient
 from forkline.server.application import Application
-from forkline.server.http_server import HttpServer
-from forkline.server.limits import derive_limits
+from forkline.server.http.http_server import HttpServer
+from forkline.server.http.limits import derive_limits
 from forkline.server.metrics import Metrics
 from forkline.server.routes import ROUTES
 from forkline.service.cluster import ClusterService

@@ -9,10 +9,11 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from forkline.errors import ForklineError, InvalidRequestError, MethodNotAllowedError, NotFoundError
-from forkline.server.limits import MAX_DOCUMENT_BYTES
-from forkline.server.parsing import RequestHead
-from forkline.server.responses import JSON_TYPE, Response
-from forkline.tokens import Claims, Permission
+from forkline.server.http.context import Request
+from forkline.server.http.limits import MAX_DOCUMENT_BYTES
+from forkline.server.http.parsing import RequestHead
+from forkline.server.http.responses import JSON_TYPE, Response
+from forkline.tokens import Permission
 
 ContextT = TypeVar("ContextT")
 
@@ -29,7 +30,7 @@ class Route(Generic[ContextT]):
 
     method: str
     path: str  # with at most two `{parameter}` segments
-    handler: Callable[[ContextT, "Request", bytes], Awaitable[Response]]
+    handler: Callable[[ContextT, Request, bytes], Awaitable[Response]]
     permission: Permission | None  # None: public
     _: KW_ONLY
     query_type: type[msgspec.Struct] = NoParameters
@@ -48,20 +49,6 @@ class Route(Generic[ContextT]):
     @property
     def name(self) -> str:
         return self.handler.__name__
-
-
-class Request(msgspec.Struct, frozen=True, kw_only=True, gc=False):
-    """All that follows from a head's bytes. Requests with equal heads share one instance."""
-
-    head: RequestHead
-    route_name: str
-    rejection: Response | None = None  # if set, the fields below are not
-    max_body_size: int = 0
-    content_encoding: str = ""  # of a compressed submission
-    resource_id: str = ""  # the decoded path parameter: a run ID, node name or file name
-    other_run_id: str = ""  # the second run of a comparison
-    query: Any = None
-    expiring_claims: Claims | None = None
 
 
 def match_route(

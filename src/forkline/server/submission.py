@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Callable
 from functools import partial
-from typing import TypeAlias
 
 import msgspec
 
@@ -13,11 +12,11 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.limits import MAX_BODY_SIZE
 from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
-from forkline.server.decompression import iterate_decompressed
-from forkline.server.limits import SMALL_BODY_BYTES
+from forkline.server.http.context import GroupResponder, Request
+from forkline.server.http.decompression import iterate_decompressed
+from forkline.server.http.limits import SMALL_BODY_BYTES
+from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
-from forkline.server.responses import Response, build_problem_response
-from forkline.server.routing import Request
 from forkline.service.runs import RunService
 from forkline.settings import MIB
 
@@ -25,9 +24,6 @@ from forkline.settings import MIB
 PART_BYTES = 2 * MIB
 # The buffer budget of the connections counts only compressed bytes.
 MAX_DECOMPRESSED_BYTES = 2 * MAX_BODY_SIZE
-
-# Answers a range of a group's requests. None stands for the acknowledgement of each one's records.
-GroupResponder: TypeAlias = Callable[[int, int, Response | None], None]
 
 
 class Submitter:

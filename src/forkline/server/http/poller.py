@@ -11,26 +11,25 @@ import socket
 import ssl
 import time
 from collections import OrderedDict
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from forkline.records.compiled.workspace import thread_memory
-from forkline.server.channels import SocketChannel, TlsChannel
-from forkline.server.compiled import socket_kernels
-from forkline.server.compiled.poll_state import (
+from forkline.server.http.channels import SocketChannel
+from forkline.server.http.compiled import socket_kernels
+from forkline.server.http.compiled.poll_state import (
     CLOSED,
     GENERAL,
     HAS_UNKNOWN_HEAD,
     IS_PAST_LIMIT,
     RECEIVING,
-    allocate_poll_state,
 )
-from forkline.server.connection import HttpConnection
-from forkline.server.fast_path import FastPath
-
-if TYPE_CHECKING:
-    from forkline.server.http_server import HttpServer
+from forkline.server.http.connection import HttpConnection
+from forkline.server.http.context import ServerContext
+from forkline.server.http.fast_path import FastPath
+from forkline.server.http.kernel_callbacks import KernelCallbacks
+from forkline.server.http.limits import READ_BYTES
+from forkline.server.http.transports import PlainTransport, SocketTransport, TlsTransport
 
 logger = logging.getLogger(__name__)
 
@@ -54,21 +53,24 @@ class SocketPoller:
     """
 
     def __init__(
-        self, server: "HttpServer", listener: socket.socket, tls_context: ssl.SSLContext | None
+        self, server: ServerContext, listener: socket.socket, tls_context: ssl.SSLContext | None
     ) -> None:
-        self.states = allocate_poll_state()
-        self.state = self.states[0]
+        self.states, self.state = server.poll_states, server.poll_state
+        self.transport: SocketTransport = (
+            PlainTransport() if tls_context is None else TlsTransport(tls_context)
+        )
+        self.read_buffer = memoryview(bytearray(READ_BYTES))
+        self._callbacks = KernelCallbacks(self.state, self.transport)
         self._server = server
         self._loop = server.loop
         self._listener = listener
-        self._tls_context = tls_context
         self._epoll = select.epoll()
         # Adding an epoll instance to another visits all of its descriptors. The loop therefore
         # always watches this outer instance, in which `_epoll` is armed for one event at a time.
         self._wakeup_epoll = select.epoll()
         self._wakeup_epoll.register(self._epoll, _ONE_WAKEUP)
         self._workspace = thread_memory.workspace
-        self._fast_path = FastPath(server, self)
+        self._fast_path = FastPath(server, self.open_channel, self.schedule_poll)
         self._channels: dict[int, SocketChannel] = {}
         self._ready_channels: OrderedDict[SocketChannel, None] = OrderedDict()
         self._unknown_heads: set[int] = set()  # descriptors whose input may yield a template
@@ -82,7 +84,6 @@ class SocketPoller:
         self.state["max_connections"] = server.limits.max_connections
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
-        self.state["has_tls"] = tls_context is not None
 
     def start_accepting(self) -> None:
         self._listener.setblocking(False)
@@ -135,10 +136,8 @@ class SocketPoller:
         is_registered, has_hangup, has_responded, idle_tick, request_tick = (
             socket_kernels.acquire_connection(self.states, descriptor)
         )
-        channel = self._channels[descriptor] = (
-            SocketChannel(self, descriptor, request_tick > 0, has_hangup)
-            if self._tls_context is None
-            else TlsChannel(self, descriptor, self._tls_context)
+        channel = self._channels[descriptor] = SocketChannel(
+            self, descriptor, request_tick > 0, has_hangup
         )
         channel.connection = HttpConnection(
             self._server, channel, idle_tick, request_tick, has_responded

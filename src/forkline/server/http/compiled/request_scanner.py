@@ -1,8 +1,9 @@
 """Recognition of an ordinary submission in received bytes, free of I/O.
 
 The *key* of a head is its request line and the header lines that the general path interprets,
-without the value of Content-Length. Heads with equal keys get the same decision, so Python judges
-the first and stores a *template*. Header order is part of the key; trace IDs and the like are not.
+without the value of Content-Length, and with a verified token's claims in place of the token. Heads
+with equal keys get the same decision, so Python judges the first and stores a *template*. Header
+order is part of the key; trace IDs and the like are not.
 """
 
 from typing import Any
@@ -34,7 +35,7 @@ from forkline.records.intrinsics import (
     to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
-from forkline.server.compiled.poll_state import (
+from forkline.server.http.compiled.poll_state import (
     MAX_CHUNK_COUNT,
     MAX_HEAD_SIZE,
     MAX_KEY_SIZE,
@@ -43,10 +44,12 @@ from forkline.server.compiled.poll_state import (
     MAX_STORED_SIZE,
     PollState,
 )
+from forkline.server.http.compiled.token_scanner import NO_EXPIRY, scan_token
 
 INCOMPLETE = CHUNKED = -2
 # The first rows of `PollState.header_names`.
-FRAMING_HEADERS = ("content-length", "transfer-encoding")
+SCANNED_HEADERS = ("content-length", "transfer-encoding", "authorization")
+_CONTENT_LENGTH, _TRANSFER_ENCODING, _AUTHORIZATION = range(len(SCANNED_HEADERS))
 
 _POST, _LINE_END = (int.from_bytes(word, "little") for word in (b"POST ", b"\r\n"))
 _IS_TEXT = np.array([0x20 <= byte < 0x7F or byte == 9 for byte in range(256)])
@@ -100,11 +103,24 @@ def _extend_key(state: PollState, text: Bytes) -> bool:
     return True
 
 
+@compile_inline_helper
+def _extend_key_by_claims(state: PollState, line: Bytes) -> bool:
+    start = len(line)
+    while start > 0 and line[start - 1] != SPACE:
+        start -= 1
+    size = scan_token(state, line[start:])
+    return (
+        size != DECLINED
+        and _extend_key(state, line[:start])
+        and _extend_key(state, state.claims[:size])
+    )
+
+
 @compile_helper
 def scan_head(state: PollState, data: Bytes) -> tuple[int, int]:
     """Set `state.key`; return the head's size or DECLINED, and the body's size or CHUNKED."""
     text = data[:MAX_HEAD_SIZE]
-    state.key_size, body_size = 0, DECLINED
+    state.key_size, state.expires_at, body_size = 0, NO_EXPIRY, DECLINED
     start = _skip_line(text, skip_literal(text, 0, _POST))
     if start == DECLINED or not _extend_key(state, text[:start]):
         return DECLINED, 0
@@ -116,19 +132,24 @@ def scan_head(state: PollState, data: Bytes) -> tuple[int, int]:
         if colon == start or peek_byte(text, colon) != COLON or end == DECLINED:
             return DECLINED, 0
         row = _find_header_name(state, text[start:colon])
-        if 0 <= row < len(FRAMING_HEADERS) and body_size != DECLINED:
+        if row in (_CONTENT_LENGTH, _TRANSFER_ENCODING) and body_size != DECLINED:
             return DECLINED, 0
-        if row == 0:
+        if row == _CONTENT_LENGTH:
             position = colon + 1
             while peek_byte(text, position) == SPACE:
                 position += 1
             position, body_size = _read_digits(text, position, 10)
             if body_size == 0 or position + 2 != end:
                 return DECLINED, 0
-        # A line feed marks the position of Content-Length: no other line of a key is empty.
-        if row >= 0 and not _extend_key(state, text[start if row else end - 1 : end]):
+            # A line feed marks the position of Content-Length: no other line of a key is empty.
+            start = end - 1
+        elif row == _AUTHORIZATION and state.has_signing_key:
+            if not _extend_key_by_claims(state, text[start : end - 2]):
+                return DECLINED, 0
+            start = end - 2
+        if row >= 0 and not _extend_key(state, text[start:end]):
             return DECLINED, 0
-        start, body_size = end, CHUNKED if row == 1 else body_size
+        start, body_size = end, CHUNKED if row == _TRANSFER_ENCODING else body_size
     return DECLINED if body_size == DECLINED else start + 2, body_size
 
 
@@ -147,7 +168,6 @@ def find_bucket(state: PollState) -> int:
         if row < 0 or (
             state.templates[row].key_hash == state.key_hash
             and state.templates[row].key_size == state.key_size
-            # The key holds a token, and this comparison takes constant time.
             and are_texts_equal(state.keys[row], 0, state.key, 0, state.key_size)
         ):
             return int(bucket)
@@ -156,7 +176,7 @@ def find_bucket(state: PollState) -> int:
 
 @compile_kernel
 def add_template(
-    states: Any, head: bytes, run: int, expires_at: float, is_last: bool, expects_continue: bool
+    states: Any, head: bytes, run: int, encoding_index: int, is_last: bool, expects_continue: bool
 ) -> None:
     """Store the decision for the key of `head`. The table must not be full."""
     state = states[0]
@@ -166,7 +186,7 @@ def add_template(
         return
     template = state.templates[state.template_count]
     template.key_hash, template.key_size = state.key_hash, state.key_size
-    template.run, template.expires_at = run, expires_at
+    template.run, template.encoding_index = run, encoding_index
     template.is_last, template.expects_continue = is_last, expects_continue
     copy_bytes(state.key, 0, state.keys[state.template_count], 0, state.key_size)
     state.template_count += 1

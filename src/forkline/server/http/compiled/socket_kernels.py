@@ -33,7 +33,7 @@ from forkline.records.intrinsics import (
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import RECORD_ID_SIZE, STORED_SIZE_OFFSET
 from forkline.records.record_ids import write_record_ids
-from forkline.server.compiled.poll_state import (
+from forkline.server.http.compiled.poll_state import (
     BODY_SIZE,
     CLOSED,
     DEFERRED,
@@ -49,6 +49,7 @@ from forkline.server.compiled.poll_state import (
     MAX_POLL_RECORDS,
     MAX_POLL_REQUESTS,
     MAX_POLL_STORED_SIZE,
+    MAX_POLL_TLS_ACCEPTS,
     MAX_REQUEST_SIZE,
     RECEIVING,
     RECORDS_EACH,
@@ -61,7 +62,7 @@ from forkline.server.compiled.poll_state import (
     TICKETS_END,
     PollState,
 )
-from forkline.server.compiled.request_scanner import (
+from forkline.server.http.compiled.request_scanner import (
     CHUNKED,
     INCOMPLETE,
     convert_body,
@@ -69,10 +70,11 @@ from forkline.server.compiled.request_scanner import (
     read_chunks,
     scan_head,
 )
-from forkline.server.compiled.system_calls import (
+from forkline.server.http.compiled.system_calls import (
     EVENT_DATA_OFFSET,
     EVENT_SIZE,
     accept_connection,
+    call_callback,
     close_descriptor,
     free_memory,
     read_clock_ns,
@@ -97,6 +99,22 @@ _MAX_POLL_NS = 5_000_000
 _MAX_BACKLOG_STEP_NS = 20_000_000
 # An acknowledgement ends in `"ID","ID"]}`.
 _ID_STRIDE = SHA256_HEX_LENGTH + len('"",')
+
+
+@compile_helper
+def _receive_input(state: PollState, descriptor: int) -> int:
+    """Read into `state.received`, as `SocketTransport.read_into` does."""
+    buffer = state.received[:MAX_REQUEST_SIZE]
+    if state.tls_receive_callback:
+        return call_callback(state.tls_receive_callback, descriptor, buffer)
+    return receive_bytes(descriptor, buffer)
+
+
+@compile_inline_helper
+def _send_output(state: PollState, descriptor: int, data: Bytes, is_last: bool) -> int:
+    if state.tls_send_callback:
+        return call_callback(state.tls_send_callback, descriptor, data)
+    return send_bytes(descriptor, data, is_last)
 
 
 @compile_inline_helper
@@ -134,6 +152,8 @@ def _close_connection(state: PollState, descriptor: int) -> None:
     _discard_input(state, connection)
     connection.state = CLOSED
     state.connection_count -= 1
+    if state.tls_close_callback:
+        call_callback(state.tls_close_callback, descriptor, state.scratch)
     close_descriptor(descriptor)
 
 
@@ -209,7 +229,8 @@ def _collect_events(state: PollState, now_ns: int) -> int:
 def _accept_connections(state: PollState, now_ns: int) -> tuple[int, int]:
     """Return the number of accepted connections, and the errno of a failure or 0."""
     count = 0
-    while state.is_listener_ready and count < MAX_POLL_ACCEPTS:
+    max_count = MAX_POLL_TLS_ACCEPTS if state.tls_receive_callback else MAX_POLL_ACCEPTS
+    while state.is_listener_ready and count < max_count:
         descriptor = accept_connection(state.listener)
         if descriptor < 0:
             state.is_listener_ready = descriptor == _ABORTED
@@ -228,8 +249,6 @@ def _accept_connections(state: PollState, now_ns: int) -> tuple[int, int]:
         state.descriptor_end = max(state.descriptor_end, descriptor + 1)
         if state.connection_count > state.max_connections:
             _hand_over(state, descriptor, IS_PAST_LIMIT)
-        elif state.has_tls:
-            _hand_over(state, descriptor, 0)
         else:
             _enqueue_connection(state, descriptor, now_ns)
     return count, 0
@@ -292,7 +311,7 @@ def _serve_request(
     body, is_chunked = data[head_size:], body_size == CHUNKED
     request_size = max(len(data), head_size + body_size)
     if (
-        state.unix_time >= template.expires_at
+        state.unix_time + state.expiry_margin_seconds >= state.expires_at
         or request_size > MAX_REQUEST_SIZE
         or state.buffered_bytes - connection.charged_size + request_size > state.max_buffered_bytes
     ):
@@ -302,7 +321,7 @@ def _serve_request(
     elif len(body) != body_size:
         body_size = INCOMPLETE if len(body) < body_size else DECLINED
     if body_size == INCOMPLETE and template.expects_continue and len(body) == 0:
-        is_sent = send_bytes(descriptor, _CONTINUE, False) == len(_CONTINUE)
+        is_sent = _send_output(state, descriptor, _CONTINUE, False) == len(_CONTINUE)
         return RECEIVING if is_sent else CLOSED, 0
     if body_size < 0:
         return RECEIVING if body_size == INCOMPLETE else GENERAL, 0
@@ -315,6 +334,9 @@ def _serve_request(
         return DEFERRED, 0
     if is_chunked:
         body = state.body[: read_chunks(body, state.body)]
+    if template.encoding_index >= 0:
+        body_size = call_callback(state.decompress_callback, template.encoding_index, body)
+        body = state.decompressed[: max(body_size, 0)]
     record_count = convert_body(state, workspace, cast_to_array(body))
     spent_ns = read_clock_ns(state.scratch) - now_ns
     run.round, run.spent_ns = state.round, spent_ns + run.spent_ns * (run.round == state.round)
@@ -332,8 +354,10 @@ def _serve_connection(state: PollState, workspace: Workspace, descriptor: int, n
         _hand_over(state, descriptor, 0)
         return
     if connection.state == RECEIVING:
-        size = receive_bytes(descriptor, state.received[:MAX_REQUEST_SIZE])
-        connection.is_readable = size == MAX_REQUEST_SIZE or (connection.has_hangup and size > 0)
+        size = _receive_input(state, descriptor)
+        connection.is_readable = 2 * size >= MAX_REQUEST_SIZE or (
+            connection.has_hangup and size > 0
+        )
         if size == _WOULD_BLOCK:
             _await_input(state, descriptor)
         elif size <= 0:
@@ -477,8 +501,8 @@ def send_responses(
         state.submitted_count -= 1
         # Closing with unread input would reset the connection.
         size = _WOULD_BLOCK
-        if is_copied and not (is_last and receive_bytes(descriptor, state.scratch) > 0):
-            size = send_bytes(descriptor, message, is_last)
+        if is_copied and not (is_last and _receive_input(state, descriptor) > 0):
+            size = _send_output(state, descriptor, message, is_last)
         if size == _WOULD_BLOCK or 0 <= size < len(message):
             return offset, max(size, 0), state.queue_length > 0
         if is_last or size < 0:

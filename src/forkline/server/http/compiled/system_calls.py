@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
 from numba import types
 
 from forkline.records.intrinsics import (
@@ -63,6 +64,22 @@ def view_memory(_: Any, address: Any, size: Any) -> Any:
         return array._getvalue()
 
     return _BYTE_ARRAY(_POINTER, _SIZE), generate
+
+
+@define_intrinsic
+def _call_address(_: Any, function: Any, argument: Any, address: Any, size: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        function_type = ir.FunctionType(ir.IntType(64), [ir.IntType(64)] * 3)
+        pointer = builder.inttoptr(arguments[0], function_type.as_pointer())
+        return builder.call(pointer, arguments[1:])
+
+    return types.int64(*[types.int64] * 4), generate
+
+
+@compile_inline_helper
+def call_callback(function: int, argument: int, buffer: Bytes) -> int:
+    """Call the function of `KernelCallbacks` at the address `function`."""
+    return to_int(_call_address(function, argument, _get_address(buffer), len(buffer)))
 
 
 @compile_inline_helper

@@ -1,26 +1,38 @@
 """The sockets of the general path: non-blocking reads and writes for an `HttpConnection`."""
 
 import contextlib
-import os
 import select
 import socket
-import ssl
 import struct
 from collections import deque
 from collections.abc import Sequence
 from itertools import islice
-from typing import TYPE_CHECKING
+from typing import Protocol
 
-from forkline.server.compiled.socket_kernels import HANGUP_EVENTS
-from forkline.server.limits import READ_BYTES, WRITE_BUFFER_BYTES
-
-if TYPE_CHECKING:
-    from forkline.server.connection import HttpConnection
-    from forkline.server.poller import SocketPoller
+from forkline.server.http.compiled.socket_kernels import HANGUP_EVENTS
+from forkline.server.http.connection import HttpConnection
+from forkline.server.http.limits import READ_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.http.transports import SocketTransport, duplicate_socket
 
 _MAX_WRITTEN_BUFFERS = 64
-_TLS_RECORD_BYTES = 2**14
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+
+class ChannelPoller(Protocol):
+    """What a channel needs from `SocketPoller`."""
+
+    transport: SocketTransport
+    read_buffer: memoryview  # of READ_BYTES
+
+    def take_input(self, descriptor: int) -> tuple[bytes, bool]: ...
+
+    def watch_output(self, descriptor: int, is_watched: bool) -> None: ...
+
+    def schedule_read(self, channel: "SocketChannel") -> None: ...
+
+    def release_channel(self, channel: "SocketChannel", is_readable: bool) -> None: ...
+
+    def close_channel(self, channel: "SocketChannel") -> None: ...
 
 
 class SocketChannel:
@@ -30,13 +42,13 @@ class SocketChannel:
     It reports its end to `connection` through the event loop, and once.
     """
 
-    can_write_eof = True
-    connection: "HttpConnection"
+    connection: HttpConnection
 
     def __init__(
-        self, poller: "SocketPoller", descriptor: int, has_input: bool, has_hangup: bool
+        self, poller: ChannelPoller, descriptor: int, has_input: bool, has_hangup: bool
     ) -> None:
         self.descriptor = descriptor
+        self.can_write_eof = poller.transport.can_write_eof
         self.is_closing = False
         self.unsent_size = 0
         self._poller = poller
@@ -66,17 +78,23 @@ class SocketChannel:
             self._has_input = False
             data, self._is_readable = self._poller.take_input(self.descriptor)
         else:
+            buffer = self._poller.read_buffer
             try:
-                data = os.read(self.descriptor, READ_BYTES)
+                data = bytes(buffer[: self._poller.transport.read_into(self.descriptor, buffer)])
             except BlockingIOError:
                 self._is_readable = False
                 return
             except OSError:
                 self._detach_socket()
                 return
-            self._is_readable = self._has_hangup or len(data) == READ_BYTES
+            finally:
+                if self._unsent:  # The read may have completed a TLS handshake.
+                    self._flush_output()
+            self._is_readable = self._has_hangup or len(data) >= READ_BYTES // 2
+        if self.is_closing:
+            return
         if data:
-            self._deliver_input(data)
+            self.connection.receive_data(data)
         else:
             self._deliver_eof()
         self._schedule_read()
@@ -103,7 +121,7 @@ class SocketChannel:
     def write_eof(self) -> None:
         self._is_eof_unsent = bool(self._unsent)
         if not self._unsent and not self._is_detached:
-            with contextlib.suppress(OSError), self._duplicate_socket() as duplicate:
+            with contextlib.suppress(OSError), duplicate_socket(self.descriptor) as duplicate:
                 duplicate.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
@@ -113,7 +131,7 @@ class SocketChannel:
 
     def reset(self) -> None:
         if not self._is_detached:
-            with contextlib.suppress(OSError), self._duplicate_socket() as duplicate:
+            with contextlib.suppress(OSError), duplicate_socket(self.descriptor) as duplicate:
                 duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self._detach_socket()
 
@@ -124,9 +142,6 @@ class SocketChannel:
         self._poller.release_channel(self, self._is_readable)
         return True
 
-    def _duplicate_socket(self) -> socket.socket:
-        return socket.socket(fileno=os.dup(self.descriptor))
-
     def _should_read(self) -> bool:
         return self._is_readable and not (
             self._is_reading_paused or self._has_read_eof or self.is_closing
@@ -135,9 +150,6 @@ class SocketChannel:
     def _schedule_read(self) -> None:
         if self._should_read():
             self._poller.schedule_read(self)
-
-    def _deliver_input(self, data: bytes) -> None:
-        self.connection.receive_data(data)
 
     def _deliver_eof(self) -> None:
         self._has_read_eof = True
@@ -149,7 +161,8 @@ class SocketChannel:
         unsent = self._unsent
         while unsent:
             try:
-                size = os.writev(self.descriptor, list(islice(unsent, _MAX_WRITTEN_BUFFERS)))
+                buffers = list(islice(unsent, _MAX_WRITTEN_BUFFERS))
+                size = self._poller.transport.write_buffers(self.descriptor, buffers)
             except BlockingIOError:
                 return True
             except OSError:
@@ -181,73 +194,3 @@ class SocketChannel:
             self._unsent.clear()
             self.unsent_size = 0
             self._poller.close_channel(self)
-
-
-class TlsChannel(SocketChannel):
-    """Encrypts in memory, so that the socket is read and written as any other."""
-
-    can_write_eof = False
-
-    def __init__(self, poller: "SocketPoller", descriptor: int, context: ssl.SSLContext) -> None:
-        super().__init__(poller, descriptor, has_input=False, has_hangup=False)
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._context = context
-        self._session: ssl.SSLObject | None = None  # created by the first input
-        self._is_established = False
-        self._early_output: list[bytes] = []  # a refusal of the connection
-
-    @property
-    def has_started(self) -> bool:
-        """Whether the handshake has cost anything yet."""
-        return self._session is not None
-
-    def write_buffers(self, buffers: Sequence[bytes]) -> None:
-        if self._session is None or not self._is_established:
-            self._early_output += buffers
-            return
-        try:
-            self._session.write(b"".join(buffers))
-        except ssl.SSLError:
-            self._detach_socket()
-        else:
-            self._send_ciphertext()
-
-    def close(self) -> None:
-        if self._session is not None and self._is_established and not self.is_closing:
-            # This writes close_notify. The client's own need not be awaited (RFC 8446, 6.1).
-            with contextlib.suppress(ssl.SSLError):
-                self._session.unwrap()
-            self._send_ciphertext()
-        super().close()
-
-    def release(self) -> bool:
-        return False
-
-    def _send_ciphertext(self) -> None:
-        if self._outgoing.pending:
-            super().write_buffers((self._outgoing.read(),))
-
-    def _deliver_input(self, data: bytes) -> None:
-        self._incoming.write(data)
-        if self._session is None:
-            self._session = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
-        pieces, has_ended = [], False
-        try:
-            if not self._is_established:
-                self._session.do_handshake()
-                self._is_established = True
-                if self._early_output:
-                    self.write_buffers(self._early_output)
-            # One read returns all of a TLS record.
-            while self._incoming.pending and not has_ended:
-                pieces.append(self._session.read(_TLS_RECORD_BYTES))
-                has_ended = not pieces[-1]
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError:
-            self._is_established, has_ended = False, True
-        self._send_ciphertext()
-        if any(pieces) and not self.is_closing:
-            self.connection.receive_data(b"".join(pieces))
-        if has_ended:
-            self._deliver_eof()

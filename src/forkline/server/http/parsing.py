@@ -12,7 +12,7 @@ import httptools
 import msgspec
 
 from forkline.errors import BadRequestError, LimitExceededError
-from forkline.server.limits import MAX_CHUNK_FRAMING_BYTES
+from forkline.server.http.limits import MAX_CHUNK_FRAMING_BYTES
 
 HEAD_END = b"\r\n\r\n"
 # The only headers that llhttp or this server acts on. The fast path relies on that.

@@ -1,25 +1,22 @@
 """Python's part of the fast path: it judges each new head, and submits the kernels' groups."""
 
-import math
 import secrets
+from collections.abc import Callable
 from functools import lru_cache, partial
 from time import monotonic_ns, perf_counter_ns
-from typing import TYPE_CHECKING
 
 from forkline.errors import ForklineError, OverloadedError
 from forkline.records.compiled.workspace import build_word_table
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.server.compiled.poll_state import MAX_TEMPLATE_COUNT, TICKET_HEADER_SIZE
-from forkline.server.compiled.request_scanner import FRAMING_HEADERS, add_template
-from forkline.server.compiled.socket_kernels import send_responses
-from forkline.server.parsing import HEAD_END, INTERPRETED_HEADERS, UNPARSED_HEAD
-from forkline.server.responses import Response, build_problem_response, encode_response
-from forkline.server.routing import Request
-from forkline.server.submission import build_acknowledgement
-
-if TYPE_CHECKING:
-    from forkline.server.http_server import HttpServer
-    from forkline.server.poller import SocketPoller
+from forkline.server.http.channels import SocketChannel
+from forkline.server.http.compiled.poll_state import MAX_TEMPLATE_COUNT, TICKET_HEADER_SIZE
+from forkline.server.http.compiled.request_scanner import SCANNED_HEADERS, add_template
+from forkline.server.http.compiled.socket_kernels import send_responses
+from forkline.server.http.compiled.token_scanner import set_signing_key
+from forkline.server.http.context import Request, ServerContext
+from forkline.server.http.decompression import CONTENT_ENCODINGS
+from forkline.server.http.parsing import HEAD_END, INTERPRETED_HEADERS, UNPARSED_HEAD
+from forkline.server.http.responses import Response, build_problem_response, encode_response
 
 # The general path checks a token when the head arrives, and the kernels can hold a request for two
 # ticks before they decline it. They therefore leave it the last ticks of a token's life.
@@ -31,23 +28,32 @@ _REFUSAL_NS = 2_000_000
 class FastPath:
     """Keeps the kernels' templates, and answers each request that they converted exactly once."""
 
-    def __init__(self, server: "HttpServer", poller: "SocketPoller") -> None:
+    def __init__(
+        self,
+        server: ServerContext,
+        open_channel: Callable[[int], SocketChannel],
+        schedule_poll: Callable[[], None],
+    ) -> None:
         self.is_closed = False
         self._server = server
-        self._poller = poller
+        self._open_channel, self._schedule_poll = open_channel, schedule_poll
+        self._get_acknowledgement = lru_cache(64)(self._encode_acknowledgement)
         self._run_indexes: dict[str, int] = {}
         self._requests: list[Request] = []  # one of each run, by the kernels' index
         self._overload_response = build_problem_response(
             OverloadedError("the run's submissions arrive faster than this process can store them")
         )
-        state = poller.state
+        state = server.poll_state
         self._groups, self._record_ranges = state["groups"], state["record_ranges"]
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
-        other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(FRAMING_HEADERS)
-        names = build_word_table([*FRAMING_HEADERS, *other_names])
+        other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
+        names = build_word_table([*SCANNED_HEADERS, *other_names])
         state["header_names"][: len(names)], state["header_name_count"] = names, len(names)
         state["hash_seed"] = secrets.randbits(63)
+        state["expiry_margin_seconds"] = _EXPIRY_MARGIN_TICKS * server.limits.tick_seconds
+        if server.application.signing_key is not None:
+            set_signing_key(state, server.application.signing_key)
 
     def add_template(self, data: bytes) -> None:
         """Let the kernels serve heads like the one that `data` starts with, if it is ordinary."""
@@ -56,8 +62,8 @@ class FastPath:
             request = self._server.application.prepare_request(head_bytes)
         except ForklineError:
             return
-        head, state = request.head, self._poller.state
-        if not self._server.application.is_plain_submission(request) or (
+        head, state = request.head, self._server.poll_state
+        if not self._server.application.is_permitted_submission(request) or (
             head.is_http_10 and head.is_keep_alive  # Its response has one more header.
         ):
             return
@@ -67,13 +73,10 @@ class FastPath:
         run = self._run_indexes.setdefault(request.resource_id, len(self._requests))
         if run == len(self._requests):
             self._requests.append(request)
-        claims = request.expiring_claims
-        expires_at = math.inf if claims is None or claims.expires_at is None else claims.expires_at
-        expires_at -= _EXPIRY_MARGIN_TICKS * self._server.limits.tick_seconds
-        is_last = not head.is_keep_alive
-        add_template(
-            self._poller.states, head_bytes, run, expires_at, is_last, head.expects_continue
-        )
+        encoding = request.content_encoding
+        encoding_index = CONTENT_ENCODINGS.index(encoding) if encoding else -1
+        flags = not head.is_keep_alive, head.expects_continue
+        add_template(self._server.poll_states, head_bytes, run, encoding_index, *flags)
 
     def submit_groups(self, group_count: int) -> None:
         """Submit or refuse the groups of the last poll."""
@@ -109,28 +112,35 @@ class FastPath:
         """Answer the requests `start` to `end` of a group. None acknowledges their records."""
         if self.is_closed:
             return
-        server, poller = self._server, self._poller
+        server = self._server
         has_ids, is_last = response is None, bool(is_last) or server.is_draining
-        response = response or _build_placeholder_acknowledgement(records_each)
-        duration_ns = perf_counter_ns() - start_ns
-        server.metrics.count_response(request, response.status, duration_ns, end - start)
-        message = b"".join(encode_response(UNPARSED_HEAD, response, server.date_header, is_last))
+        if response is None:
+            status, message = self._get_acknowledgement(records_each, server.date_header, is_last)
+        else:
+            status, message = _encode_message(response, server.date_header, is_last)
+        server.metrics.count_response(request, status, perf_counter_ns() - start_ns, end - start)
         ticket_size = TICKET_HEADER_SIZE + records_each * RECORD_ID_SIZE
         tickets = tickets[start * ticket_size : end * ticket_size]
         while tickets:
             offset, sent_size, has_backlog = send_responses(
-                poller.states, tickets, records_each, message, has_ids, is_last
+                server.poll_states, tickets, records_each, message, has_ids, is_last
             )
             if has_backlog:
-                poller.schedule_poll()
+                self._schedule_poll()
             if offset < len(tickets):
                 descriptor = int.from_bytes(tickets[offset : offset + TICKET_HEADER_SIZE], "little")
-                whole = bytes(poller.state["response"][: len(message)]) if has_ids else message
-                connection = poller.open_channel(descriptor).connection
+                whole = bytes(server.poll_state["response"][: len(message)]) if has_ids else message
+                connection = self._open_channel(descriptor).connection
                 connection.continue_response(whole[sent_size:], is_last)
             tickets = tickets[offset + ticket_size :]
 
+    def _encode_acknowledgement(
+        self, record_count: int, headers: bytes, is_last: bool
+    ) -> tuple[int, bytes]:
+        placeholder_ids = [bytes(RECORD_ID_SIZE).hex()] * record_count
+        response = self._server.application.build_acknowledgement(placeholder_ids)
+        return _encode_message(response, headers, is_last)
 
-@lru_cache(64)
-def _build_placeholder_acknowledgement(record_count: int) -> Response:
-    return build_acknowledgement([bytes(RECORD_ID_SIZE).hex()] * record_count)
+
+def _encode_message(response: Response, headers: bytes, is_last: bool) -> tuple[int, bytes]:
+    return response.status, b"".join(encode_response(UNPARSED_HEAD, response, headers, is_last))

@@ -8,7 +8,7 @@ from http import HTTPStatus
 import msgspec
 
 from forkline.errors import ForklineError
-from forkline.server.parsing import RequestHead
+from forkline.server.http.parsing import RequestHead
 
 JSON_TYPE = "application/json"
 PROBLEM_TYPE = "application/problem+json"

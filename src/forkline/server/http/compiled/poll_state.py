@@ -9,7 +9,8 @@ import numpy as np
 
 from forkline.records.compiled.workspace import GUARD_SIZE, allocate_array
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.server.compiled.system_calls import EVENT_SIZE
+from forkline.records.sha256_kernels import BLOCK_SIZE
+from forkline.server.http.compiled.system_calls import EVENT_SIZE
 
 PollState: TypeAlias = Any  # in a kernel: element 0 of `allocate_poll_state()`
 
@@ -17,6 +18,7 @@ MAX_DESCRIPTOR_COUNT = 2**20
 # The kernels decline a request past one of these limits.
 MAX_HEAD_SIZE = 4096
 MAX_KEY_SIZE = 1024
+MAX_TOKEN_SIZE = 512
 MAX_REQUEST_SIZE = 2 * 2**20
 MAX_STORED_SIZE = 4 * 2**20
 MAX_RECORD_COUNT = 1024
@@ -24,11 +26,14 @@ MAX_CHUNK_COUNT = 4096
 # A poll ends at one of these.
 MAX_POLL_EVENTS = 4096
 MAX_POLL_ACCEPTS = 1024
+# A handshake costs as much as 20 requests. Further clients wait in the listener's backlog.
+MAX_POLL_TLS_ACCEPTS = 6
 MAX_POLL_REQUESTS = 2048
 MAX_POLL_RECORDS = 2048
 MAX_POLL_STORED_SIZE = 2 * 2**20
 MAX_TEMPLATE_COUNT = 8192
 MAX_HEADER_NAME_COUNT = 16
+DIGEST_SIZE = 32
 
 # The states of a connection. Python does all I/O of a GENERAL one.
 CLOSED, RECEIVING, DEFERRED, SUBMITTED, GENERAL = range(5)
@@ -67,7 +72,7 @@ _TEMPLATE = np.dtype(
         ("key_hash", np.int64),
         ("key_size", np.int32),
         ("run", np.int32),
-        ("expires_at", np.float64),  # Unix time
+        ("encoding_index", np.int8),  # in CONTENT_ENCODINGS, or -1
         ("is_last", np.bool_),
         ("expects_continue", np.bool_),
     ],
@@ -88,13 +93,19 @@ _INTEGERS = (
     *("connection_count", "descriptor_end", "buffered_bytes", "submitted_count"),
     *("queue_start", "queue_length", "round", "round_length", "backlog_ns", "polled_ns"),
     *("handoff_count", "group_count", "request_count", "record_count", "stored_size"),
-    *("template_count", "key_size", "key_hash"),
+    *("template_count", "key_size", "key_hash", "expires_at"),
+    # Addresses from `KernelCallbacks`. Those of TLS are 0 on a plain listener.
+    *("decompress_callback", "tls_receive_callback", "tls_send_callback", "tls_close_callback"),
 )
 _MAX_RECORDS = MAX_POLL_RECORDS + MAX_RECORD_COUNT
 _ARRAYS = {
     "scratch": (np.uint8, 16),
     "header_names": (np.uint8, (MAX_HEADER_NAME_COUNT, 32)),
     "key": (np.uint8, MAX_KEY_SIZE + 8),
+    "inner_message": (np.uint8, BLOCK_SIZE + MAX_TOKEN_SIZE),  # of a token's HMAC
+    "outer_message": (np.uint8, BLOCK_SIZE + DIGEST_SIZE),
+    "digest": (np.uint8, DIGEST_SIZE + 1),  # and a zero, which completes the last base64 digit
+    "claims": (np.uint8, MAX_TOKEN_SIZE),
     "events": (np.uint8, MAX_POLL_EVENTS * EVENT_SIZE),
     "handoffs": (np.int64, (MAX_POLL_EVENTS + MAX_POLL_ACCEPTS + MAX_POLL_REQUESTS, 2)),
     "requests": (np.int32, (MAX_POLL_REQUESTS, 3)),
@@ -108,6 +119,7 @@ _ARRAYS = {
     "runs": (_RUN, MAX_TEMPLATE_COUNT),
     "received": (np.uint8, 2 * MAX_REQUEST_SIZE),
     "body": (np.uint8, MAX_REQUEST_SIZE),  # the content of a chunked body
+    "decompressed": (np.uint8, MAX_REQUEST_SIZE),
     "stored": (np.uint8, MAX_POLL_STORED_SIZE + MAX_STORED_SIZE),
     "queue": (np.int32, MAX_DESCRIPTOR_COUNT),  # a ring of descriptors
     "connections": (_CONNECTION, MAX_DESCRIPTOR_COUNT),
@@ -116,13 +128,14 @@ _DTYPE = np.dtype(
     [
         *((name, np.int64) for name in _INTEGERS),
         ("unix_time", np.float64),
+        ("expiry_margin_seconds", np.float64),
         *(
             field
             for name, description in _ARRAYS.items()
             for field in [(name, *description), (f"{name}_guard", np.uint8, GUARD_SIZE)]
         ),
         ("is_listener_ready", np.bool_),
-        ("has_tls", np.bool_),
+        ("has_signing_key", np.bool_),
     ],
     align=True,
 )

@@ -10,10 +10,42 @@ from forkline.errors import BadRequestError, LimitExceededError
 
 # The input of one call, by Content-Encoding. It expands to at most 2 MiB (gzip) or 8 MiB (zstd).
 _SLICE_SIZES = {"gzip": 2048, "x-gzip": 2048, "zstd": 256}
-CONTENT_ENCODINGS = frozenset(_SLICE_SIZES)
+CONTENT_ENCODINGS = tuple(_SLICE_SIZES)
 MAX_MEMBER_COUNT = 10_000  # gzip members or zstd frames, such as concatenated files
 _MAX_ZSTD_WINDOW_SIZE = 8 * 2**20  # as for the HTTP content coding in RFC 9659
 _STEP_SIZE, _STEP_CALL_COUNT = 2**18, 256
+
+
+class WholeBodyDecompressor:
+    """Decompresses a small body of one member in one call."""
+
+    def __init__(self, max_size: int) -> None:
+        self._max_size = max_size
+        self._zstd = zstandard.ZstdDecompressor(max_window_size=_MAX_ZSTD_WINDOW_SIZE)
+
+    def decompress_body(self, body: bytes, encoding: str) -> bytes | None:
+        """Return the content of `body`, or None to leave it to `iterate_decompressed`."""
+        try:
+            if encoding == "zstd":
+                return self._decompress_frame(body)
+            member = zlib.decompressobj(wbits=31)
+            content = member.decompress(body, self._max_size)
+        except (zlib.error, zstandard.ZstdError):
+            return None
+        return content if member.eof and not member.unused_data else None
+
+    def _decompress_frame(self, body: bytes) -> bytes | None:
+        frame = zstandard.get_frame_parameters(body)
+        if frame.window_size > _MAX_ZSTD_WINDOW_SIZE:
+            return None
+        if frame.content_size != zstandard.CONTENTSIZE_UNKNOWN:
+            is_small = 0 < frame.content_size <= self._max_size
+            return self._zstd.decompress(body, allow_extra_data=False) if is_small else None
+        # `decompress` ignores data after a frame of unknown size, but `decompressobj` has no limit.
+        self._zstd.decompress(body, self._max_size)
+        member = self._zstd.decompressobj()
+        content = member.decompress(body)
+        return content if member.eof and not member.unused_data else None
 
 
 def iterate_decompressed(body: bytes, encoding: str, max_size: int) -> Iterator[bytes]:

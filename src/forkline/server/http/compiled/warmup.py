@@ -1,9 +1,9 @@
 """Loading of the socket kernels, so that no request waits for the compiler."""
 
 from forkline.records.compiled.workspace import thread_memory
-from forkline.server.compiled import socket_kernels
-from forkline.server.compiled.poll_state import allocate_poll_state
-from forkline.server.compiled.request_scanner import add_template
+from forkline.server.http.compiled import socket_kernels
+from forkline.server.http.compiled.poll_state import allocate_poll_state
+from forkline.server.http.compiled.request_scanner import add_template
 
 _NO_DESCRIPTOR = -1
 
@@ -12,7 +12,7 @@ def load_kernels() -> None:
     """Compile, or load from the cache, every kernel signature that an ingress uses."""
     states = allocate_poll_state()
     states["epoll"] = states["listener"] = _NO_DESCRIPTOR
-    add_template(states, b"", 0, 0.0, False, False)
+    add_template(states, b"", 0, 0, False, False)
     socket_kernels.poll_sockets(states, thread_memory.workspace, 0.0, 0)
     socket_kernels.send_responses(states, b"", 0, b"", False, False)
     socket_kernels.acquire_connection(states, _NO_DESCRIPTOR)

@@ -13,7 +13,7 @@ import logging
 import math
 from collections.abc import Sequence
 from time import perf_counter_ns
-from typing import TYPE_CHECKING, Final, Protocol
+from typing import Final, Protocol
 
 from forkline.errors import (
     ForklineError,
@@ -22,9 +22,10 @@ from forkline.errors import (
     OverloadedError,
     RequestTimeoutError,
 )
-from forkline.server.compiled.socket_kernels import CONTINUE
-from forkline.server.limits import MAX_HEAD_BYTES, WRITE_BUFFER_BYTES
-from forkline.server.parsing import (
+from forkline.server.http.compiled.socket_kernels import CONTINUE
+from forkline.server.http.context import Request, ServerContext
+from forkline.server.http.limits import MAX_HEAD_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.http.parsing import (
     HEAD_END,
     UNPARSED_HEAD,
     ChunkedBody,
@@ -32,16 +33,12 @@ from forkline.server.parsing import (
     RequestHead,
     validate_head_prefix,
 )
-from forkline.server.responses import (
+from forkline.server.http.responses import (
     Response,
     build_problem_response,
     encode_response,
     encode_stream,
 )
-from forkline.server.routing import Request
-
-if TYPE_CHECKING:
-    from forkline.server.http_server import HttpServer
 
 logger = logging.getLogger(__name__)
 
@@ -92,7 +89,7 @@ class HttpConnection:
 
     def __init__(
         self,
-        server: "HttpServer",
+        server: ServerContext,
         channel: ByteChannel,
         idle_tick: int,
         request_tick: int,

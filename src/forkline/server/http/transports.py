@@ -1,0 +1,160 @@
+"""Non-blocking reads and writes of client descriptors, plain or through TLS, for both paths."""
+
+import contextlib
+import os
+import socket
+import ssl
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+_TLS_READ_BYTES = 2**16
+_TLS_WRITE_BYTES = 2**18
+_TLS_RECORD_BYTES = 2**14
+# A TLS record with one byte of content has 30 bytes at most, and a handshake a few thousand.
+_MAX_TLS_EXPANSION, _MAX_HANDSHAKE_BYTES = 32, 2**17
+
+
+class SocketTransport(Protocol):
+    """Both calls raise `BlockingIOError` instead of waiting, and `OSError` for a lost client."""
+
+    can_write_eof: bool
+
+    def read_into(self, descriptor: int, buffer: memoryview) -> int:
+        """Return the size read, or 0 at the end of the input.
+
+        `buffer` has at least 256 KiB. Less than half of it means that no input is left.
+        """
+
+    def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
+        """Return the size written. After `BlockingIOError`, pass the same bytes first again."""
+
+
+class PlainTransport:
+    can_write_eof = True
+
+    def read_into(self, descriptor: int, buffer: memoryview) -> int:
+        return os.readv(descriptor, (buffer,))
+
+    def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
+        return os.writev(descriptor, buffers)
+
+
+@dataclass(slots=True)
+class _TlsSession:
+    codec: ssl.SSLObject
+    is_established: bool = False
+    has_input_ended: bool = False
+    unsent: bytes = b""  # ciphertext
+    encrypted_size: int = 0  # plaintext of a write that has yet to return
+
+
+class TlsTransport:
+    """Encrypts in memory. A descriptor's session lasts from its first read until `end_session`.
+
+    All sessions share one pair of buffers, which is empty between calls: OpenSSL itself keeps an
+    incomplete record. An idle connection therefore holds no buffer.
+    """
+
+    can_write_eof = False
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self._context = context
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._sessions: dict[int, _TlsSession] = {}
+
+    def read_into(self, descriptor: int, buffer: memoryview) -> int:
+        session = self._sessions.get(descriptor)
+        size = ciphertext_size = 0
+        while size < len(buffer) // 2 and not (session and session.has_input_ended):
+            try:
+                ciphertext = os.read(descriptor, _TLS_READ_BYTES)
+            except BlockingIOError:
+                if size:
+                    break
+                raise
+            if session is None:
+                codec = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+                session = self._sessions[descriptor] = _TlsSession(codec)
+            if not ciphertext:
+                session.has_input_ended = True
+                break
+            size += self._decrypt_input(descriptor, session, ciphertext, buffer[size:])
+            if size and len(ciphertext) < _TLS_READ_BYTES:
+                break
+            ciphertext_size += len(ciphertext)
+            if ciphertext_size > _MAX_HANDSHAKE_BYTES + _MAX_TLS_EXPANSION * size:
+                raise ConnectionError(f"{ciphertext_size} bytes of TLS records held {size} bytes")
+        return size
+
+    def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
+        session = self._sessions.get(descriptor)
+        if session is None or not session.is_established:
+            has_failed = session is not None and session.has_input_ended
+            raise (ConnectionError if has_failed else BlockingIOError)(
+                "the TLS handshake is incomplete"
+            )
+        if not session.encrypted_size:
+            try:
+                session.encrypted_size = session.codec.write(_join_prefix(buffers))
+            finally:
+                session.unsent += self._outgoing.read()
+        self._send_ciphertext(descriptor, session)
+        size, session.encrypted_size = session.encrypted_size, 0
+        return size
+
+    def end_session(self, descriptor: int) -> None:
+        """Send close_notify. The client's own need not be awaited (RFC 8446, section 6.1)."""
+        session = self._sessions.pop(descriptor, None)
+        if session is not None and session.is_established and not session.unsent:
+            with contextlib.suppress(ssl.SSLError):
+                session.codec.unwrap()
+            session.unsent = self._outgoing.read()
+            with contextlib.suppress(OSError):
+                self._send_ciphertext(descriptor, session)
+
+    def _decrypt_input(
+        self, descriptor: int, session: _TlsSession, ciphertext: bytes, buffer: memoryview
+    ) -> int:
+        incoming, size = self._incoming, 0
+        incoming.write(ciphertext)
+        try:
+            if not session.is_established:
+                session.codec.do_handshake()
+                session.is_established = True
+            # One read returns all of a TLS record.
+            while incoming.pending and not session.has_input_ended:
+                record_size: int = session.codec.read(_TLS_RECORD_BYTES, buffer[size:])  # type: ignore[assignment]
+                size, session.has_input_ended = size + record_size, record_size == 0
+        except ssl.SSLWantReadError:
+            pass
+        except ssl.SSLError:
+            session.has_input_ended = True
+        finally:
+            incoming.read()
+            session.unsent += self._outgoing.read()
+        if session.unsent:
+            with contextlib.suppress(BlockingIOError):
+                self._send_ciphertext(descriptor, session)
+        if session.has_input_ended and size:
+            # This causes an event, and the next read reports the end.
+            with contextlib.suppress(OSError), duplicate_socket(descriptor) as duplicate:
+                duplicate.shutdown(socket.SHUT_RD)
+        return size
+
+    def _send_ciphertext(self, descriptor: int, session: _TlsSession) -> None:
+        while session.unsent:
+            session.unsent = session.unsent[os.write(descriptor, session.unsent) :]
+
+
+def duplicate_socket(descriptor: int) -> socket.socket:
+    """Return a socket object that can be closed without closing `descriptor`."""
+    return socket.socket(fileno=os.dup(descriptor))
+
+
+def _join_prefix(buffers: Iterable[bytes | memoryview]) -> bytes:
+    """Return the first `_TLS_WRITE_BYTES` of `buffers`."""
+    data = b""
+    for buffer in buffers:
+        data += buffer[: _TLS_WRITE_BYTES - len(data)]
+    return data
