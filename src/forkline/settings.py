@@ -40,6 +40,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     reducer_count: int = 1
     reduce_fan_in: int = 4  # children of each reducer in the reduce tree
     replication_factor: int | None = None  # None: 3 on up to four nodes, 5 on more
+    # A group that stores more records a second than this, and than the others, hands over runs.
+    balance_above_rate: float = 4000.0
+    # Groups that receive one run's records at a time. 1 only moves whole runs: each then needs
+    # fewer nodes up, but is limited to one group's rate (journal/runs-on-several-groups.md).
+    max_run_groups: int = 8
     memory_budget_bytes: int = 8 * GIB
     reserved_disk_bytes: int = 1 * GIB  # submissions are refused below this much free space
     max_open_runs: int = 10_000

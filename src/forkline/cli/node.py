@@ -143,6 +143,15 @@ def run_node_command(
         int, declare_limit_option("reduce-fan-in", "Children of a reducer in the reduce tree.")
     ] = DEFAULTS.reduce_fan_in,
     replication_factor: ReplicationFactor = None,
+    balance_above_rate: Annotated[
+        float,
+        declare_limit_option(
+            "balance-above-rate", "Records a second above which a group hands over busy runs.", 0
+        ),
+    ] = DEFAULTS.balance_above_rate,
+    max_run_groups: Annotated[
+        int, declare_limit_option("max-run-groups", "Groups that receive one run's records.")
+    ] = DEFAULTS.max_run_groups,
     memory_budget_gib: MemoryBudgetGib = DEFAULTS.memory_budget_bytes / GIB,
     reserved_disk_gib: Annotated[
         float,
@@ -207,6 +216,8 @@ def run_node_command(
         ingress_count=ingress_count or default_ingress_count,
         reducer_count=reducer_count or default_reducer_count,
         reduce_fan_in=reduce_fan_in,
+        balance_above_rate=balance_above_rate,
+        max_run_groups=max_run_groups,
         replication_factor=replication_factor,
         memory_budget_bytes=convert_gib_to_bytes("memory-budget-gib", memory_budget_gib),
         reserved_disk_bytes=convert_gib_to_bytes("reserved-disk-gib", reserved_disk_gib),
