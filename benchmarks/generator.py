@@ -69,6 +69,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     max_backlog_seconds: float = 5.0  # the load stops early once a request is this late
     attempt_timeout_seconds: float = 15.0
     is_chunked: bool = False
+    ignores_moves: bool = False
     duplicate_fraction: float = 0.05
     leave_runs_open: bool = False
 

@@ -47,7 +47,7 @@ func (f *forkline) keepOpen(c *connection) error {
 	if _, err := io.WriteString(c, "GET /healthz HTTP/1.1\r\nHost: forkline\r\n\r\n"); err != nil {
 		return err
 	}
-	return f.readReply(c.reader)
+	return f.readReply(c.reader, nil)
 }
 
 func (f *forkline) appendRequest(buffer []byte, spec *RunSpec, workers []int) []byte {
@@ -89,7 +89,7 @@ func appendChunkedBody(buffer []byte, spec *RunSpec, workers []int) []byte {
 	return append(buffer, "0\r\n\r\n"...)
 }
 
-func (*forkline) readReply(reader *bufio.Reader) error {
+func (f *forkline) readReply(reader *bufio.Reader, r *run) error {
 	status, contentLength := 0, 0
 	for {
 		line, err := reader.ReadSlice('\n')
@@ -103,6 +103,8 @@ func (*forkline) readReply(reader *bufio.Reader) error {
 			status, err = strconv.Atoi(string(value[:3]))
 		} else if bytes.EqualFold(name, []byte("content-length:")) {
 			contentLength, err = strconv.Atoi(string(value))
+		} else if bytes.EqualFold(name, []byte("forkline-urls:")) && !f.network.plan.IgnoresMoves {
+			f.network.followMove(r, value)
 		}
 		exitOnError(err)
 	}
@@ -177,7 +179,7 @@ func (f *forkline) pollRun(r *run) {
 		RecordCount int64 `json:"record_count"`
 	}
 	start, acknowledgedCount := time.Now(), r.acknowledgedCount.Load()
-	f.request(r.endpoints, http.MethodGet, r.RunID+"/result", "", &result)
+	f.request(r.route.Load().endpoints, http.MethodGet, r.RunID+"/result", "", &result)
 	f.recorder.recordLatency("read", r.label, start, 1)
 	if result.RecordCount < acknowledgedCount {
 		log.Fatalf("a read of %s has record_count %d, but %d records were acknowledged before it",
@@ -189,7 +191,7 @@ func (f *forkline) sealRun(r *run, metric string) {
 	var result json.RawMessage
 	start := time.Now()
 	body := fmt.Sprintf(`{"allow_incomplete":%t}`, r.sentCount < r.WorkerCount)
-	f.request(r.endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
+	f.request(r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
 	f.recorder.recordLatency(metric, r.label, start, 1)
 	emitEvent("sealed", map[string]any{"spec": r.getSentSpec(), "result": result})
 }

@@ -29,7 +29,7 @@ type target interface {
 type run struct {
 	RunSpec
 	label             string
-	endpoints         []*endpoint
+	route             atomic.Pointer[route]
 	sentCount         int // workers 0 to sentCount-1 are scheduled
 	acknowledgedCount atomic.Int64
 	pendingRequests   sync.WaitGroup
@@ -120,7 +120,7 @@ func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 		WorkerCount: stream.WorkerCount,
 		Shape:       stream.Shape,
 	}}
-	r.endpoints = l.network.getEndpoints(l.target.createRun(&r.RunSpec))
+	r.route.Store(&route{endpoints: l.network.getEndpoints(l.target.createRun(&r.RunSpec))})
 	output <- r
 }
 

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,7 +29,7 @@ type wireProtocol interface {
 	startSession(c *connection) error
 	keepOpen(c *connection) error
 	appendRequest(buffer []byte, spec *RunSpec, workers []int) []byte
-	readReply(reader *bufio.Reader) error
+	readReply(reader *bufio.Reader, r *run) error
 }
 
 // refusal is a complete reply that asks for a retry. The connection and the node are healthy.
@@ -46,6 +47,12 @@ type endpoint struct {
 	url         *url.URL
 	connections chan *connection // idle ones, in FIFO order; Conn is nil when disconnected
 	nextProbe   atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
+}
+
+// route holds the nodes that take a run's records, and the Forkline-Urls header that named them.
+type route struct {
+	header    string
+	endpoints []*endpoint
 }
 
 type network struct {
@@ -92,6 +99,13 @@ func (n *network) getEndpoints(urls []string) (endpoints []*endpoint) {
 		}
 	}
 	return endpoints
+}
+
+// followMove sends the run's later requests to the URLs in header.
+func (n *network) followMove(r *run, header []byte) {
+	if r.route.Load().header != string(header) {
+		r.route.Store(&route{string(header), n.getEndpoints(strings.Split(string(header), ","))})
+	}
 }
 
 func (n *network) newEndpoint(address string) *endpoint {
@@ -189,7 +203,7 @@ func (n *network) connect(e *endpoint, c *connection) (err error) {
 	return n.protocol.startSession(c)
 }
 
-func (n *network) exchange(e *endpoint, c *connection, spec *RunSpec, workers []int) error {
+func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int) error {
 	if c.Conn == nil {
 		if err := n.connect(e, c); err != nil {
 			return err
@@ -197,25 +211,26 @@ func (n *network) exchange(e *endpoint, c *connection, spec *RunSpec, workers []
 	}
 	exitOnError(c.SetDeadline(time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))))
 	buffer := n.buffers.Get().(*[]byte)
-	*buffer = n.protocol.appendRequest((*buffer)[:0], spec, workers)
+	*buffer = n.protocol.appendRequest((*buffer)[:0], &r.RunSpec, workers)
 	_, err := c.Write(*buffer)
 	n.buffers.Put(buffer)
 	if err != nil {
 		return err
 	}
-	return n.protocol.readReply(c.reader)
+	return n.protocol.readReply(c.reader, r)
 }
 
 // send makes one attempt to submit the records of workers.
 func (n *network) send(r *run, workers []int) error {
-	e := chooseEndpoint(r.endpoints)
+	endpoints := r.route.Load().endpoints
+	e := chooseEndpoint(endpoints)
 	wasHealthy := e.nextProbe.Load() == 0
 	c := <-e.connections
 	defer func() { e.connections <- c }()
-	if wasHealthy && e.nextProbe.Load() != 0 && len(r.endpoints) > 1 {
+	if wasHealthy && e.nextProbe.Load() != 0 && len(endpoints) > 1 {
 		return errors.New("node failed while the request was queued")
 	}
-	err := n.exchange(e, c, &r.RunSpec, workers)
+	err := n.exchange(e, c, r, workers)
 	e.updateHealth(err)
 	if c.Conn != nil && (!n.plan.KeepAlive || err != nil && !errors.As(err, new(refusal))) {
 		c.Close()

@@ -48,7 +48,7 @@ func (p postgres) startSession(c *connection) error {
 		if _, err := c.Write(request); err != nil {
 			return err
 		}
-		if err := p.readReply(c.reader); err != nil {
+		if err := p.readReply(c.reader, nil); err != nil {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (postgres) appendRequest(buffer []byte, spec *RunSpec, workers []int) []byt
 }
 
 // readReply reads through ReadyForQuery, which follows the commit.
-func (postgres) readReply(reader *bufio.Reader) error {
+func (postgres) readReply(reader *bufio.Reader, _ *run) error {
 	var header [5]byte
 	for header[0] != 'Z' {
 		if _, err := io.ReadFull(reader, header[:]); err != nil {

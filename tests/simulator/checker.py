@@ -137,6 +137,8 @@ class RunChecker:
         if previous is not None:
             require(run.is_deleted or not previous.is_deleted, "a deleted run came back")
             require(len(run.streams) >= len(previous.streams), "a stream disappeared")
+            is_same = len(run.record_streams) == len(previous.record_streams)
+            require(is_same or previous.state == "open", "a record stream followed the fence")
             for old, new in zip(previous.streams, run.streams, strict=False):
                 order = STREAM_STATES.index
                 require(order(new.state) >= order(old.state), "a stream's state went backward")
@@ -269,7 +271,7 @@ class RunChecker:
             require(self.may_have_loss or not losses, "a loss that no operator accepted")
             if not losses <= self.accepted_losses:
                 self.accepted_losses |= losses
-                name = "forfeited" if stream is run.streams[0] else "forfeited_late"
+                name = "forfeited" if stream.kind == "records" else "forfeited_late"
                 setattr(self, name, frozenset(self.submitted))
 
     def _publish_result(self, encoded: bytes) -> None:
@@ -300,7 +302,9 @@ class RunChecker:
         is_allowed = self.is_complete(records) or (records and self.may_be_incomplete)
         require(is_allowed or document.lost_disks, "an incomplete run was sealed unasked")
         digest = count_records(records).record_set_digest
-        require(run.streams[0].record_set_digest == digest, "the digest differs from the result's")
+        [first, *others] = run.record_streams
+        require(others or first.record_set_digest == digest, "the digest differs from the result's")
+        require(all(stream.is_final for stream in others), "the seal has left a stream open")
 
 
 class Checker:

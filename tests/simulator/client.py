@@ -6,7 +6,9 @@ import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, RunSealedError
+from forkline.metadata.layout import Names
 from forkline.schema import LossAcceptance, RunConfig
+from forkline.service.run_mover import RunMover
 from forkline.service.runs import RunService
 from tests.simulator.checker import Knowledge, require
 from tests.simulator.cluster import Cluster, Ingress, Machine
@@ -92,6 +94,27 @@ class RunClient:
             self.checker.learn(is_pinned=True)
 
         return self._start_request(machine, pin_run)
+
+    def route_run(self, machine: Machine, groups: Sequence[Names]) -> asyncio.Future[str]:
+        """Act as the balancer."""
+
+        async def route_run(runs: RunService, before: Knowledge) -> None:
+            run = await runs._lifecycle.read_run(self.run_id)
+            if run.state == "open":
+                await RunMover(runs._lifecycle).route_run(run, groups)
+                self._cluster.record_event("routed", self.run_id)
+
+        return self._start_request(machine, route_run, groups)
+
+    def evacuate_stream(self, machine: Machine) -> asyncio.Future[str]:
+        """Act as the replicas of a draining node."""
+
+        async def evacuate_stream(runs: RunService, before: Knowledge) -> None:
+            run = await runs._lifecycle.read_run(self.run_id)
+            stream_id = self._cluster.rng.choice(run.record_streams).stream_id
+            await RunMover(runs._lifecycle).evacuate_stream(self.run_id, stream_id)
+
+        return self._start_request(machine, evacuate_stream)
 
     def delete_run(self, machine: Machine) -> asyncio.Future[str]:
         async def delete_run(runs: RunService, before: Knowledge) -> None:

@@ -60,6 +60,7 @@ class ClusterOptions:
     max_reducer_delay_seconds: float = 0.1
     retention_seconds: float = 30 * 86_400.0
     has_short_delays: bool = True
+    balance_above_rate: float = 1000.0
 
 
 @dataclass
@@ -127,6 +128,9 @@ class Cluster:
         self.record_event("store_replaced" if image.entries else "store_emptied")
         self.metadata.load_image(image)
         self.checker.handle_store_replacement(image.entries)
+
+    def has_several_groups(self) -> bool:
+        return self.options.node_count > self.options.replication_factor
 
     def has_old_process(self) -> bool:
         """Whether the replica of a replaced machine still runs."""
@@ -211,6 +215,7 @@ class Machine:
             metadata_urls=(),
             replication_factor=cluster.options.replication_factor,
             retention_seconds=cluster.options.retention_seconds,
+            balance_above_rate=cluster.options.balance_above_rate,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
             request_timeout_seconds=cluster.options.request_timeout_seconds,
             reduce_timeout_seconds=4 * cluster.options.request_timeout_seconds,

@@ -14,6 +14,7 @@ from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.reduce import messages
+from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
@@ -76,6 +77,8 @@ class SimulatedReducer:
 
     def __init__(self, context: NodeContext, disk: Disk, file_system: FileSystem) -> None:
         self._rng = context.rng
+        self._name = context.settings.name
+        self._dispatcher = Dispatcher(context)
         self._disk = disk
         self._file_system = file_system
         self._storage = LocalStorage(context, self._read_archive_digest)
@@ -85,6 +88,8 @@ class SimulatedReducer:
         return {
             Ping: self._storage.answer_ping,
             messages.CountSelection: self.count_selection,
+            messages.CountParts: self.count_parts,
+            messages.ReadStreamPart: self.read_part,
             messages.CountProgress: self.count_progress,
             messages.ComputeDocument: self.compute_document,
             messages.ListRecordIds: self.list_record_ids,
@@ -98,6 +103,13 @@ class SimulatedReducer:
     async def count_selection(self, request: messages.CountSelection) -> RecordCounts:
         return count_records(await self._read_records(request.selection))
 
+    async def count_parts(self, request: messages.CountParts) -> list[RecordCounts]:
+        return [count_records(await self._read_records(part)) for part in request.selection.parts]
+
+    async def read_part(self, request: messages.ReadStreamPart) -> list[bytes]:
+        part = request.selection
+        return await self._storage.read_stream(part, part.batches, self._read_files)
+
     async def count_progress(self, request: messages.CountProgress) -> list[Progress]:
         counts = [count_records(await self._read_records(item)) for item in request.selections]
         return [Progress(item.record_count, item.worker_count) for item in counts]
@@ -105,7 +117,7 @@ class SimulatedReducer:
     async def compute_document(self, request: messages.ComputeDocument) -> bytes:
         records = await self._read_records(request.selection)
         counts = msgspec.structs.asdict(count_records(records))
-        lost_disks = sorted(request.selection.stream.accepted_losses)
+        lost_disks = request.selection.lost_disks
         return msgspec.json.encode(
             {"state": request.state, **counts, "records": records, "lost_disks": lost_disks}
         )
@@ -155,7 +167,15 @@ class SimulatedReducer:
         return messages.ExportPage(b"".join(page), b"".join(list_record_ids(page)))
 
     async def _read_records(self, selection: Selection) -> list[bytes]:
-        return await self._storage.read_stream(selection, selection.batches, self._read_files)
+        records: set[bytes] = set()
+        for part in selection.parts:
+            request = messages.ReadStreamPart(part, 0)
+            if self._name in part.stream.replicas:
+                records.update(await self.read_part(request))
+            else:
+                call = self._dispatcher.call_reducer(part.stream, 0, request, list[bytes])
+                records.update(await call)
+        return sorted(records)
 
     def _read_archive_digest(self, path: str) -> str:
         return count_records(decode_archive(self._read_file(path))).record_set_digest

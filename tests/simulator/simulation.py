@@ -102,6 +102,7 @@ def run_seed(
     shapes = [shape for shape in CLUSTER_SHAPES if node_count in (None, shape[0])]
     [shape] = rng.choices(shapes, [CLUSTER_SHAPES[shape] for shape in shapes])
     options = ClusterOptions(*shape, rng.choice((200, 1000, 4000, 10**6)))
+    options = replace(options, balance_above_rate=rng.choice((1, 1000)))
     if rng.random() < PRODUCTION_DELAY_PROBABILITY:
         options = replace(options, request_timeout_seconds=10, has_short_delays=False)
     # Small sizes make transfers take several requests, as large runs do.

@@ -10,6 +10,7 @@ from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.reducers import create_record
 
 MAX_RUN_COUNT = 6
+MAX_STREAM_COUNT = 5
 
 
 class Workload:
@@ -22,6 +23,7 @@ class Workload:
         self._interval_seconds = rng.choice((0.025, 0.06, 0.12))
         # A read repairs what it sees, so frequent reads would hide some races and rare ones others.
         self._read_weight = rng.choice((1, 4, 10))
+        self._move_weight = rng.choice((0, 0.5, 2, 4)) * cluster.has_several_groups()
         self._sent_records: dict[str, list[bytes]] = {}
 
     async def run(self) -> None:
@@ -61,7 +63,8 @@ class Workload:
         """Return a run, and in random order the machines of its newest stream."""
         client, nodes = client or self.choose_client(), self._cluster.nodes
         run = client.checker.stored
-        names = run.streams[-1].replicas if run else ()
+        streams = run.routed_streams if run and run.state == "open" else run and run.streams[-1:]
+        names = self._rng.choice(streams).replicas if streams else ()
         if len(names) < 3 or not nodes.keys() >= set(names):
             names = tuple(nodes)
         return client, [nodes[name] for name in self._rng.sample(names, len(names))]
@@ -79,6 +82,7 @@ class Workload:
             functools.partial(client.export_records, late=True): 2 * client.checker.known.is_sealed,
             client.export_records: 0.3,
             client.get_explanation: 0.3,
+            functools.partial(self.move_run, client): self._move_weight,
             client.get_run: 0.5,
             client.create_run: 0.2,
             client.pin_run: 0.2,
@@ -87,6 +91,19 @@ class Workload:
             self.cluster_client.get_status: 0.1,
         }
         rng.choices(list(requests), list(requests.values()))[0](machine)
+
+    def move_run(self, client: RunClient, machine: Machine) -> asyncio.Future[str]:
+        """Route the run to random groups, or evacuate one of its streams."""
+        rng, run = self._rng, client.checker.stored
+        names, size = sorted(self._cluster.nodes), self._cluster.options.replication_factor
+        if run is None or len(names) < size or len(run.streams) >= MAX_STREAM_COUNT:
+            return client.get_run(machine)
+        if rng.random() < 0.25:
+            return client.evacuate_stream(machine)
+        groups = {stream.replicas for stream in run.record_streams if rng.random() < 0.6}
+        if not groups or rng.random() < 0.7:
+            groups.add(tuple(sorted(rng.sample(names, size))))
+        return client.route_run(machine, sorted(groups))
 
     def list_runs(self, machine: Machine) -> asyncio.Future[str]:
         rng = self._rng

@@ -225,10 +225,15 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
 
     def advance_placement(self) -> "Run":
         """Return the run with the next `placement_version`."""
-        run, version = self, max(stream.placement_version for stream in self.streams) + 1
-        for stream in reversed(self.record_streams):
-            run = run.replace_stream(stream.stream_id, placement_version=version)
-        return run
+        return self.set_placement_version(max(s.placement_version for s in self.streams) + 1)
+
+    def set_placement_version(self, version: int) -> "Run":
+        replace = msgspec.structs.replace
+        streams = (
+            replace(stream, placement_version=version) if stream.kind == "records" else stream
+            for stream in self.streams
+        )
+        return replace(self, streams=tuple(streams))
 
     def get_stream(self, stream_id: str) -> Stream:
         for stream in self.streams:

@@ -6,20 +6,21 @@ import os
 import secrets
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
-from dataclasses import dataclass
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
-from forkline.metadata.model import Stream
 from forkline.records import archive
 from forkline.records.archive_writer import write_archive
 from forkline.records.canonical import join_sections, split_sections
 from forkline.records.encoding import get_metadata, rank_metadata, split_records
 from forkline.records.export import render_ndjson
 from forkline.records.layout import RECORD_ID_SIZE
-from forkline.reduce.local_storage import LocalStorage, StreamFiles
+from forkline.reduce.local_storage import LocalStorage, StreamFiles, iterate_all_buffers
 from forkline.reduce.messages import BuildArchive, ExportPage, OpenExport, ReadExport, VerifyArchive
+from forkline.reduce.stream_reader import StreamReader
+from forkline.replication.reducers import Selection
 
 MAX_OPEN_EXPORTS = 32
 EXPORT_EXPIRY_SECONDS = 30
@@ -27,15 +28,17 @@ EXPORT_EXPIRY_SECONDS = 30
 
 @dataclass
 class _Export:
-    stream: Stream
+    selection: Selection
     pages: Iterator[ExportPage]
-    expiry_timer: asyncio.TimerHandle
+    copies: ExitStack  # of the streams of other groups
 
 
 class Archiver:
-    def __init__(self, storage: LocalStorage) -> None:
+    def __init__(self, storage: LocalStorage, reader: StreamReader) -> None:
         self._storage = storage
-        self._exports: dict[ReadExport, _Export] = {}  # by the request that each waits for
+        self._reader = reader
+        # With their expiry timers, by the request that each waits for.
+        self._exports: dict[ReadExport, tuple[_Export, asyncio.TimerHandle]] = {}
 
     async def build_archive(self, request: BuildArchive) -> str:
         def write_file(files: StreamFiles) -> str:
@@ -63,34 +66,43 @@ class Archiver:
 
     async def open_export(self, request: OpenExport) -> bytes:
         selection, export_id = request.selection, secrets.token_bytes(16)
-        files = await self._storage.locate_files(selection, selection.batches)
-        pages = iterate_pages(files, request.exported_ids)
-        self._suspend_export(ReadExport(export_id, 0), selection.stream, pages)
+        with ExitStack() as copies:
+            parts = await self._reader.open_parts(selection.parts, copies)
+            export = _Export(
+                selection, iterate_pages(parts, request.exported_ids), copies.pop_all()
+            )
+        self._suspend_export(ReadExport(export_id, 0), export)
         return export_id
 
     async def read_export(self, request: ReadExport) -> ExportPage | None:
-        export = self._exports.pop(request, None)
-        if export is None:
+        if request not in self._exports:
             raise UnavailableError("the export has expired")
-        export.expiry_timer.cancel()
-        try:
-            page = await asyncio.to_thread(next, export.pages, None)
-        except (CorruptDataError, OSError) as error:
-            raise self._storage.report_corruption(export.stream, error) from None
-        if page is not None:
-            next_request = ReadExport(request.export_id, request.page_index + 1)
-            self._suspend_export(next_request, export.stream, export.pages)
+        export = self._take_export(request)
+        with export.copies:
+            try:
+                page = await asyncio.to_thread(next, export.pages, None)
+            except (CorruptDataError, OSError) as error:
+                raise self._storage.report_corruption(export.selection.stream, error) from None
+            if page is not None:
+                next_request = ReadExport(request.export_id, request.page_index + 1)
+                self._suspend_export(next_request, replace(export, copies=export.copies.pop_all()))
         return page
 
-    def _suspend_export(
-        self, next_request: ReadExport, stream: Stream, pages: Iterator[ExportPage]
-    ) -> None:
+    def _take_export(self, request: ReadExport) -> _Export:
+        export, expiry_timer = self._exports.pop(request)
+        expiry_timer.cancel()
+        return export
+
+    def _drop_export(self, request: ReadExport) -> None:
+        self._take_export(request).copies.close()
+
+    def _suspend_export(self, next_request: ReadExport, export: _Export) -> None:
         """Keep an export for its next page. The client of a dropped export opens another."""
         if len(self._exports) >= MAX_OPEN_EXPORTS:
-            self._exports.pop(next(iter(self._exports))).expiry_timer.cancel()
+            self._drop_export(next(iter(self._exports)))
         loop = asyncio.get_running_loop()
-        timer = loop.call_later(EXPORT_EXPIRY_SECONDS, self._exports.pop, next_request)
-        self._exports[next_request] = _Export(stream, pages, timer)
+        timer = loop.call_later(EXPORT_EXPIRY_SECONDS, self._drop_export, next_request)
+        self._exports[next_request] = export, timer
 
 
 @contextmanager
@@ -108,25 +120,25 @@ def _hold_caller_file(path: str) -> Iterator[None]:
         os.close(descriptor)
 
 
-def iterate_pages(files: StreamFiles, exported_ids: bytes) -> Iterator[ExportPage]:
-    """Yield the distinct records of `files` whose IDs are not in `exported_ids`."""
+def iterate_pages(parts: list[StreamFiles], exported_ids: bytes) -> Iterator[ExportPage]:
+    """Yield the distinct records of `parts` whose IDs are not in `exported_ids`."""
     offsets = range(0, len(exported_ids), RECORD_ID_SIZE)
     excluded = {exported_ids[offset : offset + RECORD_ID_SIZE] for offset in offsets}
-    for records in _iterate_distinct_records(files):
+    for records in _iterate_distinct_records(parts):
         records = [stored for stored in records if stored[:RECORD_ID_SIZE] not in excluded]
         if records:
             record_ids = b"".join(stored[:RECORD_ID_SIZE] for stored in records)
             yield ExportPage(render_ndjson(b"".join(records)), record_ids)
 
 
-def _iterate_distinct_records(files: StreamFiles) -> Iterator[list[bytes]]:
+def _iterate_distinct_records(parts: list[StreamFiles]) -> Iterator[list[bytes]]:
     """Yield each record at its last copy, with the smallest metadata of all its copies."""
     copy_counts: Counter[bytes] = Counter()
-    if files.archive_path is None:
-        for buffer in files.iterate_buffers():
+    if len(parts) > 1 or parts[0].archive_path is None:
+        for buffer in iterate_all_buffers(parts):
             copy_counts.update(stored[:RECORD_ID_SIZE] for stored in split_records(buffer))
     best_ranks: dict[bytes, tuple[int, bytes]] = {}
-    for buffer in files.iterate_buffers():
+    for buffer in iterate_all_buffers(parts):
         records = []
         for stored in split_records(buffer):
             record_id = stored[:RECORD_ID_SIZE]

@@ -2,7 +2,7 @@
 
 import asyncio
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
 from typing import TypeVar
@@ -76,6 +76,11 @@ class StreamFiles:
                         f"the batch at offset {offset} of segment {segment} fails its checksum"
                     )
         return buffer
+
+
+def iterate_all_buffers(parts: Iterable[StreamFiles]) -> Iterator[memoryview]:
+    for files in parts:
+        yield from files.iterate_buffers()
 
 
 def _read_archive_digest(path: str) -> str:

@@ -72,7 +72,7 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     """Serve as this node's archiver."""
     _configure_threads(ARCHIVER_THREAD_COUNT)
     storage = LocalStorage(context)
-    archiver = Archiver(storage)
+    archiver = Archiver(storage, StreamReader(context, storage, Dispatcher(context)))
     handlers: Handlers = {
         Ping: storage.answer_ping,
         messages.BuildArchive: archiver.build_archive,

@@ -23,7 +23,7 @@ from forkline.records.encoding import split_records
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.roster import iterate_paths
 from forkline.reduce.index_cache import IndexCache
-from forkline.reduce.local_storage import StreamFiles, split_batches
+from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import (
     AnswerRound,
@@ -172,7 +172,7 @@ class Root:
             return await self._reader.read_stream(
                 first,
                 first.batches,
-                lambda files: consume(b for f in (files, *copies) for b in f.iterate_buffers()),
+                lambda files: consume(iterate_all_buffers([files, *copies])),
             )
 
     async def _set_run_fields(

@@ -2,14 +2,19 @@
 
 import asyncio
 import functools
+import logging
 import time
 
+from msgspec.structs import replace
+
 from forkline.concurrency import Jobs
+from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.messages import Reduction
 from forkline.reduce.placement import choose_partition_count
+from forkline.reduce.remote_tailer import peek_parts
 from forkline.replication.messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
@@ -22,6 +27,10 @@ MIN_NEW_RECORD_COUNT = 512
 # A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
 MAX_CONCURRENT_STREAMS = 2
+REMOTE_INTERVAL_SECONDS = 0.1
+IDLE_REMOTE_INTERVAL_SECONDS = 0.5
+
+logger = logging.getLogger(__name__)
 
 
 class Tailer:
@@ -61,17 +70,34 @@ class Tailer:
         for item in items:
             stream_id = item.stream.stream_id
             new_record_count = item.record_count - self._visited_record_counts.get(stream_id, 0)
-            if new_record_count >= (1 if is_full else MIN_NEW_RECORD_COUNT):
+            if item.others:
+                self._jobs.start(stream_id, functools.partial(self._visit_spread_run, item))
+            elif new_record_count >= (1 if is_full else MIN_NEW_RECORD_COUNT):
                 self._jobs.start(stream_id, functools.partial(self._visit_stream, item))
         await asyncio.sleep(len(items) * POLL_DELAY_SECONDS_PER_STREAM)
 
-    async def _visit_stream(self, item: OpenStream) -> None:
-        stream = item.stream
-        selection = Selection("", item.config, stream, item.batches, holders=())
+    async def _visit_spread_run(self, item: OpenStream) -> None:
+        """No replica here sees the run's other streams grow, so they are polled."""
+        stream_id, is_active = item.stream.stream_id, False
+        try:
+            others, record_count = await peek_parts(self._dispatcher, item)
+            item = replace(item, record_count=item.record_count + record_count)
+            if item.record_count != self._visited_record_counts.get(stream_id):
+                is_active = await self._visit_stream(item, *others)
+        except ForklineError as error:
+            logger.info("cannot index the streams of %s ahead: %s", stream_id, error)
+        await asyncio.sleep(REMOTE_INTERVAL_SECONDS if is_active else IDLE_REMOTE_INTERVAL_SECONDS)
+
+    async def _visit_stream(self, item: OpenStream, *others: Selection) -> bool:
+        """Returns whether this reducer has a partition of the run."""
+        stream, has_partition = item.stream, False
+        selection = Selection("", item.config, stream, item.batches, holders=(), others=others)
         partition_count = choose_partition_count(item.config, stream, item.record_count)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
         for partition in range(partition_count):
             if await self._dispatcher.is_preferred(self._endpoint, stream, partition):
+                has_partition = True
                 async with self._slots:
                     await self._cache.extend_index(reduction, partition)
         self._visited_record_counts[stream.stream_id] = item.record_count
+        return has_partition

@@ -131,6 +131,17 @@ class CountRecords(Request, frozen=True):
     stream_ids: list[str]
 
 
+class PeekStream(Request, frozen=True):
+    """Reply: `StreamContent`. It need not be durable, so it serves only to index ahead."""
+
+    stream_id: str
+
+
+class StreamContent(msgspec.Struct, frozen=True):
+    batches: BatchSet
+    record_count: int  # copies included
+
+
 class ApplyRun(Request, frozen=True):
     """A hint to read the run's metadata now and not at the next poll. Reply: None."""
 
@@ -197,6 +208,7 @@ class OpenStream(msgspec.Struct, frozen=True):
     batches: BatchSet
     record_count: int  # copies included
     version: int  # increases with every change on this replica, also across its restarts
+    others: list[Stream] = []  # the run's other record streams; such a run is in every reply
 
 
 class ReportCorruption(Request, frozen=True):

@@ -28,6 +28,7 @@ class MetadataPoller:
     ) -> None:
         self.active_runs: dict[str, Run] = {}  # those with an unarchived stream on this node
         self.open_run_ids: set[str] = set()  # those of them that are not sealed
+        self.spread_run_ids: set[str] = set()  # those of them with several record streams
         self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
         self.needs_store_sweep = False  # set if the disk may lack changes that have no notice
         self._replica = replica
@@ -167,8 +168,11 @@ class MetadataPoller:
         if not self.list_logged_streams(run):
             self.active_runs.pop(run.run_id, None)
             self.open_run_ids.discard(run.run_id)
+            self.spread_run_ids.discard(run.run_id)
         elif run.version >= self.active_runs.get(run.run_id, run).version:
             self.active_runs[run.run_id] = run
+            if run.placement_version:
+                self.spread_run_ids.add(run.run_id)
             if run.primary_stream.is_final:
                 self.open_run_ids.discard(run.run_id)
             else:

@@ -26,9 +26,11 @@ from forkline.replication.messages import (
     NodeLoad,
     Obstacle,
     OpenStream,
+    PeekStream,
     ReportCorruption,
     StartScrub,
     StreamChanges,
+    StreamContent,
 )
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.obstacles import find_removed_quorum
@@ -96,6 +98,7 @@ class Reconciler:
             ListObstacles: self.list_obstacles,
             ListOpenStreamIds: self.list_open_stream_ids,
             ListOpenStreams: self.list_open_streams,
+            PeekStream: self.peek_stream,
             ReportCorruption: self.report_corruption,
             StartScrub: self.start_scrub,
         }
@@ -193,19 +196,26 @@ class Reconciler:
 
     async def list_open_streams(self, request: ListOpenStreams) -> list[OpenStream]:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
+        changed_ids = store.list_changed_streams(request.after_version - base_version)
+        run_ids = dict.fromkeys(
+            (*map(get_run_id, changed_ids), *sorted(self.poller.spread_run_ids))
+        )
         return [
             OpenStream(
-                run.primary_stream,
+                stream,
                 run.config,
-                store.list_batches(stream_id),
-                store.streams[stream_id].record_count,
-                base_version + store.streams[stream_id].version,
+                store.list_batches(stream.stream_id),
+                store.get_record_count(stream.stream_id),
+                base_version + store.version,
+                [other for other in run.record_streams if other is not stream],
             )
-            for stream_id in store.list_changed_streams(request.after_version - base_version)
-            if (run := self.poller.active_runs.get(get_run_id(stream_id)))
-            and run.state == "open"
-            and run.primary_stream.stream_id == stream_id
+            for run in filter(None, map(self.poller.active_runs.get, run_ids))
+            if run.state == "open" and self._replica.name in (stream := run.primary_stream).replicas
         ]
+
+    async def peek_stream(self, request: PeekStream) -> StreamContent:
+        store, stream_id = self._replica.store, request.stream_id
+        return StreamContent(store.list_batches(stream_id), store.get_record_count(stream_id))
 
     async def report_corruption(self, request: ReportCorruption) -> None:
         run_id = get_run_id(request.stream_id)

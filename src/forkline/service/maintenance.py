@@ -1,17 +1,21 @@
-"""Transitions that no client is waiting for: automatic and abandoned seals."""
+"""Transitions that no client is waiting for: automatic and abandoned seals, and evacuations."""
 
 import asyncio
 import functools
+from contextlib import suppress
 
 from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
-from forkline.errors import RunIncompleteError
+from forkline.errors import RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.archiver import get_turn
+from forkline.replication.messages import CountRecords
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
+from forkline.service.cluster import broadcast
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.run_mover import RunMover
 
 INTERVAL_SECONDS = 0.25
 TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
@@ -19,6 +23,7 @@ TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this lo
 LATE_STREAM_SECONDS = 30.0
 MAX_LATE_STREAM_SECONDS = 86_400.0
 METADATA_COMPACTION_SECONDS = 300.0
+MAX_CONCURRENT_EVACUATIONS = 16
 
 
 class Maintenance:
@@ -32,7 +37,11 @@ class Maintenance:
         self._jobs = jobs
         self._seen_since: dict[str, float] = {}  # of open late streams, on the monotonic clock
         self._due_since: dict[str, float] = {}
-        self._incomplete_counts: dict[str, int] = {}  # stored records at the last refused seal
+        # The stored records and the run's placement version at the last refused seal.
+        self._incomplete_counts: dict[str, tuple[int, int]] = {}
+        self._mover = RunMover(lifecycle)
+        self._evacuation_slots = asyncio.Semaphore(MAX_CONCURRENT_EVACUATIONS)
+        self._leaving_names: set[str] = set()  # the draining and removed nodes
         # Includes every run that is due, or can become so without a change of its value or batches.
         self._watched_ids = dict.fromkeys(poller.active_runs)
         self._store_version = 0
@@ -49,15 +58,15 @@ class Maintenance:
     async def _close_due_streams(self) -> None:
         now = asyncio.get_running_loop().time()
         due_since = {}
-        for run in self._take_watched_runs():
-            stream = next((s for s in reversed(run.streams) if not s.is_final), run.streams[0])
+        runs = self._take_watched_runs()
+        for run, stream in ((r, s) for r in runs for s in self._poller.list_logged_streams(r)):
             state = self._replica.streams.states.get(stream.stream_id)
             if state and state.is_fenced and stream.state == "open":
                 # A restored store can have lost a fence that no disk had witnessed yet.
-                stream = replace(stream, state="fenced")
+                stream = replace(stream, state="fenced", is_evacuated=state.is_evacuated)
             if run.state == "sealed" and not stream.is_final:
                 self._watch_run(run)
-            if self._replica.name not in stream.replicas or not self._is_due(run, stream):
+            if not self._is_due(run, stream):
                 continue
             self._watch_run(run)
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
@@ -74,12 +83,21 @@ class Maintenance:
         store, table = self._replica.store, self._replica.streams
         stream_ids = [*store.list_changed_streams(self._store_version), *table.take_new_fences()]
         run_ids = self._watched_ids | dict.fromkeys(map(get_run_id, stream_ids))
+        nodes = self._context.directory.nodes.values()
+        leaving_names = {node.name for node in nodes if node.membership != "member"}
+        if not leaving_names <= self._leaving_names:
+            run_ids |= dict.fromkeys(self._poller.active_runs)
+        self._leaving_names = leaving_names
         self._watched_ids, self._store_version = {}, store.version
         return list(filter(None, map(self._poller.active_runs.get, run_ids)))
 
     def _is_due(self, run: Run, stream: Stream) -> bool:
         if stream.state != "open":
             return stream.state == "fenced"
+        if stream.kind == "roster":  # only its writer knows when it is complete
+            return False
+        if not self._leaving_names.isdisjoint(stream.replicas):
+            return True
         if run.state == "sealed":
             lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
             now = asyncio.get_running_loop().time()
@@ -89,23 +107,46 @@ class Maintenance:
             )
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
         # Repair brings every acknowledged record to this replica, so its count is a safe trigger.
+        # Of several streams, the one that changes last triggers a check that sees them all.
         record_count = self._replica.store.get_record_count(stream.stream_id)
         return (
             run.config.auto_seal
             and run.config.expected_workers is not None
-            and record_count >= run.config.expected_workers
-            and record_count != self._incomplete_counts.get(stream.stream_id)
+            and (record_count >= run.config.expected_workers or run.placement_version > 0)
+            and (record_count, run.placement_version)
+            != self._incomplete_counts.get(stream.stream_id)
         )
 
     async def _close(self, run: Run, stream: Stream) -> None:
-        if run.state != "open" or stream.state != "open":
+        is_leaving = stream.state == "open" and not self._leaving_names.isdisjoint(stream.replicas)
+        if stream.kind == "records" and (stream.is_evacuated or is_leaving):
+            async with self._evacuation_slots:
+                await self._mover.evacuate_stream(run.run_id, stream.stream_id)
+        elif run.state != "open" or stream.state != "open":
             await self._lifecycle.close_stream(run.run_id, stream.stream_id)
-            return
-        record_count = self._replica.store.get_record_count(stream.stream_id)
-        try:
-            await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
-        except RunIncompleteError:
-            self._incomplete_counts[stream.stream_id] = record_count
+        else:
+            record_count = self._replica.store.get_record_count(stream.stream_id)
+            with suppress(RunIncompleteError):
+                if await self._may_be_complete(run):
+                    await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
+            self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
+
+    async def _may_be_complete(self, run: Run) -> bool:
+        """Add up the stored records of a run on several groups, which costs less than a read."""
+
+        async def count_records(stream: Stream) -> int:
+            if stream.is_final:
+                return stream.record_count
+            request = CountRecords([stream.stream_id])
+            replies = await broadcast(self._context, list(stream.replicas), request, list[int])
+            if len(replies) < stream.majority:
+                raise UnavailableError(f"no majority has counted {stream.stream_id!r}")
+            return max(count for [count] in replies.values())
+
+        if not run.placement_version:
+            return True
+        counts = await asyncio.gather(*map(count_records, run.record_streams))
+        return sum(counts) >= (run.config.expected_workers or 0)
 
     async def _compact_metadata(self) -> None:
         """The nodes take turns, since each compaction reads the whole store."""

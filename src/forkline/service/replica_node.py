@@ -24,6 +24,7 @@ from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
+from forkline.service.balancer import Balancer, RateMeter
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.maintenance import Maintenance
 from forkline.service.placer import Placer
@@ -114,9 +115,11 @@ async def _serve_and_maintain(
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
-        parts = (replica, reconciler, retention, handoffs, *services)
+        meter = RateMeter(replica, reconciler.poller)
+        parts = (replica, reconciler, retention, handoffs, meter, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(handoffs.run())
             group.create_task(retention.run())
+            group.create_task(Balancer(lifecycle, Jobs(group)).run())
             group.create_task(Maintenance(lifecycle, replica, reconciler.poller, Jobs(group)).run())
             await reconciler.run()

@@ -55,6 +55,7 @@ class RunService:
         self._roster_writer = RosterWriter(self._lifecycle)
         self._result_reads = Coalescer(self._read_result)
         self.submit = self._submissions.submit
+        self.moved_urls: Mapping[str, str] = self._submissions.moved_urls
 
     async def create_run(
         self, run_id: str, config: RunConfig, roster_records: Sequence[bytes] = ()

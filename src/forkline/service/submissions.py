@@ -40,6 +40,8 @@ class Submissions:
         settings = lifecycle.context.settings
         # Runs last seen open. They need no metadata store until a replica reports a fence.
         self.open_runs: dict[str, Run] = {}
+        # Those of them whose groups have changed, with the URLs that take their records.
+        self.moved_urls: dict[str, str] = {}
         self._lifecycle = lifecycle
         self._loop = asyncio.get_running_loop()
         self._timeout_seconds = settings.request_timeout_seconds
@@ -108,8 +110,13 @@ class Submissions:
                 writer.stream = stream
             else:
                 self._writers[run.run_id] = self._appender.create_writer(stream)
+        if run.placement_version and self.open_runs.get(run.run_id) is run:
+            nodes = self._lifecycle.context.directory.nodes
+            names = dict.fromkeys(name for s in run.routed_streams for name in s.replicas)
+            self.moved_urls[run.run_id] = ",".join(nodes[n].url for n in names if n in nodes)
 
     def forget_run(self, run_id: str) -> None:
+        self.moved_urls.pop(run_id, None)
         self.open_runs.pop(run_id, None)
         self._writers.pop(run_id, None)
         self._policies.pop(run_id, None)
