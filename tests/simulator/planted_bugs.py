@@ -490,9 +490,10 @@ def confirm_on_replicas_only() -> Patch:
     """The run's replicas witness its changes, and nobody witnesses that its ID is unused."""
 
     async def send_to_homes(runs, run, timeout_seconds):
-        return await runs._send_to_replicas(run.streams[0], [run], timeout_seconds)
+        return await runs._send_to_replicas(run.streams[0], run, timeout_seconds)
 
-    return mock.patch.object(ConfirmedRuns, "_send_to_homes", send_to_homes)
+    is_absent = mock.AsyncMock(return_value=True)
+    return mock.patch.multiple(ConfirmedRuns, _send_to_homes=send_to_homes, is_absent=is_absent)
 
 
 @register_bug
