@@ -70,6 +70,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     attempt_timeout_seconds: float = 15.0
     is_chunked: bool = False
     ignores_moves: bool = False
+    # A failed request takes the place of a later arrival, so retries do not raise the offered rate.
+    is_single_attempt: bool = False
     duplicate_fraction: float = 0.05
     leave_runs_open: bool = False
 

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -42,6 +43,14 @@ func (r *run) getSentSpec() RunSpec {
 	return spec
 }
 
+// submission is one request. It is sent until it is acknowledged, so every record set is known.
+type submission struct {
+	run        *run
+	workers    []int
+	freshCount int // of the workers, those that are not duplicates
+	scheduled  time.Time
+}
+
 type load struct {
 	plan         *Plan
 	target       target
@@ -50,12 +59,13 @@ type load struct {
 	deadline     time.Time
 	isOverloaded atomic.Bool
 	pendingTasks sync.WaitGroup // seals and reads
+	idleSenders  chan func()    // unbuffered
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 func newLoad(plan *Plan) *load {
-	l := &load{plan: plan, recorder: newRecorder(), network: newNetwork(plan)}
+	l := &load{plan: plan, recorder: newRecorder(), network: newNetwork(plan), idleSenders: make(chan func())}
 	switch plan.Protocol {
 	case "forkline":
 		l.target = newForkline(plan, l.network, l.recorder)
@@ -120,6 +130,7 @@ func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 		WorkerCount: stream.WorkerCount,
 		Shape:       stream.Shape,
 	}}
+	r.cacheCommonIDs()
 	r.route.Store(&route{endpoints: l.network.getEndpoints(l.target.createRun(&r.RunSpec))})
 	output <- r
 }
@@ -132,6 +143,13 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 	readInterval := toDuration(stream.ReadIntervalSeconds)
 	nextRead := l.recorder.start.Add(toDuration(random.Float64() * stream.ReadIntervalSeconds))
 	scheduled := l.recorder.start
+	retries := &retryQueue{}
+	flushRetries := func() {
+		for _, s := range retries.close() {
+			s.scheduled = time.Now()
+			l.startSender(func() { l.submit(s, retries) })
+		}
+	}
 	for serial := 1; ; serial++ {
 		isLastRun := serial == stream.MaxRunCount
 		// The orchestrator creates a run before its workers report.
@@ -139,14 +157,20 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 		for current.sentCount < current.WorkerCount {
 			scheduled = scheduled.Add(drawInterval(float64(stream.BatchSize) / stream.RecordsPerSecond))
 			if scheduled.After(l.deadline) || l.isOverloaded.Load() {
+				flushRetries()
 				current.pendingRequests.Wait()
 				return current
 			}
 			time.Sleep(time.Until(scheduled))
-			r, requestTime, firstWorker := current, scheduled, current.sentCount
-			workers := l.drawWorkers(r, stream.BatchSize, random)
-			freshCount := r.sentCount - firstWorker
-			r.pendingRequests.Go(func() { l.submit(r, workers, freshCount, requestTime) })
+			r, s := current, retries.pop()
+			if s == nil {
+				firstWorker := r.sentCount
+				s = &submission{run: r, workers: l.drawWorkers(r, stream.BatchSize, random)}
+				s.freshCount = r.sentCount - firstWorker
+				r.pendingRequests.Add(1)
+			}
+			s.scheduled = scheduled
+			l.startSender(func() { l.submit(s, retries) })
 			if readInterval > 0 && scheduled.After(nextRead) {
 				nextRead = nextRead.Add(readInterval)
 				l.pendingTasks.Go(func() { l.target.pollRun(r) })
@@ -161,6 +185,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 			l.target.sealRun(complete, "seal")
 		})
 		if isLastRun {
+			flushRetries()
 			return nil
 		}
 		current = <-upcoming
@@ -180,19 +205,82 @@ func (l *load) drawWorkers(r *run, batchSize int, random *rand.Rand) []int {
 	return workers
 }
 
-// submit retries until the records are acknowledged, so every run's record set is known exactly.
-func (l *load) submit(r *run, workers []int, freshCount int, scheduled time.Time) {
-	l.recorder.recordLatency("generator_lag", r.label, scheduled, 1)
+// startSender reuses goroutines, because a new one must first grow its stack.
+func (l *load) startSender(task func()) {
+	select {
+	case l.idleSenders <- task:
+	default:
+		go func() {
+			for ; ; task = <-l.idleSenders {
+				task()
+			}
+		}()
+	}
+}
+
+// submit retries at once or, with IsSingleAttempt, leaves a failed submission to a later arrival.
+func (l *load) submit(s *submission, retries *retryQueue) {
+	label, scheduled := s.run.label, s.scheduled
+	if time.Now().Before(l.deadline) || !l.plan.IsSingleAttempt {
+		l.recorder.recordLatency("generator_lag", label, scheduled, 1)
+	}
 	for attempt := 0; ; attempt++ {
-		err := l.network.send(r, workers)
+		var deadline time.Time
+		if l.plan.IsSingleAttempt && attempt == 0 {
+			deadline = scheduled.Add(toDuration(l.plan.AttemptTimeoutSeconds))
+		}
+		err := l.network.send(s.run, s.workers, deadline)
 		if time.Since(scheduled).Seconds() > l.plan.MaxBacklogSeconds {
 			l.isOverloaded.Store(true)
 		}
 		if err == nil {
 			break
 		}
+		if l.plan.IsSingleAttempt && attempt == 0 {
+			metric := "abandonment"
+			if errors.Is(err, refusal("HTTP 429")) {
+				metric = "refusal"
+			}
+			l.recorder.recordLatency(metric, label, scheduled, len(s.workers))
+			if retries.push(s) {
+				return
+			}
+		}
 		l.recorder.handleFailure("submit", err, attempt, scheduled)
 	}
-	r.acknowledgedCount.Add(int64(freshCount))
-	l.recorder.recordLatency("acknowledgement", r.label, scheduled, len(workers))
+	s.run.acknowledgedCount.Add(int64(s.freshCount))
+	l.recorder.recordLatency("acknowledgement", label, scheduled, len(s.workers))
+	s.run.pendingRequests.Done()
+}
+
+// retryQueue holds the failed submissions of one stream, until the end of its schedule.
+type retryQueue struct {
+	mutex       sync.Mutex
+	submissions []*submission
+	isClosed    bool
+}
+
+func (q *retryQueue) push(s *submission) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isClosed {
+		q.submissions = append(q.submissions, s)
+	}
+	return !q.isClosed
+}
+
+func (q *retryQueue) pop() (s *submission) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.submissions) > 0 {
+		s, q.submissions = q.submissions[0], q.submissions[1:]
+	}
+	return s
+}
+
+func (q *retryQueue) close() []*submission {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	return q.submissions
 }

@@ -35,6 +35,7 @@ type Plan struct {
 	KeepAlive             bool     `json:"keep_alive"`
 	IsChunked             bool     `json:"is_chunked"`
 	IgnoresMoves          bool     `json:"ignores_moves"`
+	IsSingleAttempt       bool     `json:"is_single_attempt"`
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
 	Streams               []Stream `json:"streams"`
@@ -75,6 +76,7 @@ func decodeInput(document any) {
 }
 
 func writeRecords(spec RunSpec) {
+	spec.cacheCommonIDs()
 	writer := bufio.NewWriterSize(os.Stdout, 1<<20)
 	for worker := range spec.WorkerCount {
 		_, err := writer.Write(appendJSONRecord(writer.AvailableBuffer(), &spec, worker))

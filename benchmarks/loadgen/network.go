@@ -203,13 +203,16 @@ func (n *network) connect(e *endpoint, c *connection) (err error) {
 	return n.protocol.startSession(c)
 }
 
-func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int) error {
+func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int, deadline time.Time) error {
 	if c.Conn == nil {
 		if err := n.connect(e, c); err != nil {
 			return err
 		}
 	}
-	exitOnError(c.SetDeadline(time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))))
+	if deadline.IsZero() {
+		deadline = time.Now().Add(toDuration(n.plan.AttemptTimeoutSeconds))
+	}
+	exitOnError(c.SetDeadline(deadline))
 	buffer := n.buffers.Get().(*[]byte)
 	*buffer = n.protocol.appendRequest((*buffer)[:0], &r.RunSpec, workers)
 	_, err := c.Write(*buffer)
@@ -220,8 +223,9 @@ func (n *network) exchange(e *endpoint, c *connection, r *run, workers []int) er
 	return n.protocol.readReply(c.reader, r)
 }
 
-// send makes one attempt to submit the records of workers.
-func (n *network) send(r *run, workers []int) error {
+// send makes one attempt to submit the records of workers. A client that gives up at a deadline
+// that is not zero also counts the wait for a connection, and does not conclude that the node failed.
+func (n *network) send(r *run, workers []int, deadline time.Time) error {
 	endpoints := r.route.Load().endpoints
 	e := chooseEndpoint(endpoints)
 	wasHealthy := e.nextProbe.Load() == 0
@@ -230,8 +234,13 @@ func (n *network) send(r *run, workers []int) error {
 	if wasHealthy && e.nextProbe.Load() != 0 && len(endpoints) > 1 {
 		return errors.New("node failed while the request was queued")
 	}
-	err := n.exchange(e, c, r, workers)
-	e.updateHealth(err)
+	if !deadline.IsZero() && time.Now().After(deadline) {
+		return os.ErrDeadlineExceeded
+	}
+	err := n.exchange(e, c, r, workers, deadline)
+	if deadline.IsZero() {
+		e.updateHealth(err)
+	}
 	if c.Conn != nil && (!n.plan.KeepAlive || err != nil && !errors.As(err, new(refusal))) {
 		c.Close()
 		c.Conn = nil

@@ -21,11 +21,24 @@ var fanouts = [lineageDepth]uint64{1, 8, 5, 5, 4, 4}
 
 // RunSpec determines every byte of a run's records, so they can be regenerated for verification.
 type RunSpec struct {
-	RunID       string `json:"run_id"`
-	Seed        uint64 `json:"seed"`
-	Evidence    string `json:"evidence"`
-	WorkerCount int    `json:"worker_count"`
-	Shape       Shape  `json:"shape"`
+	RunID       string   `json:"run_id"`
+	Seed        uint64   `json:"seed"`
+	Evidence    string   `json:"evidence"`
+	WorkerCount int      `json:"worker_count"`
+	Shape       Shape    `json:"shape"`
+	commonIDs   [][]byte // the text of the first items, if all records have the same
+}
+
+// cacheCommonIDs formats the IDs that all records share, which is most of a record's cost.
+func (spec *RunSpec) cacheCommonIDs() {
+	if spec.Evidence != "shared" {
+		return
+	}
+	var r record
+	r.generate(spec, 0)
+	for _, item := range r.items[:evidenceCount-privateCount] {
+		spec.commonIDs = append(spec.commonIDs, append(spec.Shape.getIDWriter()([]byte{'"'}, item), '"'))
+	}
 }
 
 // record holds each evidence ID as a 64-bit item, which the encoders expand to 256 bits.
@@ -105,17 +118,22 @@ func encodeHex(bits uint64) uint64 {
 }
 
 // appendItems starts at a different item for each worker, so shared IDs are not in a fixed order.
-// With appendValue, the items are the members of an object.
-func appendItems(buffer []byte, items []uint64, worker int, shape *Shape, appendValue itemWriter) []byte {
+// texts holds the quoted IDs of the first items. With appendValue, the items are the members of an object.
+func appendItems(buffer []byte, items []uint64, texts [][]byte, worker int, shape *Shape, appendValue itemWriter) []byte {
 	appendID := shape.getIDWriter()
-	rotation := worker % len(items)
-	for _, part := range [][]uint64{items[rotation:], items[:rotation]} {
-		for _, item := range part {
-			buffer = append(appendID(append(buffer, '"'), item), '"')
-			if appendValue != nil {
-				buffer = appendValue(append(buffer, ':'), item)
-			}
-			buffer = append(buffer, ',')
+	index := worker % len(items)
+	for range items {
+		if index < len(texts) {
+			buffer = append(buffer, texts[index]...)
+		} else {
+			buffer = append(appendID(append(buffer, '"'), items[index]), '"')
+		}
+		if appendValue != nil {
+			buffer = appendValue(append(buffer, ':'), items[index])
+		}
+		buffer = append(buffer, ',')
+		if index++; index == len(items) {
+			index = 0
 		}
 	}
 	return buffer[:len(buffer)-1]
@@ -148,13 +166,13 @@ func appendJSONRecord(buffer []byte, spec *RunSpec, worker int) []byte {
 	appendScore := shape.getScoreWriter(workerSeed)
 	buffer = r.appendFields(append(buffer, '{'), worker, appendScore == nil)
 	if appendScore == nil {
-		buffer = appendItems(append(buffer, `,"evidence":{"test_case":[`...), r.items[:testCaseCount], worker, shape, nil)
-		buffer = appendItems(append(buffer, `],"observation":[`...), r.items[testCaseCount:], worker, shape, nil)
+		buffer = appendItems(append(buffer, `,"evidence":{"test_case":[`...), r.items[:testCaseCount], spec.commonIDs, worker, shape, nil)
+		buffer = appendItems(append(buffer, `],"observation":[`...), r.items[testCaseCount:], nil, worker, shape, nil)
 		buffer = append(buffer, ']')
 	} else {
-		buffer = appendItems(append(buffer, `,"scores":{`...), r.items[:], worker, shape, appendScore)
+		buffer = appendItems(append(buffer, `,"scores":{`...), r.items[:], spec.commonIDs, worker, shape, appendScore)
 		if shape.HasTags {
-			buffer = appendItems(append(buffer, `},"tags":{`...), r.items[:], worker, shape, appendTags)
+			buffer = appendItems(append(buffer, `},"tags":{`...), r.items[:], spec.commonIDs, worker, shape, appendTags)
 		}
 	}
 	buffer = appendMetadata(append(buffer, '}'), shape.MetadataBytes, workerSeed)
