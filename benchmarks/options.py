@@ -8,6 +8,8 @@ import secrets
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from benchmarks.generator import (
     EVIDENCE_PATTERNS,
     ID_FORMATS,
@@ -79,6 +81,8 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--chunked", action="store_true", help="send bodies with chunked transfer coding")
     add("--workers", type=int, default=40_000, help="workers of a run")
     add("--equal-runs", action="store_true", help="give the open runs equal shares of the load")
+    add("--mix-count", type=int, default=1, help="copies of the eight runs, which share --rate")
+    add("--single-run", action="store_true", help="send one run of --workers, and then seal it")
     add("--read-interval", type=float, default=4.0, help="seconds between reads of an open run")
     add("--seed", type=int, default=0, help="combined with the run prefix")
     add("--run-prefix", help="None: random, so that every load sends fresh records")
@@ -132,6 +136,12 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
     streams += [build_stream(options, "quiet", rate * quiet_share)] * QUIET_RUN_COUNT
     if options.equal_runs:
         streams = [build_stream(options, "busy", rate / len(streams))] * len(streams)
+    streams = [
+        replace(stream, records_per_second=stream.records_per_second / options.mix_count)
+        for stream in streams * options.mix_count
+    ]
+    if options.single_run:
+        streams = [replace(build_stream(options, "busy", rate), max_run_count=1)]
     return Plan(
         protocol=system.protocol,
         urls=system.urls,

@@ -9,6 +9,7 @@ import math
 import socket
 import sys
 from pathlib import Path
+from typing import ClassVar
 
 import httptools
 import uvloop
@@ -20,6 +21,8 @@ ACKNOWLEDGEMENT = b'{"record_ids":["%b"]}' % (b"0" * 64)
 
 class ImmediateRuns:
     """A run service whose submissions are durable in the next loop iteration."""
+
+    moved_urls: ClassVar = {}
 
     def submit(self, run_id, records):
         future = asyncio.get_running_loop().create_future()
@@ -73,8 +76,9 @@ async def serve_bare(port, pem_file):
 
 
 async def serve_forkline(port, pem_file, variant):
-    from forkline.server import acceptor, application, limits, submission
     from forkline.server.http_server import HttpServer
+
+    from forkline.server import acceptor, application, limits, submission
     from forkline.server.metrics import Metrics
     from forkline.server.routes import ROUTES
     from forkline.server.shared_counters import create_counter_file

@@ -44,7 +44,7 @@ def test_added_nodes_take_runs_and_raise_the_replication_factor(
     with forkline.Client(fifth.url, use_run_nodes=False) as client:
         client.submit_many("old", records[30:])
         assert_pools(client.seal("old"), records)
-        assert client.get_run("old").nodes == old_nodes
+        wait_until(lambda: sum(count_archives(cluster)) == len(old_nodes), "it has 3 archives")
 
 
 def test_every_disk_can_be_replaced_in_turn(start_cluster: StartCluster) -> None:
@@ -83,8 +83,9 @@ def test_removing_a_destroyed_node_restores_replication(start_cluster: StartClus
 
         cluster.add_node()
         client.remove_node("node-0")
+        wait_until(lambda: count_archives(cluster) == [0, 2, 2, 2], "the open run has moved")
         assert_pools(client.seal("open"), records)
-        wait_until(lambda: count_archives(cluster) == [0, 2, 2, 2], "node-3 has both archives")
+        wait_until(lambda: count_archives(cluster) == [0, 3, 3, 3], "node-3 has all archives")
         remaining_names = ["node-1", "node-2", "node-3"]
         assert [node.name for node in client.get_cluster_status().nodes] == remaining_names
         wait_until(
@@ -109,17 +110,19 @@ def test_drained_node_hands_over_its_runs(start_cluster: StartCluster) -> None:
         client.drain_node("node-0")
         assert "node-0" not in client.create_run("new").nodes
         client.submit_many("open", records[50:])
-        assert_pools(client.seal("open"), records)
         wait_until(
             lambda: all("node-0" not in run.nodes for run in client.list_runs()),
             "no run lists node-0",
         )
         wait_until(lambda: count_archives(cluster) == [0, 2, 2, 2], "node-0 holds no archive")
+        assert client.get_run("open").worker_count == len(records)
 
         with pytest.raises(ConflictError, match="is running"):
             client.remove_node("node-0")
         assert cluster.nodes[0].stop() == 0
         client.remove_node("node-0")
+        assert_pools(client.get_result("open"), records)
+        assert_pools(client.seal("open"), records)
         for run_id in ("sealed", "open"):
             assert_pools(client.get_result(run_id), list(client.export_records(run_id)))
 

@@ -6,6 +6,7 @@ import os
 import socket
 import threading
 from contextlib import contextmanager
+from typing import ClassVar
 
 import h11
 import uvloop
@@ -74,6 +75,8 @@ class ScriptedServices:
         self.earlier_exports = []  # lists of chunks, each used once before `export_chunks`
         self.exported_count = 0
         self.open_export_count = 0
+
+    moved_urls: ClassVar = {}
 
     def submit(self, run_id, records):
         self.score_policy.check_records(records)

@@ -140,8 +140,8 @@ class FileSource:
         )
         self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
-        for path in self.files.archive_paths:
-            self._add_archive_description(path)
+        if self.files.archive_paths:
+            self._add_archive_descriptions()
 
     def __enter__(self) -> "FileSource":
         return self
@@ -203,19 +203,25 @@ class FileSource:
         """Return `result`, marked as incomplete if there are `gaps`."""
         return msgspec.structs.replace(result, is_incomplete=bool(self.gaps))
 
-    def _add_archive_description(self, path: Path) -> None:
-        """If the archive at `path` holds the records of a run, adopt its options and its gap."""
+    def _add_archive_descriptions(self) -> None:
+        """Adopt the options and the gaps of each run whose records an archive holds."""
         from forkline.records.archive import read_description  # loads Numba
-        from forkline.records.archive_description import decode_description
+        from forkline.records.archive_description import ArchiveDescription, decode_description
 
-        try:
-            description = decode_description(read_description(path))
-        except CorruptDataError:
-            return  # Reading its records reports the damage.
-        if description is not None and description.content == "records":
-            self._configs.append(description.config)
-            result = msgspec.json.decode(description.result, type=Result | None)
-            if gap := _describe_gap(description.run_id, result, description.config.labels):
+        parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
+        for path in self.files.archive_paths:
+            with contextlib.suppress(CorruptDataError):  # Reading its records reports the damage.
+                part = decode_description(read_description(path))
+                if part is not None and part.content == "records":
+                    parts_by_run.setdefault((part.run_id, part.created_at), []).append(part)
+        for (run_id, _), parts in parts_by_run.items():
+            last = max(parts, key=lambda part: part.sealed_at is not None)
+            self._configs.append(last.config)
+            result = msgspec.json.decode(last.result, type=Result | None)
+            if gap := _describe_gap(run_id, result, last.config.labels):
+                self._run_gaps[gap] = None
+            if (count := len({part.part_index for part in parts})) < last.part_count:
+                gap = f"run {run_id!r} has {last.part_count} archives of records, not only {count}"
                 self._run_gaps[gap] = None
 
 

@@ -33,6 +33,7 @@ class ApiReply:
     url: str
     body: bytes
     stream: NodeConnection | None = None
+    run_urls: bytes = b""  # the Forkline-Urls header
 
 
 class _NodeRoute:
@@ -140,7 +141,8 @@ class ConnectionPool:
         else:
             connection.abort()
         if is_success:
-            return ApiReply(url, b"".join(chunks))
+            run_urls = connection.headers.get(b"forkline-urls", b"")
+            return ApiReply(url, b"".join(chunks), run_urls=run_urls)
         return classify_reply(url, connection.status, connection.headers, b"".join(chunks))
 
     async def _connect(self, url: str, route: _NodeRoute) -> NodeConnection | AttemptFailure:

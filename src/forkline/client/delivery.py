@@ -79,7 +79,10 @@ class ClientSession:
         window.user_count += 1
         try:
             cluster_window = self._cluster_windows[request.is_long]
-            return await _Delivery(self, request, window, cluster_window).run()
+            reply = await _Delivery(self, request, window, cluster_window).run()
+            if reply.run_urls and request.run_id:
+                self.nodes.follow_move(request.run_id, reply)
+            return reply
         finally:
             window.user_count -= 1
             if not window.user_count:

@@ -136,6 +136,15 @@ class NodeSelector:
             self._set_run_urls(run_id, [])  # One try: a submit-only token cannot read the run.
             self._tasks.start(self._add_run_from(self.order_urls(None)[0], run_id))
 
+    def follow_move(self, run_id: str, reply: ApiReply) -> None:
+        """Prefer the nodes that `reply` names, if the run's earlier nodes were preferred."""
+        urls = reply.run_urls.decode(errors="replace").split(",")
+        if self._urls_by_run.get(run_id) not in (None, frozenset(urls)):
+            self._set_run_urls(run_id, urls)
+            now = time.monotonic()
+            if any(now >= self._health[url].next_probe_at for url in {*urls} - {*self._urls}):
+                self._tasks.start(self._add_run_from(reply.url, run_id))
+
     def _set_run_urls(self, run_id: str, urls: list[str]) -> None:
         if len(self._urls_by_run) >= MAX_CACHED_RUNS:
             del self._urls_by_run[next(iter(self._urls_by_run))]

@@ -16,6 +16,10 @@ class ArchiveDescription(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     run_id: str
     content: ArchiveContent
+    # The records of a run on several groups are the union of one archive for each part. The count
+    # is final only together with `result`.
+    part_index: int = 0
+    part_count: int = 1
     config: RunConfig
     created_at: float
     sealed_at: float | None = None

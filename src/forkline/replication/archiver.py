@@ -11,9 +11,10 @@ import msgspec
 from msgspec.structs import replace
 
 from forkline.errors import CorruptDataError, ForklineError, StorageFullError, UnavailableError
-from forkline.metadata.model import Node, Run, Stream
+from forkline.metadata.model import Run, Stream
 from forkline.records.archive_description import ArchiveDescription
 from forkline.records.archive_format import HEADER_WITHOUT_DESCRIPTION
+from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
 from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
 from forkline.replication.quorum import Quorums
@@ -226,35 +227,19 @@ class Archiver:
             lambda run: run.replace_stream(stream.stream_id, state="archived", manifest=None),
         )
 
-    def _list_staying_replicas(self, stream: Stream) -> tuple[str, ...]:
-        nodes = self._context.directory.nodes
-        return tuple(
-            name
-            for name in stream.replicas
-            if name not in nodes or nodes[name].membership == "member"
-        )
-
-    def _list_spares(self, stream: Stream) -> list[Node]:
-        """Return the members that could hold a copy that `stream` is short of, if it is short."""
-        if len(self._list_staying_replicas(stream)) >= len(stream.epochs):
-            return []
-        nodes = self._context.directory.nodes.values()
-        return [n for n in nodes if n.membership == "member" and n.name not in stream.replicas]
-
     def _needs_move(self, stream: Stream) -> bool:
-        is_leaving = self._list_staying_replicas(stream) != stream.replicas
-        return is_leaving or bool(self._list_spares(stream))
+        nodes = self._context.directory.nodes
+        is_leaving = list_staying_replicas(stream, nodes) != stream.replicas
+        return is_leaving or choose_new_replica(stream, nodes) is not None
 
     async def _move_stream(self, run: Run, stream: Stream) -> None:
-        """Take one step in replacing draining and removed replicas: add first, then remove."""
+        """Take one step toward the nodes that should hold the archive: add first, then remove."""
         if not self._needs_move(stream):
             return
-        staying = self._list_staying_replicas(stream)
         nodes = self._context.directory.nodes
-        used_zones = {nodes[name].zone for name in staying if name in nodes}
-        if spares := self._list_spares(stream):
-            self._context.rng.shuffle(spares)
-            replicas = (*stream.replicas, min(spares, key=lambda n: n.zone in used_zones).name)
+        staying = list_staying_replicas(stream, nodes)
+        if new_name := choose_new_replica(stream, nodes):
+            replicas = (*stream.replicas, new_name)
         elif staying and {self._replica.name, *await self._find_holders(stream)} >= {*staying}:
             replicas = staying
         else:
@@ -267,9 +252,12 @@ class Archiver:
 
 
 def describe_archive(run: Run, stream: Stream) -> bytes:
+    stream_ids = [item.stream_id for item in run.record_streams if stream.kind == "records"]
     description = ArchiveDescription(
         run_id=run.run_id,
         content=stream.kind,
+        part_index=stream_ids.index(stream.stream_id) if stream_ids else 0,
+        part_count=len(stream_ids) or 1,
         config=run.config,
         created_at=run.created_at,
         sealed_at=run.sealed_at,

@@ -94,6 +94,9 @@ class Application:
         """Return whether `request` may submit the records of its body."""
         return request.route_name == _SUBMIT_ROUTE_NAME and request.rejection is None
 
+    def get_run_headers(self, run_id: str) -> bytes:
+        return self._submitter.get_run_headers(run_id)
+
     def build_acknowledgement(self, record_ids: list[str]) -> Response:
         return build_acknowledgement(record_ids)
 

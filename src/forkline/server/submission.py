@@ -35,6 +35,11 @@ class Submitter:
         self._parse_lock = asyncio.Lock()
         self._decompressed_size = 0  # of the requests in progress
 
+    def get_run_headers(self, run_id: str) -> bytes:
+        """Name the nodes that take the run's records, if they have changed since its creation."""
+        urls = self._runs.moved_urls.get(run_id)
+        return f"Forkline-Urls: {urls}\r\n".encode() if urls else b""
+
     def submit_small_body(
         self, request: Request, body: bytes, respond: Callable[[Response], None]
     ) -> None:
@@ -46,7 +51,10 @@ class Submitter:
         except Exception as error:
             respond(build_problem_response(error))
         else:
-            future.add_done_callback(partial(self._respond, respond, _get_record_ids(records)))
+            record_ids = _get_record_ids(records)
+            future.add_done_callback(
+                partial(self._respond, respond, request.resource_id, record_ids)
+            )
 
     def submit_converted(
         self,
@@ -104,7 +112,7 @@ class Submitter:
             else:
                 record_ids = _get_record_ids(own_records)
                 own_late_ids = [item for item in dict.fromkeys(record_ids) if item in late_ids]
-                respond(index, index + 1, self._build_response(record_ids, own_late_ids))
+                respond(index, index + 1, self._build_response(run_id, record_ids, own_late_ids))
 
     async def submit_body(self, request: Request, body: bytes) -> Response:
         """Submit a body that is large or compressed."""
@@ -148,7 +156,7 @@ class Submitter:
                     raise
                 # Status 429 would promise that nothing was stored.
                 raise UnavailableError(f"only some records were stored: {error}") from None
-        return self._build_response(record_ids, list(late_ids))
+        return self._build_response(request.resource_id, record_ids, list(late_ids))
 
     async def _parse_in_slices(self, body: bytes) -> tuple[list[list[bytes]], list[str]]:
         """Return the stored records in parts of about `PART_BYTES`, and their IDs."""
@@ -181,21 +189,24 @@ class Submitter:
     def _respond(
         self,
         respond: Callable[[Response], None],
+        run_id: str,
         record_ids: list[str],
         future: "asyncio.Future[None]",
     ) -> None:
         error = _get_error(future)
         if error is None:
-            respond(self._build_response(record_ids, []))
+            respond(self._build_response(run_id, record_ids, []))
         elif isinstance(error, RunSealedError):
-            respond(self._build_response(record_ids, error.late_record_ids))
+            respond(self._build_response(run_id, record_ids, error.late_record_ids))
         else:
             respond(build_problem_response(error))
 
-    def _build_response(self, record_ids: list[str], late_ids: list[str]) -> Response:
+    def _build_response(self, run_id: str, record_ids: list[str], late_ids: list[str]) -> Response:
         if not late_ids:
             self._metrics.count_acknowledged_records(len(record_ids))
-            return build_acknowledgement(record_ids)
+            response = build_acknowledgement(record_ids)
+            response.headers += self.get_run_headers(run_id)
+            return response
         self._metrics.count_late_records(len(late_ids))
         message = (
             f"the run is sealed; {len(late_ids)} of the records are stored as late records, "

@@ -106,7 +106,7 @@ class ClusterService:
         await self._contact_checks.get(None)
 
     async def set_draining(self, name: str, is_draining: bool) -> None:
-        """Stop or resume placing runs on the node. A draining node hands over its archives."""
+        """Stop or resume placing runs on the node. A draining node hands over all of them."""
         await self._get_node(name)
         await self._set_membership(name, "draining" if is_draining else "member")
 
@@ -164,7 +164,9 @@ class ClusterService:
                     f"factor {replication_factor}; add a node first"
                 )
             _require_remaining_majorities(name, active_runs, nodes)
-            return replace(nodes[name], membership=membership)
+            node = replace(nodes[name], membership=membership)
+            has_joined = (nodes[name].membership, membership) == ("draining", "member")
+            return replace(node, member_since=self._context.get_unix_time()) if has_joined else node
 
         await registry.modify_membership(change_membership)
         await self._audit.require_majority()  # the nodes store the change as they compare
@@ -189,7 +191,7 @@ class ClusterService:
 
 
 def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, Node]) -> None:
-    """A run moves only once it is archived, and cannot get there without a majority."""
+    """A stream moves only once it is archived, and cannot get there without a majority."""
     removed_names = {name, *(node.name for node in nodes.values() if node.membership == "removed")}
     run_ids = [
         run.run_id

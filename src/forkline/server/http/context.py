@@ -60,6 +60,9 @@ class HttpApplication(Protocol):
     ) -> bool:
         """See `Submitter.submit_converted`."""
 
+    def get_run_headers(self, run_id: str) -> bytes:
+        """Return the header lines that an acknowledgement of the run's records adds."""
+
     def build_acknowledgement(self, record_ids: list[str]) -> Response:
         """Return the response to a successful submission. Its body ends in `"ID","ID"]}`."""
 

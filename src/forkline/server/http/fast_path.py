@@ -115,7 +115,8 @@ class FastPath:
         server = self._server
         has_ids, is_last = response is None, bool(is_last) or server.is_draining
         if response is None:
-            status, message = self._get_acknowledgement(records_each, server.date_header, is_last)
+            headers = server.date_header + server.application.get_run_headers(request.resource_id)
+            status, message = self._get_acknowledgement(records_each, headers, is_last)
         else:
             status, message = _encode_message(response, server.date_header, is_last)
         server.metrics.count_response(request, status, perf_counter_ns() - start_ns, end - start)
