@@ -3,7 +3,7 @@
 It shares the key table with the adopted index, and is checked against it. It leaves out kinds,
 subsets and partitions, which would only slow it down.
 
-    python -m experiments.reduce_plain_pairs
+    git checkout c263a03 && python -m experiments.reduce_plain_pairs
 """
 
 import numba

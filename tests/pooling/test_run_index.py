@@ -13,7 +13,6 @@ from forkline.pooling import evidence_snapshot
 from forkline.pooling.key_table import KeyTable
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
-from forkline.pooling.record_chunk import view_words
 from forkline.pooling.run_index import RunIndex
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records.canonical import decode_ids, decode_path, join_sections, split_sections
@@ -119,7 +118,7 @@ def test_columns_of_a_subset_match_the_definition(records, fixed_kinds):
         assert columns.view_sizes[view].tolist() == expected
     assert columns.node_indexes.tolist() == [nodes.index(path) for path in paths]
     assert columns.node_parents.tolist() == [-1] + [nodes.index(node[:-1]) for node in nodes[1:]]
-    assert columns.node_names.tolist()[1:] == [node[-1] for node in nodes[1:]]
+    assert columns.node_names[np.arange(1, len(nodes))].tolist() == [node[-1] for node in nodes[1:]]
 
 
 @pytest.mark.parametrize("group_count", [1, 3, 200])
@@ -146,9 +145,9 @@ def test_threaded_queries_on_dense_overlap_match_the_definition(monkeypatch, gro
 def test_key_table_distinguishes_structured_keys_while_it_grows():
     rng = np.random.default_rng(1)
     table, expected = KeyTable(), {}
-    for key_count in (1, 10, 1000, 200_000):  # enough keys for 32-bit tags to collide
+    for key_count in (1, 10, 1000, 200_000):  # enough keys for the slots' hash bits to collide
         keys = rng.integers(0, 40, (key_count, 4)).astype(np.uint64)
-        indexes = table.intern(view_words(keys), np.arange(0, keys.size, 4, dtype=np.uint32))
+        indexes = table.intern(keys)
         assert indexes.tolist() == [
             expected.setdefault(key, len(expected)) for key in map(tuple, keys.tolist())
         ]

@@ -19,6 +19,7 @@ import numba
 import numpy as np
 
 from forkline.errors import CorruptDataError, InvalidRecordError
+from forkline.pooling.run_index import RunIndex
 from forkline.records import canonical
 from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
 from forkline.records.batch_outline import outline_batches
@@ -158,12 +159,27 @@ def check_json(text: bytes, rng: random.Random) -> bool:
     return bool(records)
 
 
+def describe_index(data: bytes, has_batches: bool) -> list[bytes] | None:
+    """Return what an index holds of `data`, or None if it refuses them."""
+    index = RunIndex(fixed_mask=2, partition=0, partition_count=2)
+    try:
+        rows = (index.add_batches if has_batches else index.add_records)(data)
+    except CorruptDataError:
+        return None
+    order = index.sort_records()
+    columns, log = index.build_columns(order), index.take_snapshot(order).scores.selection.log
+    arrays = rows, order.record_ids, columns.estimates, columns.node_parents, log.passes, log.values
+    return [item.tobytes() for item in (*arrays, index.evidence.segments.values[:, :4])]
+
+
 def check_batches(data: bytes) -> bool:
+    description = describe_index(data, has_batches=True)
     try:
         buffer = bytes(unpack_batches(data))
     except CorruptDataError:
         return False
     assert unpack_batches(pack_raw_batch([buffer])) == buffer, data
+    assert describe_index(buffer, has_batches=False) in (description, None), data
     return True
 
 

@@ -1,8 +1,10 @@
-"""Long-lived, append-only arrays."""
+"""Large arrays whose memory is reused, and append-only arrays made of them."""
 
 import contextlib
 import math
 import mmap
+import weakref
+from collections import deque
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -10,30 +12,78 @@ from numpy.typing import DTypeLike, NDArray
 
 Array: TypeAlias = NDArray[Any]
 
-# Arrays in this range grow eightfold: a copy faults in new pages, and unwritten pages are free.
-_MIN_SPARSE_BYTES = 2**20
-_MAX_SPARSE_BYTES = 2**27
 _MIN_MAPPED_BYTES = 2**18
 _HUGE_PAGE_BYTES = 2**21
 
 
-def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
-    """Return zeros whose memory returns to the operating system as soon as they are freed.
+class MappingPool:
+    """Memory mappings whose sizes are powers of two. Thread-safe.
 
-    On the heap, indexes that grow and expire side by side doubled the resident size.
+    The first write to a new page costs more than indexing the records that fill it, so the pool
+    keeps the latest `max_idle_bytes` of freed mappings. The rest return to the operating system at
+    once, unlike heap memory, which doubled the resident size of indexes that expire side by side.
     """
-    size = math.prod(shape) * np.dtype(dtype).itemsize
-    if size < _MIN_MAPPED_BYTES or np.dtype(dtype).hasobject:
-        return np.zeros(shape, dtype)
-    memory = mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
-    if size >= 2 * _HUGE_PAGE_BYTES:  # the start stays in small pages, for mostly unused arrays
-        with contextlib.suppress(AttributeError, OSError):  # only Linux has it, and as an option
-            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
-    return np.frombuffer(memory, dtype).reshape(shape)
+
+    def __init__(self, max_idle_bytes: int) -> None:
+        self.max_idle_bytes = max_idle_bytes
+        # No lock: the garbage collector can call `_release_mapping` at any point of any thread.
+        self._idle: deque[mmap.mmap] = deque()
+
+    def allocate_bytes(self, min_size: int) -> tuple[Array, bool]:
+        """Return at least `min_size` bytes, and whether they are reused. New bytes are zeros."""
+        size = 1 << (min_size - 1).bit_length()
+        reused = self._take_mapping(size)
+        mapping = reused or mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
+        if not reused and size >= _HUGE_PAGE_BYTES:
+            with contextlib.suppress(AttributeError, OSError):  # an option of Linux
+                mapping.madvise(mmap.MADV_HUGEPAGE)
+        array = np.frombuffer(mapping, np.uint8)
+        weakref.finalize(array, self._release_mapping, mapping)  # every view keeps `array` alive
+        return array, reused is not None
+
+    def _take_mapping(self, size: int) -> mmap.mmap | None:
+        for mapping in reversed(self._idle.copy()):
+            if len(mapping) == size:
+                with contextlib.suppress(ValueError):  # another thread took it
+                    self._idle.remove(mapping)
+                    return mapping
+        return None
+
+    def _release_mapping(self, mapping: mmap.mmap) -> None:
+        if 2 * len(mapping) <= self.max_idle_bytes:
+            self._idle.append(mapping)
+        with contextlib.suppress(IndexError):
+            while sum(map(len, self._idle.copy())) > self.max_idle_bytes:
+                self._idle.popleft()
+
+
+MAPPING_POOL = MappingPool(2**25)
+
+
+def _allocate_rows(shape: tuple[int, ...], dtype: DTypeLike) -> tuple[Array, bool]:
+    """Return at least `shape[0]` rows, and whether they are reused. New rows are zeros."""
+    row_size = math.prod(shape[1:]) * np.dtype(dtype).itemsize
+    if shape[0] * row_size < _MIN_MAPPED_BYTES:
+        return np.zeros(shape, dtype), False
+    data, is_reused = MAPPING_POOL.allocate_bytes(shape[0] * row_size)
+    return data[: len(data) - len(data) % row_size].view(dtype).reshape(-1, *shape[1:]), is_reused
+
+
+def allocate_empty(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
+    """Return an uninitialized array from `MAPPING_POOL`."""
+    return _allocate_rows(shape, dtype)[0][: shape[0]]
+
+
+def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
+    """Return zeros from `MAPPING_POOL`."""
+    rows, is_reused = _allocate_rows(shape, dtype)
+    if is_reused:
+        rows[: shape[0]].view(np.uint8).fill(0)
+    return rows[: shape[0]]
 
 
 class GrowingArray:
-    """A sequence of rows with amortized constant-time appends.
+    """A sequence of rows with amortized constant-time appends. Spare rows are uninitialized.
 
     Growth replaces `storage`, so a view taken earlier stays valid while rows are appended.
     """
@@ -41,6 +91,7 @@ class GrowingArray:
     def __init__(self, dtype: DTypeLike, *row_shape: int) -> None:
         self.storage: Array = np.empty((0, *row_shape), dtype)
         self.length = 0
+        self._is_reused = False
 
     @property
     def values(self) -> Array:
@@ -48,15 +99,15 @@ class GrowingArray:
 
     @property
     def size_bytes(self) -> int:
-        """The bytes in use. Spare capacity is not resident until it is written."""
-        return self.values.nbytes
+        """The resident bytes. The spare rows of a new mapping are not, until they are written."""
+        return (self.storage if self._is_reused else self.values).nbytes
 
     def reserve(self, row_count: int) -> Array:
         """Return the storage, with capacity for `row_count` rows after the current ones."""
         if self.length + row_count > len(self.storage):
-            is_cheap = _MIN_SPARSE_BYTES <= self.storage.nbytes < _MAX_SPARSE_BYTES
-            capacity = max(self.length + row_count, len(self.storage) * (8 if is_cheap else 2))
-            storage = allocate_zeros((capacity, *self.storage.shape[1:]), self.storage.dtype)
+            capacity = max(self.length + row_count, len(self.storage) * 2)
+            shape = capacity, *self.storage.shape[1:]
+            storage, self._is_reused = _allocate_rows(shape, self.storage.dtype)
             storage[: self.length] = self.values
             self.storage = storage
         return self.storage
@@ -65,3 +116,9 @@ class GrowingArray:
         """Append `rows`."""
         self.reserve(len(rows))[self.length : self.length + len(rows)] = rows
         self.length += len(rows)
+
+    def pad_to(self, length: int) -> Array:
+        """Append zeros up to `length` rows, and return all rows."""
+        self.reserve(length - self.length)[self.length : length] = 0
+        self.length = length
+        return self.values

@@ -14,18 +14,18 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.arrays import Array, GrowingArray
+from forkline.pooling.arrays import GrowingArray
+from forkline.pooling.chunk_keys import NO_KEY, ChunkKeys
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.key_table import KEY_WORDS, KeyTable, load_key
-from forkline.pooling.kinds import compute_key_partition, get_counted_kinds
+from forkline.pooling.kinds import get_counted_kinds
 from forkline.pooling.record_chunk import (
-    EVIDENCE_COUNT,
-    KEYS_WORD,
-    MASKS_OFFSET,
-    WORD_OFFSET,
+    PRESENT_MASKS,
+    REFERENCES_END,
+    REFERENCES_START,
     RecordChunk,
 )
 from forkline.records.intrinsics import prefetch
+from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import ALL_KINDS_MASK
 
 # Columns of `segments`. KINDS is the segment's mask, RECORD_KINDS the union over its record. The
@@ -35,174 +35,159 @@ from forkline.records.layout import ALL_KINDS_MASK
 ROW, KINDS, RECORD_KINDS, ID_COUNT, SINGLES_END, HELD_END, CLASS_END = range(7)
 # Columns of `classes`. _SCRATCH is 0 between segments.
 SIZE, _SCRATCH = range(2)
-_PREFETCH_DISTANCE = 24
+# Columns of `memos`, which has a row for each mask: the latest segment whose known keys were whole
+# classes, where they are in `known_keys`, and the number of splits before it.
+_MEMO_SEGMENT, _MEMO_START, _MEMO_COUNT, _MEMO_SPLIT_COUNT = range(4)
 
 
 class EvidenceIndex:
-    """The evidence IDs whose hash falls in `partition` of `partition_count`."""
+    """The holders of the keys of one partition. IDs whose kinds are all fixed do not count."""
 
-    def __init__(self, fixed_mask: int, partition: int, partition_count: int) -> None:
-        self.selection = (fixed_mask, partition, partition_count)
-        self.keys = KeyTable()
+    def __init__(self, fixed_mask: int) -> None:
+        self._fixed_mask = fixed_mask
         self.key_classes = GrowingArray(np.uint32)
         self.classes = GrowingArray(np.uint32, 2)
         self.class_parents = GrowingArray(np.uint32)
         self.held_classes = GrowingArray(np.uint32)
         self.segments = GrowingArray(np.uint32, CLASS_END + 1)
-        self.classes.extend(np.zeros((1, 2)))
-        self.class_parents.extend(np.zeros(1))
-        self.segments.extend(np.array([[0] * CLASS_END + [1]]))
+        self.classes.pad_to(1)
+        self.class_parents.pad_to(1)
+        self.segments.pad_to(1)[0, CLASS_END] = 1
 
     @property
     def size_bytes(self) -> int:
         arrays = self.key_classes, self.classes, self.class_parents, self.held_classes
-        return sum(part.size_bytes for part in (self.keys, self.segments, *arrays))
+        return sum(part.size_bytes for part in (self.segments, *arrays))
 
-    def add_records(
-        self, chunk: RecordChunk, first_row: int, key_indexes: Array | None = None
-    ) -> None:
-        """Index the records of `chunk` as the rows from `first_row`.
-
-        `key_indexes` has an element for every key of `chunk`, if they are interned already.
-        """
-        id_counts = chunk.records[:, EVIDENCE_COUNT]
-        key_offsets = np.empty(id_counts.sum() + 1, np.uint32)
-        max_segment_count = np.minimum(id_counts, ALL_KINDS_MASK).sum()
-        segments = np.empty((max_segment_count, CLASS_END + 1), np.uint32)
-        scratch = np.empty(id_counts.max(), np.uint8)
-        key_count, segment_count = _select_keys(
-            chunk.words,
-            chunk.octets,
-            chunk.records,
-            self.selection,
-            key_indexes is not None,
-            scratch,
-            key_offsets,
-            segments,
+    def add_records(self, chunk: RecordChunk, keys: ChunkKeys, first_row: int) -> None:
+        """Index the records of `chunk` as the rows from `first_row`."""
+        reference_count = len(chunk.references)
+        segment_count = int(np.bitwise_count(chunk.records[:, PRESENT_MASKS]).sum())
+        log = (
+            self.key_classes.pad_to(keys.key_count),
+            self.classes.reserve(reference_count),
+            self.class_parents.reserve(reference_count),
+            self.held_classes.reserve(reference_count + 1),
+            self.segments.reserve(segment_count),
         )
-        segments = segments[:segment_count]
-        segments[:, ROW] += first_row
-        if key_indexes is None:
-            key_indexes = self.intern_keys(chunk.words, key_offsets[:key_count])
-        else:
-            key_indexes = key_indexes.view(np.uint32).take(key_offsets[:key_count])
-        self._refine_classes(key_indexes, segments)
-        self.segments.extend(segments)
-
-    def intern_keys(self, words: Array, key_offsets: Array) -> Array:
-        """Return the index of each key, as `KeyTable.intern` does. A new key is in class 0."""
-        key_indexes = self.keys.intern(words, key_offsets)
-        self.key_classes.extend(np.zeros(len(self.keys) - self.key_classes.length, np.uint32))
-        return key_indexes
-
-    def _refine_classes(self, key_indexes: Array, segments: Array) -> None:
-        self.held_classes.length, class_count = _refine_classes(
-            key_indexes,
-            segments,
-            self.key_classes.storage,
-            self.classes.reserve(len(key_indexes)),
-            self.class_parents.reserve(len(key_indexes)),
-            self.classes.length,
-            self.held_classes.reserve(len(key_indexes)),
-            self.held_classes.length,
-            np.empty(len(key_indexes) + 1, np.uint32),
+        source = chunk.records, chunk.masks, keys.reference_indexes, keys.first_new_keys
+        scratch = np.empty((4, reference_count + 1), np.uint32)
+        memos = np.full((ALL_KINDS_MASK + 1, _MEMO_SPLIT_COUNT + 1), -1)
+        self.segments.length = _append_segments(
+            source, first_row, self._fixed_mask, log, self.segments.length, scratch, memos
         )
+        self.held_classes.length, class_count = self.segments.values[-1, HELD_END:].tolist()
         self.classes.length = self.class_parents.length = class_count
 
 
 @compile_kernel
-def _select_keys(
-    words: Any,
-    octets: Any,
-    records: Any,
-    selection: Any,
-    lists_ordinals: bool,
-    owned_masks: Any,
-    key_offsets: Any,
-    segments: Any,
-) -> tuple[int, int]:
-    """List the counted keys of this partition, grouped into segments.
-
-    A key is listed by its word offset, or with `lists_ordinals` by its ordinal in the chunk.
-    """
-    fixed_mask, partition, partition_count = selection
-    key_count = segment_count = ordinal = 0
+def _append_segments(
+    source: Any, first_row: int, fixed_mask: int, log: Any, count: int, scratch: Any, memos: Any
+) -> int:
+    """Append to the `count` segments of `log`, and return their new number."""
+    records, all_masks, all_keys, first_new_keys = source
+    key_classes, classes, class_parents, _, segments = log
+    known_keys, new_keys, known_start, split_count = scratch[0], scratch[1], 0, 0
     for row in range(len(records)):
-        keys_offset = records[row, WORD_OFFSET] + KEYS_WORD
-        masks = octets[records[row, MASKS_OFFSET] :][: records[row, EVIDENCE_COUNT]]
-        first, stride = (ordinal, 1) if lists_ordinals else (keys_offset, KEY_WORDS)
-        ordinal += len(masks)
-        counted_kinds = get_counted_kinds(masks, fixed_mask)
-        record_kinds = present_masks = 0
-        for i in range(len(masks)):
-            mask = masks[i] & ALL_KINDS_MASK if masks[i] & counted_kinds else 0
-            record_kinds |= mask
-            present_masks |= 1 << mask
-            owned_masks[i] = mask
-        if partition_count > 1:
-            for i in range(len(masks)):
-                key = load_key(words, keys_offset + i * KEY_WORDS)
-                owned_masks[i] *= compute_key_partition(key, partition_count) == partition
+        start, end = records[row, REFERENCES_START], records[row, REFERENCES_END]
+        masks, keys, first_new_key = all_masks[start:end], all_keys[start:end], first_new_keys[row]
+        present_masks = records[row, PRESENT_MASKS]
+        counted_kinds, first_segment = get_counted_kinds(present_masks, fixed_mask), count
+        record_kinds = 0
         for mask in range(1, ALL_KINDS_MASK + 1):
-            if not present_masks >> mask & 1:
+            if not (present_masks >> mask & 1 and mask & counted_kinds):
                 continue
-            first_key = key_count
-            for i in range(len(masks)):  # branch-free: ownership is unpredictable
-                key_offsets[np.uint64(key_count)] = first + i * stride
-                key_count += owned_masks[i] == mask
-            if key_count > first_key:
-                segment = segments[segment_count]
-                segment[ROW], segment[KINDS], segment[RECORD_KINDS] = row, mask, record_kinds
-                segment[ID_COUNT] = key_count - first_key
-                segment_count += 1
-    return key_count, segment_count
-
-
-@compile_kernel
-def _refine_classes(
-    key_indexes: Any,
-    segments: Any,
-    key_classes: Any,
-    classes: Any,
-    class_parents: Any,
-    class_count: int,
-    held_classes: Any,
-    held_count: int,
-    touched_classes: Any,
-) -> tuple[int, int]:
-    end = 0
-    for segment in range(len(segments)):
-        start, end = end, end + segments[segment, ID_COUNT]
-        touched_count, first_new_class = 0, class_count
-        for i in range(start, end):  # _SCRATCH counts the segment's IDs in each class
-            if i + 2 * _PREFETCH_DISTANCE < len(key_indexes):
-                prefetch(key_classes, key_indexes[i + 2 * _PREFETCH_DISTANCE])
-                prefetch(classes, 2 * key_classes[key_indexes[i + _PREFETCH_DISTANCE]])
-            old_class = key_classes[key_indexes[i]]
-            is_single = classes[old_class, SIZE] == 1
-            held_classes[held_count] = touched_classes[touched_count] = old_class
-            held_count += is_single
-            touched_count += (classes[old_class, _SCRATCH] == 0) & (not is_single)
-            classes[old_class, _SCRATCH] += not is_single
-        segments[segment, SINGLES_END] = held_count
-        for old_class in touched_classes[:touched_count]:  # _SCRATCH becomes the new class, or 0
-            id_count = classes[old_class, _SCRATCH]
-            if id_count == classes[old_class, SIZE]:
-                held_classes[held_count] = old_class
-                held_count += 1
-                classes[old_class, _SCRATCH] = 0
+            record_kinds |= mask
+            known_end, new_count = known_start, 0
+            for i in range(len(keys)):  # branch-free: masks and partitions are unpredictable
+                key = keys[i] if masks[i] == mask else NO_KEY
+                known_keys[np.uint64(known_end)] = new_keys[np.uint64(new_count)] = key
+                known_end += key < first_new_key
+                new_count += (key >= first_new_key) & (key != NO_KEY)
+            known_count, segment, memo = known_end - known_start, segments[count], memos[mask]
+            if known_count + new_count == 0:
+                continue
+            segment[ROW], segment[KINDS] = first_row + row, mask
+            segment[ID_COUNT] = known_count + new_count
+            if memo[_MEMO_SPLIT_COUNT] == split_count and _are_lists_equal(
+                known_keys[known_start:known_end],
+                known_keys[memo[_MEMO_START] : memo[_MEMO_START] + memo[_MEMO_COUNT]],
+            ):
+                _repeat_segment(log, memo[_MEMO_SEGMENT], count)
             else:
-                classes[class_count, SIZE], classes[class_count, _SCRATCH] = id_count, 0
-                class_parents[class_count] = old_class
-                classes[old_class, SIZE] -= id_count * (old_class != 0)
-                classes[old_class, _SCRATCH] = class_count
-                class_count += 1
-        if class_count > first_new_class:
-            for key_index in key_indexes[start:end]:
-                old_class = key_classes[key_index]
-                new_class = classes[old_class, _SCRATCH]
-                key_classes[key_index] = new_class if new_class else old_class
-            for old_class in class_parents[first_new_class:class_count]:
-                classes[old_class, _SCRATCH] = 0
-        segments[segment, HELD_END], segments[segment, CLASS_END] = held_count, class_count
-    return held_count, class_count
+                _refine_classes(log, known_keys[known_start:known_end], count, scratch)
+                memo[_MEMO_SEGMENT], memo[_MEMO_SPLIT_COUNT] = count, split_count
+                memo[_MEMO_START], memo[_MEMO_COUNT] = known_start, known_count
+                split_count += segment[CLASS_END] > segments[count - 1, CLASS_END]
+                known_start = known_end
+            if new_count:
+                new_class = segment[CLASS_END]
+                classes[new_class, SIZE], classes[new_class, _SCRATCH] = new_count, 0
+                class_parents[new_class], segment[CLASS_END] = 0, new_class + 1
+                for key in new_keys[:new_count]:
+                    key_classes[key] = new_class
+            count += 1
+        for index in range(first_segment, count):
+            segments[index, RECORD_KINDS] = record_kinds
+    return count
+
+
+@compile_inline_helper
+def _are_lists_equal(left: Any, right: Any) -> bool:
+    if len(left) != len(right):
+        return False
+    difference = np.uint32(0)
+    for i in range(len(left)):
+        difference = np.uint32(difference | (left[i] ^ right[i]))
+    return bool(difference == 0)
+
+
+@compile_inline_helper
+def _repeat_segment(log: Any, source: int, segment: int) -> None:
+    """Let `segment` hold the same whole classes as `source`."""
+    held_classes, segments = log[3], log[4]
+    start, source_start = segments[segment - 1, HELD_END], segments[source - 1, HELD_END]
+    count = segments[source, HELD_END] - source_start
+    for i in range(count):
+        held_classes[start + i] = held_classes[source_start + i]
+    segments[segment, SINGLES_END] = start + segments[source, SINGLES_END] - source_start
+    segments[segment, HELD_END] = start + count
+    segments[segment, CLASS_END] = segments[segment - 1, CLASS_END]
+
+
+@compile_inline_helper
+def _refine_classes(log: Any, keys: Any, segment: int, scratch: Any) -> None:
+    """Let `segment` hold `keys`, and split the classes of which they are a part."""
+    key_classes, classes, class_parents, held_classes, segments = log
+    held_count = np.int64(segments[segment - 1, HELD_END])
+    class_count = first_new_class = np.int64(segments[segment - 1, CLASS_END])
+    old_classes, touched_classes, touched_count = scratch[2], scratch[3], 0
+    for i in range(len(keys)):
+        old_classes[i] = key_classes[keys[i]]
+        prefetch(classes, 2 * np.int64(old_classes[i]))
+    for old_class in old_classes[: len(keys)]:  # _SCRATCH counts the segment's IDs in each class
+        is_single = classes[old_class, SIZE] == 1
+        held_classes[np.uint64(held_count)] = touched_classes[np.uint64(touched_count)] = old_class
+        held_count += is_single
+        touched_count += (classes[old_class, _SCRATCH] == 0) & (not is_single)
+        classes[old_class, _SCRATCH] += not is_single
+    segments[segment, SINGLES_END] = held_count
+    for old_class in touched_classes[:touched_count]:  # _SCRATCH becomes the new class, or 0
+        id_count = classes[old_class, _SCRATCH]
+        if id_count == classes[old_class, SIZE]:
+            held_classes[held_count] = old_class
+            held_count += 1
+            classes[old_class, _SCRATCH] = 0
+        else:
+            classes[class_count, SIZE], classes[class_count, _SCRATCH] = id_count, 0
+            class_parents[class_count] = old_class
+            classes[old_class, SIZE] -= id_count * (old_class != 0)
+            classes[old_class, _SCRATCH] = class_count
+            class_count += 1
+    if class_count > first_new_class:
+        for i in range(len(keys)):
+            new_class = classes[old_classes[i], _SCRATCH]
+            key_classes[keys[i]] = new_class if new_class else old_classes[i]
+        for child in range(first_new_class, class_count):
+            classes[class_parents[child], _SCRATCH] = 0
+    segments[segment, HELD_END], segments[segment, CLASS_END] = held_count, class_count

@@ -1,8 +1,7 @@
-"""A hash table that numbers 32-byte keys in order of first appearance.
+"""Hash tables that number 32-byte keys, or byte strings, in order of first appearance.
 
-Keys are stored densely, four words each. A slot holds the upper 32 bits of the key's hash and the
-key's index plus one; 0 is an empty slot. The slot position is a prefix of the stored hash bits, so
-growing the table is one sequential pass that reads no key.
+Items are stored densely and compared in full. A slot has 32 bits: the item's index plus one in as
+many low bits as a slot's position has, and bits of the item's hash in the others. 0 is empty.
 """
 
 import secrets
@@ -12,23 +11,42 @@ import numpy as np
 
 from forkline.pooling.arrays import Array, GrowingArray, allocate_zeros
 from forkline.pooling.intrinsics import compile_inline, compile_kernel, multiply_fold
-from forkline.records.intrinsics import prefetch
+from forkline.records.intrinsics import (
+    are_texts_equal,
+    copy_text,
+    load_byte,
+    load_word,
+    prefetch,
+)
+from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
+from forkline.records.layout import KEY_SIZE
 
 KEY_WORDS = 4
-_TAG_SHIFT = np.uint64(32)
-_INDEX_MASK = np.uint64(2**32 - 1)
+_HALF_BITS = np.uint64(32)
+_LOW_HALF = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
 _PREFETCH_DISTANCE = 16
+# Below this, tables grow fourfold, because growth inserts every item again.
+_MIN_DOUBLED_SLOT_COUNT = 2**21
+_REHASHED_KEYS_PER_CALL = 2**15
 # Random for each process, so that a submitter cannot choose IDs that collide.
 TABLE_SEED = tuple(np.frombuffer(secrets.token_bytes(8 * KEY_WORDS), np.uint64))
 
 
+def _allocate_slots(slots: Array, item_count: int) -> Array | None:
+    """Return empty slots, if `item_count` items would fill over 5/8 of `slots`."""
+    slot_count = len(slots)
+    while slot_count * 5 < item_count * 8:
+        slot_count *= 4 if slot_count < _MIN_DOUBLED_SLOT_COUNT else 2
+    return allocate_zeros((slot_count,), np.uint32) if slot_count > len(slots) else None
+
+
 class KeyTable:
-    """Maps each distinct key to a dense index. Lookups compare whole keys."""
+    """Maps each distinct key to a dense index."""
 
     def __init__(self) -> None:
         self.keys = GrowingArray(np.uint64, KEY_WORDS)
-        self.slots = np.zeros(16, np.uint64)
+        self.slots = np.zeros(32, np.uint32)
 
     def __len__(self) -> int:
         return self.keys.length
@@ -37,114 +55,195 @@ class KeyTable:
     def size_bytes(self) -> int:
         return self.keys.size_bytes + self.slots.nbytes
 
-    def reserve(self, key_count: int) -> None:
-        """Make room for `key_count` more keys at a load factor of at most 5/8."""
-        self.keys.reserve(key_count)
-        minimum_slot_count = (len(self) + key_count) * 8 // 5 + 1
-        if minimum_slot_count > len(self.slots):
-            slots = allocate_zeros((1 << minimum_slot_count.bit_length(),), np.uint64)
-            _copy_slots(self.slots, slots)
+    def intern(self, keys: Array) -> Array:
+        """Return the index of each row of `keys`, adding the new ones."""
+        stored, count = self.keys.reserve(len(keys)), self.keys.length
+        if (slots := _allocate_slots(self.slots, count + len(keys))) is not None:
+            for start in range(0, count, _REHASHED_KEYS_PER_CALL):
+                end = min(count, start + _REHASHED_KEYS_PER_CALL)
+                _fill_slots(slots, compute_hashes(stored[start:end], TABLE_SEED), start)
             self.slots = slots
-
-    def intern(self, words: Array, key_offsets: Array) -> Array:
-        """Return the index of the key at each of `key_offsets` in `words`, adding new keys."""
-        self.reserve(len(key_offsets))
-        indexes = np.empty(len(key_offsets), np.uint32)
-        self.keys.length = _intern_keys(
-            self.slots, self.keys.storage, len(self), TABLE_SEED, words, key_offsets, indexes
-        )
+        hashes, indexes = compute_hashes(keys, TABLE_SEED), np.empty(len(keys), np.uint32)
+        self.keys.length = _intern_keys(self.slots, stored, count, keys, hashes, indexes)
         return indexes
 
 
-@compile_inline
-def load_key(words: Any, offset: Any) -> Any:
-    """Return the four words at `offset`. Unsigned indexes need no check for negative values."""
-    first = np.uint64(offset)
-    third = first + _ONE + _ONE
-    return words[first], words[first + _ONE], words[third], words[third + _ONE]
+def compute_hashes(keys: Array, seed: tuple[np.uint64, ...]) -> Array:
+    """Return a 64-bit hash of each row of `keys`."""
+    hashes = np.empty(len(keys), np.uint64)
+    _hash_keys(keys, seed, hashes)
+    return hashes
+
+
+def find_keys(slots: Array, keys: Array, queries: Array) -> Array:
+    """Return the index in `keys` of each row of `queries`, or `len(keys)`.
+
+    `slots` may also hold later keys, which another thread may be adding.
+    """
+    indexes = np.empty(len(queries), np.int64)
+    _find_keys(slots, keys, queries, compute_hashes(queries, TABLE_SEED), indexes)
+    return indexes
+
+
+class TextTable:
+    """Maps each distinct pair of a number (the prefix) and a byte string to a dense index.
+
+    Text i is `data[bounds[i] : bounds[i + 1]]`. A kernel adds texts with `intern_text`, between a
+    call of `reserve` and one of `commit`.
+    """
+
+    def __init__(self) -> None:
+        self.data = GrowingArray(np.uint8)
+        self.bounds = GrowingArray(np.int64)
+        self.prefixes = GrowingArray(np.int32)
+        self._hashes = GrowingArray(np.uint64)
+        self._slots = np.zeros(32, np.uint32)
+        self._count = np.zeros(1, np.int64)
+        self.bounds.pad_to(1)
+
+    def __len__(self) -> int:
+        return self.prefixes.length
+
+    @property
+    def size_bytes(self) -> int:
+        arrays = self.data, self.bounds, self.prefixes, self._hashes
+        return sum(array.size_bytes for array in arrays) + self._slots.nbytes
+
+    def reserve(self, text_count: int, size: int) -> tuple[Any, ...]:
+        """Return the table for `intern_text`, with room for `text_count` texts of `size` bytes."""
+        if (slots := _allocate_slots(self._slots, len(self) + text_count)) is not None:
+            _fill_slots(slots, self._hashes.values, 0)
+            self._slots = slots
+        columns = (item.reserve(text_count) for item in (self.bounds, self.prefixes, self._hashes))
+        return self._slots, self.data.reserve(size + KEY_SIZE), *columns, self._count, TABLE_SEED
+
+    def commit(self) -> None:
+        """Take note of the texts that a kernel has added."""
+        self.prefixes.length = self._hashes.length = count = int(self._count[0])
+        self.bounds.length, self.data.length = count + 1, int(self.bounds.storage[count])
 
 
 @compile_inline
-def hash_key(seed: Any, key: Any) -> Any:
-    """Return a 64-bit hash that depends on all four words."""
-    word0, word1, word2, word3 = key
+def hash_key(seed: Any, keys: Any, index: Any) -> Any:
+    """Return a 64-bit hash that depends on all four words of `keys[index]`."""
+    word0, word1, word2, word3 = keys[index, 0], keys[index, 1], keys[index, 2], keys[index, 3]
     left = multiply_fold(word0 ^ seed[0], word1 ^ seed[1]) + word1
     right = multiply_fold(word2 ^ seed[2], word3 ^ seed[3]) + word3
     return multiply_fold(left ^ seed[2], right ^ seed[1])
 
 
-@compile_inline
-def _get_home_slot(slots: Any, tag: Any) -> Any:
-    return (np.uint64(tag) * np.uint64(len(slots))) >> _TAG_SHIFT
+@compile_kernel
+def _hash_keys(keys: Any, seed: Any, hashes: Any) -> None:
+    for i in range(len(keys)):
+        hashes[i] = hash_key(seed, keys, i)
 
 
-@compile_inline
-def _probe_slots(slots: Any, keys: Any, key_count: Any, tag: Any, key: Any) -> Any:
-    """Return the index of `key` among the first `key_count` keys or `key_count`, and its slot."""
-    word0, word1, word2, word3 = key
-    position = _get_home_slot(slots, tag)
+@compile_inline_helper
+def _split_hash(slots: Any, item_hash: Any) -> Any:
+    """Return the first position to probe, the hash bits of the slot, and the position mask."""
+    mask = np.uint64(len(slots) - 1)
+    return (item_hash >> _HALF_BITS) & mask, item_hash & _LOW_HALF & ~mask, mask
+
+
+@compile_inline_helper
+def _probe_keys(slots: Any, keys: Any, key_count: Any, queries: Any, i: Any, key_hash: Any) -> Any:
+    """Return the index of `queries[i]` below `key_count`, or `key_count`, and its slot."""
+    position, tag, mask = _split_hash(slots, key_hash)
     while slots[position] != 0:
-        index = (slots[position] & _INDEX_MASK) - _ONE
-        if slots[position] >> _TAG_SHIFT == tag and np.int64(index) < key_count:
-            difference = (keys[index, 0] ^ word0) | (keys[index, 1] ^ word1)
-            if difference | (keys[index, 2] ^ word2) | (keys[index, 3] ^ word3) == 0:
+        index = (slots[position] ^ tag) - _ONE  # at least `mask` if the hash bits differ
+        if index < min(mask, np.uint64(key_count)):
+            difference = np.uint64(0)
+            for word in range(KEY_WORDS):
+                difference |= keys[index, word] ^ queries[i, word]
+            if difference == 0:
                 return np.int64(index), position
-        position = (position + _ONE) & np.uint64(len(slots) - 1)
+        position = (position + _ONE) & mask
     return np.int64(key_count), position
 
 
-@compile_inline
-def intern_key(slots: Any, keys: Any, key_count: Any, tag: Any, key: Any) -> Any:
-    """Return the index of a key whose hash has the upper half `tag`: `key_count` if it is new."""
-    index, position = _probe_slots(slots, keys, key_count, tag, key)
-    if index == key_count:
-        slots[position] = (tag << _TAG_SHIFT) | np.uint64(key_count + 1)
-        keys[index, 0], keys[index, 1], keys[index, 2], keys[index, 3] = key
-    return index
+@compile_inline_helper
+def _prefetch_key(slots: Any, keys: Any, hashes: Any, i: Any) -> None:
+    """A lookup has two dependent cache misses: request the slot first, then the stored key."""
+    if i + 2 * _PREFETCH_DISTANCE < len(hashes):
+        prefetch(slots, _split_hash(slots, hashes[i + 2 * _PREFETCH_DISTANCE])[0])
+        position, tag, mask = _split_hash(slots, hashes[i + _PREFETCH_DISTANCE])
+        index = (slots[position] ^ tag) - _ONE
+        prefetch(keys, np.int64(index) * (index < mask) * KEY_WORDS)
 
 
 @compile_kernel
-def find_keys(slots: Any, keys: Any, seed: Any, queries: Any, indexes: Any) -> None:
-    """Write the index in `keys` of each row of `queries`, or `len(keys)`.
-
-    `slots` may also hold later keys, which another thread may be adding.
-    """
+def _find_keys(slots: Any, keys: Any, queries: Any, hashes: Any, indexes: Any) -> None:
     for i in range(len(queries)):
-        key = queries[i, 0], queries[i, 1], queries[i, 2], queries[i, 3]
-        indexes[i] = hash_key(seed, key) >> _TAG_SHIFT
-    for i in range(len(queries)):
-        if i + _PREFETCH_DISTANCE < len(queries):
-            prefetch(slots, _get_home_slot(slots, indexes[i + _PREFETCH_DISTANCE]))
-        key = queries[i, 0], queries[i, 1], queries[i, 2], queries[i, 3]
-        indexes[i] = _probe_slots(slots, keys, len(keys), np.uint64(indexes[i]), key)[0]
+        _prefetch_key(slots, keys, hashes, i)
+        indexes[i] = _probe_keys(slots, keys, len(keys), queries, i, hashes[i])[0]
 
 
 @compile_kernel
 def _intern_keys(
-    slots: Any, keys: Any, key_count: int, seed: Any, words: Any, offsets: Any, indexes: Any
+    slots: Any, keys: Any, key_count: int, queries: Any, hashes: Any, indexes: Any
 ) -> int:
-    tags = indexes  # each tag is overwritten by its key's index after its last use
-    for i in range(len(offsets)):
-        tags[i] = hash_key(seed, load_key(words, offsets[i])) >> _TAG_SHIFT
-    for i in range(len(offsets)):
-        # Two dependent cache misses for each key: request the slot first, then the stored key.
-        if i + 2 * _PREFETCH_DISTANCE < len(offsets):
-            prefetch(slots, _get_home_slot(slots, tags[i + 2 * _PREFETCH_DISTANCE]))
-            tag = tags[i + _PREFETCH_DISTANCE]
-            slot = slots[_get_home_slot(slots, tag)]
-            is_match = np.uint64(slot >> _TAG_SHIFT == tag)
-            prefetch(keys, np.int64(((slot & _INDEX_MASK) - _ONE) * is_match) * KEY_WORDS)
-        index = intern_key(slots, keys, key_count, np.uint64(tags[i]), load_key(words, offsets[i]))
-        key_count += index == key_count
+    for i in range(len(queries)):
+        _prefetch_key(slots, keys, hashes, i)
+        index, position = _probe_keys(slots, keys, key_count, queries, i, hashes[i])
         indexes[i] = index
+        if index == key_count:
+            for word in range(KEY_WORDS):
+                keys[np.uint64(index), word] = queries[i, word]
+            key_count += 1
+            slots[position] = _split_hash(slots, hashes[i])[1] | np.uint64(key_count)
     return key_count
 
 
 @compile_kernel
-def _copy_slots(source: Any, destination: Any) -> None:
-    for slot in source:
-        if slot != 0:
-            position = _get_home_slot(destination, slot >> _TAG_SHIFT)
-            while destination[position] != 0:
-                position = (position + _ONE) & np.uint64(len(destination) - 1)
-            destination[position] = slot
+def _fill_slots(slots: Any, hashes: Any, first_index: int) -> None:
+    for i in range(len(hashes)):
+        if i + 2 * _PREFETCH_DISTANCE < len(hashes):
+            prefetch(slots, _split_hash(slots, hashes[i + 2 * _PREFETCH_DISTANCE])[0])
+        position, tag, mask = _split_hash(slots, hashes[i])
+        while slots[position] != 0:
+            position = (position + _ONE) & mask
+        slots[position] = tag | np.uint64(first_index + i + 1)
+
+
+@compile_inline_helper
+def _hash_text(seed: Any, prefix: int, source: Any, start: int, end: int) -> Any:
+    state = multiply_fold(seed[0] ^ np.uint64(prefix), seed[1] ^ np.uint64(end - start))
+    first = last = np.uint64(0)
+    if end - start < 8:
+        for position in range(start, end):
+            first = first << np.uint64(8) | np.uint64(load_byte(source, position))
+    else:
+        while end - start > 16:
+            first, last = load_word(source, start), load_word(source, start + 8)
+            state, start = multiply_fold(first ^ seed[2], last ^ state), start + 16
+        first, last = load_word(source, min(start, end - 8)), load_word(source, end - 8)
+    return multiply_fold(multiply_fold(first ^ seed[2], last ^ state) ^ seed[3], seed[1])
+
+
+@compile_inline_helper
+def intern_text_inline(table: Any, prefix: int, source: Any, start: int, end: int) -> int:
+    """Return the index of `prefix` and `source[start:end]` in a `TextTable`, adding it if new."""
+    slots, data, bounds, prefixes, hashes, counts, seed = table
+    text_hash, size = _hash_text(seed, prefix, source, start, end), end - start
+    position, tag, mask = _split_hash(slots, text_hash)
+    while slots[position] != 0:
+        index = (slots[position] ^ tag) - _ONE
+        if (
+            index < mask
+            and prefixes[index] == prefix
+            and bounds[index + _ONE] - bounds[index] == size
+            and are_texts_equal(source, start, data, bounds[index], size)
+        ):
+            return np.int64(index)  # type: ignore[return-value]
+        position = (position + _ONE) & mask
+    count: int = counts[0]
+    bounds[count + 1] = copy_text(source, start, data, bounds[count], size)
+    prefixes[count], hashes[count], counts[0] = prefix, text_hash, count + 1
+    slots[position] = tag | np.uint64(count + 1)
+    return count
+
+
+@compile_helper
+def intern_text(table: Any, prefix: int, source: Any, start: int, end: int) -> int:
+    """Call `intern_text_inline`, for a kernel with several calls: it compiles faster."""
+    return intern_text_inline(table, prefix, source, start, end)

@@ -1,13 +1,11 @@
 """Which of a record's IDs count as evidence, given the run's `fixed_kinds`."""
 
 from collections.abc import Iterable
-from typing import Any
 
 import numpy as np
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.intrinsics import compile_inline
-from forkline.pooling.key_table import hash_key
 from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
 
 # Selects the same partition and evidence set hash in every process. Digits of pi.
@@ -29,16 +27,10 @@ def build_fixed_mask(fixed_kinds: Iterable[str]) -> int:
 
 
 @compile_inline
-def compute_key_partition(key: Any, partition_count: int) -> Any:
-    """Return the partition that indexes `key`."""
-    return (np.int64(hash_key(SHARED_SEED, key) >> np.uint64(32)) * partition_count) >> 32
-
-
-@compile_inline
-def get_counted_kinds(masks: Any, fixed_mask: int) -> int:
-    """Return the mask that an ID of the record with `masks` must intersect to count."""
+def get_counted_kinds(present_masks: int, fixed_mask: int) -> int:
+    """Return the mask that an ID must intersect to count, in a record with `present_masks`."""
     union = 0
-    for i in range(len(masks)):
-        union |= masks[i]
+    for mask in range(ALL_KINDS_MASK + 1):
+        union |= mask * (present_masks >> mask & 1)
     free_mask = ALL_KINDS_MASK & ~fixed_mask
     return free_mask if union & free_mask else ALL_KINDS_MASK

@@ -18,6 +18,7 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from forkline.pooling.fork_tree import NodeNames
 from forkline.pooling.per_test.metric_columns import MetricColumns
 from forkline.records.layout import ALL_KINDS_MASK
 
@@ -43,7 +44,7 @@ class RecordColumns:
     view_sizes: dict[int, Integers]  # IDs in the view, without the fallback: all kinds, each kind
     node_indexes: Integers  # the tree node of each record's path
     node_parents: Integers  # -1 for node 0
-    node_names: NDArray[np.object_]  # the last path component of each node
+    node_names: NodeNames
     metrics: MetricColumns
 
 

@@ -7,25 +7,32 @@ import numpy as np
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.fork_tree import ForkTree
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.key_table import KEY_WORDS, KeyTable, hash_key, load_key
-from forkline.pooling.kinds import SHARED_SEED, get_counted_kinds
+from forkline.pooling.key_table import KEY_WORDS, KeyTable
+from forkline.pooling.kinds import get_counted_kinds
 from forkline.pooling.per_test.metric_columns import MetricColumns
 from forkline.pooling.queries import RecordColumns
 from forkline.pooling.record_chunk import (
-    ESTIMATE_WORD,
-    EVIDENCE_COUNT,
-    KEYS_WORD,
-    MASKS_OFFSET,
-    WORD_OFFSET,
+    HEADER_OFFSET,
+    PRESENT_MASKS,
+    REFERENCES_END,
+    REFERENCES_START,
     RecordChunk,
-    view_words,
 )
-from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
+from forkline.records.intrinsics import load_word, prefetch
+from forkline.records.layout import (
+    ALL_KINDS_MASK,
+    ESTIMATE_OFFSET,
+    KIND_MASKS,
+    UNSPECIFIED_KIND_MASK,
+)
 
 _VIEWS = (*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK, ALL_KINDS_MASK)
-# A row is 12 words. Floats are kept as their bits; the view sizes follow _FIRST_VIEW.
-_ESTIMATE, _PRECISION, _SAMPLE_COUNT, _WORKER, _EVIDENCE_SET, _NODE, _FIRST_VIEW = range(7)
+_ESTIMATE, _PRECISION, _SAMPLE_COUNT, _NODE, _WORKER, _EVIDENCE_SET, _FIRST_VIEW = range(7)
 _COLUMN_COUNT = _FIRST_VIEW + len(_VIEWS)
+# A row is one cache line of 32-bit fields. The columns before _NODE take two each, and floats are
+# kept as their bits. Any other column c is the field _NODE + c.
+_ROW_FIELD_COUNT = 16
+_PREFETCH_DISTANCE = 16
 
 
 class RecordTable:
@@ -33,7 +40,7 @@ class RecordTable:
 
     def __init__(self, fixed_mask: int) -> None:
         self._fixed_mask = fixed_mask
-        self._rows = GrowingArray(np.int64, _COLUMN_COUNT)
+        self._rows = GrowingArray(np.int32, _ROW_FIELD_COUNT)
         self._tree = ForkTree()
         self._evidence_sets = KeyTable()
 
@@ -41,30 +48,29 @@ class RecordTable:
     def size_bytes(self) -> int:
         return self._rows.size_bytes + self._tree.size_bytes + self._evidence_sets.size_bytes
 
-    def add_records(self, chunk: RecordChunk) -> None:
+    def add_records(self, chunk: RecordChunk, entry_hashes: Array) -> None:
         """Append a row for each record of `chunk`."""
-        rows = np.zeros((len(chunk.records), _COLUMN_COUNT), np.int64)
+        rows = np.zeros((len(chunk.records), _ROW_FIELD_COUNT), np.int32)
         set_hashes = np.zeros((len(rows), KEY_WORDS), np.uint64)
-        _fill_rows(chunk.words, chunk.octets, chunk.records, self._fixed_mask, rows, set_hashes)
-        offsets = np.arange(0, set_hashes.size, KEY_WORDS, dtype=np.uint32)
-        rows[:, _EVIDENCE_SET] = self._evidence_sets.intern(view_words(set_hashes), offsets)
-        rows[:, _NODE] = self._tree.add_paths(chunk)
-        rows[:, _WORKER] = self._tree.get_name_indexes(rows[:, _NODE])
+        source = chunk.data, chunk.records, chunk.references, chunk.masks, entry_hashes
+        _fill_rows(source, self._fixed_mask, rows, rows.view(np.uint64), set_hashes)
+        rows[:, _NODE + _EVIDENCE_SET] = self._evidence_sets.intern(set_hashes)
+        rows[:, _NODE + _NODE], rows[:, _NODE + _WORKER] = self._tree.add_paths(chunk)
         self._rows.extend(rows)
 
     def count_workers(self, rows: Array) -> int:
         """Return the number of distinct worker IDs in `rows`."""
-        return int(np.count_nonzero(np.bincount(self._rows.values[rows, _WORKER])))
+        return int(np.count_nonzero(np.bincount(self._rows.values[rows, _NODE + _WORKER])))
 
     def build_columns(
         self, rows: Array, record_ids: Array, metrics: MetricColumns
     ) -> RecordColumns:
         """Return the columns of `rows`, which are in the order of `record_ids`."""
-        columns = np.empty((_COLUMN_COUNT, len(rows)), np.int64)
-        _gather_columns(self._rows.values, rows, columns)
+        columns, table = np.empty((_COLUMN_COUNT, len(rows)), np.int64), self._rows.values
+        _gather_columns(table, table.view(np.int64), rows, columns)
         for column in columns[_WORKER], columns[_EVIDENCE_SET]:
-            _renumber_by_first_appearance(column, np.zeros(column.max(initial=0) + 1, np.int32))
-        node_indexes, node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
+            _renumber_by_first_appearance(column, np.zeros(len(table), np.int32))
+        node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
         return RecordColumns(
             record_ids=record_ids,
             estimates=columns[_ESTIMATE].view(np.float64),
@@ -73,7 +79,7 @@ class RecordTable:
             worker_indexes=columns[_WORKER],
             evidence_set_indexes=columns[_EVIDENCE_SET],
             view_sizes=dict(zip(_VIEWS, columns[_FIRST_VIEW:], strict=True)),
-            node_indexes=node_indexes,
+            node_indexes=columns[_NODE],
             node_parents=node_parents,
             node_names=node_names,
             metrics=metrics,
@@ -81,36 +87,40 @@ class RecordTable:
 
 
 @compile_kernel
-def _fill_rows(
-    words: Any, octets: Any, records: Any, fixed_mask: int, rows: Any, set_hashes: Any
-) -> None:
+def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hashes: Any) -> None:
     """Copy the scalars, count the IDs of each view and hash each ID set."""
+    data, records, all_references, all_masks, entry_hashes = source
     for row in range(len(records)):
-        offset = records[row, WORD_OFFSET]
-        for column in range(_SAMPLE_COUNT + 1):
-            rows[row, column] = np.int64(words[offset + ESTIMATE_WORD + column])
-        masks = octets[records[row, MASKS_OFFSET] :][: records[row, EVIDENCE_COUNT]]
-        counted_kinds = get_counted_kinds(masks, fixed_mask)
-        for column in range(len(_VIEWS)):
-            view_size = 0
-            for i in range(len(masks)):
-                view_size += (masks[i] & counted_kinds != 0) & (masks[i] & _VIEWS[column] != 0)
-            rows[row, _FIRST_VIEW + column] = view_size
+        record = records[row]
+        for column in range(_NODE):
+            offset = record[HEADER_OFFSET] + ESTIMATE_OFFSET + 8 * column
+            row_words[row, column] = load_word(data, offset)
+        start, end = record[REFERENCES_START], record[REFERENCES_END]
+        references, masks = all_references[start:end], all_masks[start:end]
+        counted_kinds = get_counted_kinds(record[PRESENT_MASKS], fixed_mask)
+        for mask in range(1, ALL_KINDS_MASK + 1):
+            if record[PRESENT_MASKS] >> mask & 1 and mask & counted_kinds:
+                id_count = np.int32(0)
+                for i in range(len(masks)):
+                    id_count = np.int32(id_count + (masks[i] == np.uint8(mask)))
+                for view in range(len(_VIEWS)):
+                    rows[row, _NODE + _FIRST_VIEW + view] += id_count * (mask & _VIEWS[view] != 0)
         low = high = np.uint64(0)
         for i in range(len(masks)):
-            if masks[i] & counted_kinds:
-                key_hash = hash_key(
-                    SHARED_SEED, load_key(words, offset + KEYS_WORD + i * KEY_WORDS)
-                )
-                low, high = low + key_hash, high + key_hash * key_hash
+            key_hash = entry_hashes[references[i]] * np.uint64(masks[i] & counted_kinds != 0)
+            low, high = low + key_hash, high + key_hash * key_hash
         set_hashes[row, 0], set_hashes[row, 1] = low, high
 
 
 @compile_kernel
-def _gather_columns(table: Any, rows: Any, columns: Any) -> None:
+def _gather_columns(table: Any, table_words: Any, rows: Any, columns: Any) -> None:
     for position in range(len(rows)):
-        for column in range(_COLUMN_COUNT):
-            columns[column, position] = table[rows[position], column]
+        prefetch(table, rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)] * _ROW_FIELD_COUNT)
+        row = np.uint64(rows[position])
+        for column in range(_NODE):
+            columns[column, position] = table_words[row, column]
+        for column in range(_NODE, _COLUMN_COUNT):
+            columns[column, position] = table[row, _NODE + column]
 
 
 @compile_kernel

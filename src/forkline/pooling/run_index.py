@@ -1,5 +1,6 @@
 """Everything that one reducer knows about a run: record IDs, one partition of the IDs, columns."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.arrays import Array
+from forkline.pooling.chunk_keys import intern_chunk_keys
 from forkline.pooling.evidence_index import EvidenceIndex
 from forkline.pooling.evidence_snapshot import EvidenceSnapshot
 from forkline.pooling.key_table import KeyTable
@@ -15,8 +17,9 @@ from forkline.pooling.per_test.metric_columns import build_metric_columns
 from forkline.pooling.per_test.score_index import ScoreIndex
 from forkline.pooling.per_test.score_snapshot import ScoreSnapshot
 from forkline.pooling.queries import MergedQuery, Query, RecordColumns
-from forkline.pooling.record_chunk import WORD_OFFSET, Buffer, RecordChunk, iterate_chunks
+from forkline.pooling.record_chunk import RecordChunk, iterate_chunks
 from forkline.pooling.record_table import RecordTable
+from forkline.records.encoding import Buffer
 from forkline.records.set_digest import hash_sorted_ids
 
 
@@ -57,8 +60,10 @@ class RunIndex:
         self.is_consistent = True  # False after an addition failed halfway
         self._record_ids = KeyTable()
         self.table = RecordTable(fixed_mask) if partition == 0 else None
-        self.evidence = EvidenceIndex(fixed_mask, partition, partition_count)
-        self._scores = ScoreIndex(self.evidence)
+        self.keys = KeyTable()
+        self.evidence = EvidenceIndex(fixed_mask)
+        self._scores = ScoreIndex(self.keys, fixed_mask)
+        self._partition = partition, partition_count
 
     @property
     def row_count(self) -> int:
@@ -67,31 +72,38 @@ class RunIndex:
     @property
     def size_bytes(self) -> int:
         table_bytes = self.table.size_bytes if self.table else 0
-        partition_bytes = self.evidence.size_bytes + self._scores.size_bytes
+        partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
         return self._record_ids.size_bytes + table_bytes + partition_bytes
 
     def add_records(self, buffer: Buffer) -> Array:
         """Index a record buffer and return the row of each record. Copies share a row."""
+        return self._add_chunks(iterate_chunks(buffer, has_batches=False))
+
+    def add_batches(self, buffer: Buffer) -> Array:
+        """Index a concatenation of batches as `add_records` would their records."""
+        return self._add_chunks(iterate_chunks(buffer, has_batches=True))
+
+    def _add_chunks(self, chunks: Iterable[RecordChunk]) -> Array:
         assert self.is_consistent
         self.is_consistent = False
-        rows = [self._add_chunk(chunk) for chunk in iterate_chunks(buffer)]
+        rows = [self._add_chunk(chunk) for chunk in chunks]
         self.is_consistent = True
         return np.concatenate([np.empty(0, np.uint32), *rows])
 
     def _add_chunk(self, chunk: RecordChunk) -> Array:
         first_row = self.row_count
-        offsets = chunk.records[:, WORD_OFFSET].astype(np.uint32)
-        rows = self._record_ids.intern(chunk.words, offsets)
+        rows = self._record_ids.intern(chunk.record_ids)
         if self.row_count == first_row:
             return rows
         if self.row_count < first_row + len(rows):
             # Rows are numbered by first appearance, so a first copy raises the running maximum.
             maxima = np.maximum.accumulate(np.concatenate([[first_row - 1], rows]))
             chunk = replace(chunk, records=chunk.records[maxima[1:] > maxima[:-1]])
+        keys = intern_chunk_keys(self.keys, chunk, *self._partition)
         if self.table:
-            self.table.add_records(chunk)
-        key_indexes = self._scores.add_records(chunk, first_row)
-        self.evidence.add_records(chunk, first_row, key_indexes)
+            self.table.add_records(chunk, keys.entry_hashes)
+        self._scores.add_records(chunk, keys, first_row)
+        self.evidence.add_records(chunk, keys, first_row)
         return rows
 
     def sort_records(self, rows: Array | None = None) -> RecordOrder:

@@ -17,7 +17,7 @@ MAX_SHARED_EVIDENCE_COUNT = 20
 def find_shared_evidence(index: RunIndex, order: RecordOrder) -> list[SharedEvidence]:
     """Return the most shared IDs of one partition. Each `id` is the key in hex."""
     snapshot = index.take_snapshot(order).evidence
-    key_classes, keys = index.evidence.key_classes.values, index.evidence.keys.keys.values
+    key_classes, keys = index.evidence.key_classes.values, index.keys.keys.values
     holder_counts = snapshot.count_holders()[key_classes]
     candidates = np.flatnonzero(holder_counts > 1)
     if len(candidates) > MAX_SHARED_EVIDENCE_COUNT:

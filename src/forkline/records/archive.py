@@ -16,8 +16,9 @@ import zstandard
 
 from forkline.errors import CorruptDataError
 from forkline.records.archive_format import ORDINAL, ArchiveInfo, FrameReader
-from forkline.records.batch import unpack_batches
+from forkline.records.batch import pack_raw_batch, unpack_batches
 from forkline.records.block_decoder import BlockDecoder
+from forkline.records.encoding import Buffer
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.set_digest import hash_sorted_ids
@@ -104,6 +105,16 @@ def iterate_archive(path: str | Path) -> Iterator[memoryview]:
     """Yield the records in record buffers of some megabytes, roughly in arrival order."""
     with open(path, "rb") as file:
         yield from _iterate_buffers(FrameReader(file))
+
+
+def iterate_archive_batches(path: str | Path) -> Iterator[Buffer]:
+    """Yield concatenations of batches that hold the records. A record can have several copies."""
+    with open(path, "rb") as file:
+        reader = FrameReader(file)
+        if reader.version < 3:
+            yield from (pack_raw_batch([bytes(buffer)]) for buffer in _iterate_buffers(reader))
+        else:
+            yield from _decode_chunks(reader, SpanDecoder().decode)
 
 
 def verify_checksums(path: str | Path) -> ArchiveInfo:

@@ -1,5 +1,7 @@
 """Decoding of dictionary-coded blocks of either version. See `block_format`."""
 
+from typing import Any
+
 import numpy as np
 
 from forkline.errors import CorruptDataError
@@ -66,7 +68,7 @@ def read_block_header(block: Bytes, version: int) -> tuple[int, int, int, int]:
 
 
 @compile_inline_helper
-def _read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
+def read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
     """Append the block's new entries to `dictionary`, and return whether they are valid."""
     keys, descriptors, _, boundaries, texts, jobs = dictionary
     _, first_index, final_count, text_size = read_block_header(block, version)
@@ -123,6 +125,30 @@ def read_token(block: Bytes, position: int) -> tuple[int, int]:
         if byte < 0x80:
             return token, position + index + 1
     return _MALFORMED, position
+
+
+@compile_inline_helper
+def read_entry(
+    block: Bytes, position: int, successors: Any, count: int, final_count: int, previous: int
+) -> tuple[int, int, int, int]:
+    """Return the next token's entry or _MALFORMED, and the new `position`, `count` and `previous`.
+
+    `count` entries are in use so far. `previous` indexes `successors`, and is 0 in a new record.
+    """
+    index = to_int(successors[np.uint64(previous)])
+    if position < len(block) and load_byte(block, position) == FIRST_REFERENCE_TOKEN:
+        return index if index < count else _MALFORMED, position + 1, count, index + 1
+    token, position = read_token(block, position)
+    if token >= FIRST_REFERENCE_TOKEN:
+        token -= FIRST_REFERENCE_TOKEN
+        index += (token >> 1) ^ -(token & 1)
+        if 0 <= index < count:
+            successors[np.uint64(previous)] = index
+            return index, position, count, index + 1
+    elif token >= 0 and count < final_count:
+        successors[np.uint64(count + 1)] = count + 1
+        return count, position, count + 1, previous
+    return _MALFORMED, position, count, previous
 
 
 @compile_inline_helper
@@ -184,22 +210,14 @@ def _decode_record(
     row = previous = 0
     row_count = key_count
     while row < row_count:
-        token, position = read_token(block, position)
-        if token >= FIRST_REFERENCE_TOKEN:
-            token -= FIRST_REFERENCE_TOKEN
-            index = to_int(successors[np.uint64(previous)]) + ((token >> 1) ^ -(token & 1))
-            if not 0 <= index < count:
-                return _MALFORMED, 0, 0
-            successors[np.uint64(previous)] = index
-            previous = index + 1
-        elif token >= 0 and count < final_count:
-            index = count
-            if version == 1:
-                store_byte(descriptors, index, token)
-            count += 1
-            successors[np.uint64(count)] = count
-        else:
+        token_position, old_count = position, count
+        index, position, count, previous = read_entry(
+            block, position, successors, count, final_count, previous
+        )
+        if index == _MALFORMED:
             return _MALFORMED, 0, 0
+        if version == 1 and count > old_count:
+            store_byte(descriptors, index, read_token(block, token_position)[0])
         if row < key_count:
             mask = load_byte(descriptors, index) & ALL_KINDS_MASK
             if mask == 0:
@@ -232,7 +250,7 @@ def _decode_record(
 def decode_block(block: Bytes, version: int, dictionary: Dictionary, output: Bytes) -> bool:
     """Fill `output` and return whether `block` is valid. `dictionary` holds the earlier blocks."""
     decoded_size, count, final_count, _ = read_block_header(block, version)
-    if decoded_size != len(output) or not _read_entries(block, version, dictionary):
+    if decoded_size != len(output) or not read_entries(block, version, dictionary):
         return False
     if count == 0:
         dictionary[2][0] = 0

@@ -8,14 +8,14 @@ that these functions rely on, and every buffer from a batch or an archive has pa
         name_offset, name_size, is_pass_fail, value_count, next_offset = read_column(
             data, offset, key_count
         )
-        expand_column(data, record_offset, offset, counts, values)
+        expand_column(data, offset, masks, counts, values)
         offset = next_offset
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.records.intrinsics import Bytes, compile_kernel, load_float, load_uint16, load_uint32
+from forkline.records.intrinsics import Bytes, load_float, load_uint16, load_uint32
 from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import (
     COLUMN_HEADER_SIZE,
@@ -30,7 +30,6 @@ from forkline.records.layout import (
     UNSCORED_VERSION,
     VERSION_OFFSET,
 )
-from forkline.records.message_pack import read_container, skip_element
 
 
 @compile_inline_helper
@@ -65,24 +64,19 @@ def read_column(data: Bytes, offset: int, key_count: int) -> tuple[int, int, boo
     return name_offset, name_size, is_pass_fail, value_count, values_offset + values_size
 
 
-@compile_kernel
+@compile_inline_helper
 def expand_column(
-    data: Bytes,
-    record_offset: int,
-    offset: int,
-    counts: NDArray[np.int32],
-    values: NDArray[np.float64],
+    data: Bytes, offset: int, masks: Bytes, counts: NDArray[np.int32], values: NDArray[np.float64]
 ) -> None:
     """Write each key's number of scores to `counts`, and all the scores to `values`, in key order.
 
-    `counts` needs an element for each key of the record, and `values` one for each score. A null
-    score is NaN.
+    `counts` needs an element for each of the record's `masks`, and `values` one for each score.
+    A null score is NaN.
     """
-    key_count = load_uint32(data, record_offset + EVIDENCE_COUNT_OFFSET)
+    key_count = len(masks)
     name_offset, name_size, is_pass_fail, value_count, _ = read_column(data, offset, key_count)
     repeat_count, position = load_uint16(data, offset + 4), name_offset + name_size
     if repeat_count:
-        masks = data[record_offset + KEYS_OFFSET + key_count * KEY_SIZE :]
         for index in range(key_count):
             counts[index] = repeat_count if masks[index] & TEST_CASE_MASK else 0
     else:
@@ -96,21 +90,3 @@ def expand_column(
     else:
         for index in range(value_count):
             values[index] = load_float(data, position + 8 * index)
-
-
-@compile_kernel
-def locate_elements(data: Bytes, offset: int, end: int, offsets: NDArray[np.int64]) -> bool:
-    """Locate each key's element in the non-empty names or tags section `data[offset:end]`.
-
-    The MessagePack value of key i is `data[offsets[i] : offsets[i + 1]]`: nil (one byte), a string
-    or a map. Equal names or tags have equal bytes. `offsets` needs an element for each key and one
-    more. Returns whether the section is well-formed.
-    """
-    count, offset = read_container(data, offset, end)
-    if not 0 <= count < len(offsets):
-        return False
-    for index in range(count):
-        offsets[index] = offset
-        offset = skip_element(data, offset, end)
-    offsets[count] = offset
-    return offset == end

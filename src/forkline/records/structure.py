@@ -58,10 +58,16 @@ def has_valid_columns(data: Bytes, offset: int) -> bool:
         return True
     key_count = load_uint32(data, offset + EVIDENCE_COUNT_OFFSET)
     masks = data[offset + KEYS_OFFSET + key_count * KEY_SIZE :]
+    _, _, position, end = locate_tail(data, offset)
+    return are_columns_valid(data, position, end, masks, key_count)
+
+
+@compile_inline_helper
+def are_columns_valid(data: Bytes, position: int, end: int, masks: Bytes, key_count: int) -> bool:
+    """Return whether `data[position:end]` is the scores section of a record with `masks`."""
     test_count = 0
     for index in range(key_count):
         test_count += masks[index] & TEST_CASE_MASK
-    _, _, position, end = locate_tail(data, offset)
     while position + COLUMN_HEADER_SIZE <= end:
         name_offset, name_size, _, value_count, next_position = read_column(
             data, position, key_count

@@ -7,13 +7,12 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
-from forkline.pooling.arrays import Array, allocate_zeros
+from forkline.pooling.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.per_test import score_kernels as kernels
 from forkline.pooling.per_test.score_index import (
     CONTEXT,
     KEY_COUNT,
     MIN_REPEAT_COUNT,
-    NAME_START,
     ROW,
     SUBJECT,
     TAGS,
@@ -26,7 +25,6 @@ from forkline.pooling.per_test.score_queries import (
 )
 from forkline.pooling.per_test.tag_table import TagTable
 from forkline.records.limits import MAX_REPEATS
-from forkline.records.message_pack import locate_string
 
 Cells: TypeAlias = tuple[Array, Array, Array]  # see score_kernels.py
 
@@ -77,7 +75,7 @@ class SelectedScores:
 
     def __init__(self, log: ScoreLog, row_positions: Array, record_count: int) -> None:
         self.log = log
-        self.key_count = len(log.key_facts)
+        self.key_count = len(log.key_words)
         self._row_positions = row_positions
         self._record_count = record_count
         self._log_arrays = log.segments, log.keys, log.passes, log.values, log.repeats
@@ -109,14 +107,6 @@ class SelectedScores:
                 table = self.build_table(metric, grouping)
             self._tables[key] = table
             return table
-
-    def get_test_id(self, key: int) -> str:
-        """Return the text of a test's ID."""
-        text_bytes, start = self.log.text_bytes, int(self.log.key_facts[key, NAME_START])
-        if not start:
-            return str(self.log.key_words[key].tobytes().hex())
-        start, end = locate_string(text_bytes, start)
-        return text_bytes[start:end].tobytes().decode()
 
     def rank_context(self, query: ContextQuery) -> Array:
         """Return this partition's answer to `query`."""
@@ -150,18 +140,22 @@ class SelectedScores:
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         # Only the pages that the kernel writes become resident.
         capacity = int(key_counts.sum()) + 1
-        keys, values = np.empty(capacity, np.uint32), np.empty(capacity)
+        keys, values = allocate_empty((capacity,), np.uint32), allocate_empty((capacity,), float)
         group_ends = np.empty(grouping.group_count, np.int64)
-        means, holders = np.zeros(self.key_count), np.zeros((self.key_count, 2), np.int32)
+        means = allocate_zeros((self.key_count,), float)
+        holders = allocate_zeros((self.key_count, 2), np.int32)
+        max_key_count = key_counts.max(initial=0)
         scratch = (
-            np.zeros((self.key_count, 2)),
-            np.empty(key_counts.max(initial=0)),
-            np.zeros(self.key_count, np.uint32),
+            allocate_zeros((self.key_count, 2), float),
+            np.empty(max_key_count),
+            allocate_zeros((self.key_count,), np.uint32),
+            np.empty(self.key_count + 1, np.uint32),
+            np.empty((2, max_key_count)),
         )
         cells = keys, values, group_ends
         min_counts = self.log.summaries[:, MIN_REPEAT_COUNT][order[0]]
         log_arrays = *self._log_arrays, repeat_limit or int(min_counts.min(initial=MAX_REPEATS))
-        count = kernels.build_cells(log_arrays, order, cells, means, holders, scratch)
-        means /= np.maximum(1, holders[:, kernels.GROUP_COUNT])
+        columns = means, holders, self.log.is_known
+        count = kernels.build_cells(log_arrays, order, cells, columns, scratch)
         cells = keys[:count], values[:count], group_ends
         return CellTable(cells, means, holders, log_arrays, order)

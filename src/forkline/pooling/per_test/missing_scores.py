@@ -11,12 +11,12 @@ from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.per_test.metric_columns import MetricColumns
 from forkline.pooling.per_test.score_index import (
     KEY_COUNT,
-    KEYS_START,
     MAX_REPEAT_COUNT,
     REPEATS_START,
     SUBJECT,
     TOTAL_COUNT,
     ScoreLog,
+    get_key,
 )
 from forkline.pooling.per_test.score_queries import Sample
 from forkline.pooling.queries import Integers, MergedQuery, Rounds, register_query_type
@@ -119,8 +119,8 @@ def _count_attempts(log: Any, positions: Any, subject: int, counts: Any) -> None
             repeat_count = int(summaries[index, MAX_REPEAT_COUNT])
             start = segment[REPEATS_START]
             for i in range(segment[KEY_COUNT]):
-                counts[keys[segment[KEYS_START] + i], 1] += repeats[start + i] if start >= 0 else 1
+                counts[get_key(keys, segment, i), 1] += repeats[start + i] if start >= 0 else 1
         if index + 1 == len(segments) or positions[index + 1] != positions[index]:
             for i in range(segments[longest, KEY_COUNT]):
-                counts[keys[segments[longest, KEYS_START] + i], 0] += repeat_count
+                counts[get_key(keys, segments[longest], i), 0] += repeat_count
             longest, repeat_count = -1, 1

@@ -10,18 +10,21 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.intrinsics import compile_kernel, multiply_fold
+from forkline.pooling.key_table import hash_key
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.score_index import (
     CONTEXT,
     KEY_COUNT,
-    KEY_HASH,
-    KEYS_START,
+    KNOWN_COUNT,
+    KNOWN_START,
+    NEW_START,
     PASSES_START,
     REPEATS_START,
     SUBJECT,
     TOTAL_COUNT,
     VALUES_START,
+    get_key,
 )
 from forkline.records import intrinsics
 from forkline.records.kernel_helpers import compile_inline_helper
@@ -34,7 +37,7 @@ _ROUNDED_BITS = 16
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
 _LABEL_HASH_BITS = 36
-_PREFETCH_DISTANCE = 2  # in segments
+_PREFETCH_DISTANCE = 3  # in segments
 _MAX_PREFETCHED_COUNT = 256
 _CELL_PREFETCH_DISTANCE = np.uint64(128)
 _SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
@@ -42,12 +45,18 @@ _SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 _MIN_PER_TEST_ID_COUNT = 4
 
 
-# A compiled function cannot return a slice without reference counting, so these two are inlined
+# A compiled function cannot return a slice without reference counting, so these three are inlined
 # before they are typed.
 @intrinsics.compile_inline
-def _get_keys(log: Any, segment: Any) -> Any:
-    start = log[0][segment, KEYS_START]
-    return log[1][start : start + log[0][segment, KEY_COUNT]]
+def _get_known_keys(log: Any, segment: Any) -> Any:
+    start = log[0][segment, KNOWN_START]
+    return log[1][start : start + log[0][segment, KNOWN_COUNT]]
+
+
+@intrinsics.compile_inline
+def _get_new_keys(log: Any, segment: Any) -> Any:
+    start = log[0][segment, NEW_START]
+    return log[1][start : start + log[0][segment, KEY_COUNT] - log[0][segment, KNOWN_COUNT]]
 
 
 @intrinsics.compile_inline
@@ -79,19 +88,32 @@ def _load_means(log: Any, segment: Any, scratch: Any) -> Any:
 
 
 @compile_inline_helper
-def _prefetch_segments(log: Any, order: Any, index: Any) -> None:
+def _prefetch_segments(log: Any, order: Any, index: Any, sums: Any, holders: Any) -> None:
     """The segments of a group are scattered over the log, so the hardware cannot predict them."""
     segments, keys, passes, values = log[:4]
-    if index + 2 * _PREFETCH_DISTANCE < len(order):
-        intrinsics.prefetch(segments, order[index + 2 * _PREFETCH_DISTANCE] * segments.shape[1])
-        segment = segments[order[index + _PREFETCH_DISTANCE]]
-        for i in range(0, min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT), 16):
-            intrinsics.prefetch(keys, segment[KEYS_START] + i)
-            if segment[VALUES_START] < 0:
-                intrinsics.prefetch(passes, segment[PASSES_START] + i)
-            else:
-                intrinsics.prefetch(values, segment[VALUES_START] + i)
-                intrinsics.prefetch(values, segment[VALUES_START] + i + 8)
+    if index + 3 * _PREFETCH_DISTANCE >= len(order):
+        return
+    row_start = order[index + 3 * _PREFETCH_DISTANCE] * segments.shape[1]
+    intrinsics.prefetch(segments, row_start)
+    intrinsics.prefetch(segments, row_start + segments.shape[1] - 1)
+    segment = segments[order[index + 2 * _PREFETCH_DISTANCE]]
+    count = min(segment[KEY_COUNT], _MAX_PREFETCHED_COUNT)
+    intrinsics.prefetch(keys, segment[NEW_START])
+    intrinsics.prefetch(keys, segment[NEW_START] + 16)
+    for i in range(0, count, 16):
+        intrinsics.prefetch(keys, segment[KNOWN_START] + i)
+    if segment[VALUES_START] < 0:
+        for i in range(0, count + 63, 64):
+            intrinsics.prefetch(passes, segment[PASSES_START] + i)
+    else:
+        for i in range(0, count + 7, 8):
+            intrinsics.prefetch(values, segment[VALUES_START] + i)
+    new_keys = _get_new_keys(log, order[index + _PREFETCH_DISTANCE])
+    if len(new_keys):  # they are nearly consecutive
+        first = np.int64(new_keys[0])
+        for key in range(first, first + min(len(new_keys), _MAX_PREFETCHED_COUNT) + 7, 8):
+            intrinsics.prefetch(sums, key)
+            intrinsics.prefetch(holders, key * holders.shape[1])
 
 
 @compile_inline_helper
@@ -108,76 +130,156 @@ def _find_run_end(values: Any, start: Any, limit: Any) -> Any:
 
 
 @compile_kernel
-def build_cells(log: Any, order: Any, cells: Any, sums: Any, holders: Any, scratch: Any) -> int:
+def build_cells(log: Any, order: Any, cells: Any, columns: Any, scratch: Any) -> int:
     """Average a worker's records, then a group's workers. Return the number of cells.
 
-    `order` is (segments, groups, workers), sorted as in a `Grouping`. `sums` receives the sum of
-    each test's cells.
+    `order` is (segments, groups, workers), sorted as in a `Grouping`. `columns` is (means, holders,
+    is_known). The first two start as zeros, and receive the mean and the number of a test's cells.
     """
     segments, groups, _ = order
     cell_keys, cell_values, group_ends = cells
-    totals = scratch[0]  # the weighted sum and the weight of each test in the current group
+    sums, holders, _ = columns
+    totals, buffer, _, summed_keys, _ = scratch
     cell_count = start = 0
     for group in range(len(group_ends)):
         end = start
         while end < len(groups) and groups[end] == group:
             end += 1
+        output = cell_keys[cell_count:], cell_values[cell_count:]
         if end == start + 1:
-            _prefetch_segments(log, segments, start)
-            keys = _get_keys(log, segments[start])
-            means = _load_means(log, segments[start], scratch[1])
-            group_keys, group_values = cell_keys[cell_count:], cell_values[cell_count:]
-            for i in range(np.uint64(len(keys))):
-                key, mean = keys[i], means[i]
-                group_keys[i], group_values[i] = key, mean
-                sums[key] += mean
-                holders[key, GROUP_COUNT] += 1
-                holders[key, WORKER_COUNT] += 1
-            cell_count += len(keys)
+            _prefetch_segments(log, segments, start, sums, holders)
+            known_keys = _get_known_keys(log, segments[start])
+            means = _load_means(log, segments[start], buffer)
+            _add_cells(known_keys, means, output, 0, columns)
+            new_keys = _get_new_keys(log, segments[start])
+            _add_cells(new_keys, means[len(known_keys) :], output, len(known_keys), columns)
+            cell_count += len(means)
         elif end > start:
-            group_keys, group_values = cell_keys[cell_count:], cell_values[cell_count:]
-            count = _add_workers(log, order, start, end, group_keys, scratch)
-            for i in range(count):
-                key = group_keys[i]
-                group_values[i] = totals[key, 0] / totals[key, 1]
-                sums[key] += group_values[i]
+            count, summed_count = _add_workers(log, order, start, end, output, columns, scratch)
+            for key in summed_keys[:summed_count]:
+                output[0][count], output[1][count] = key, totals[key, 0] / totals[key, 1]
+                sums[key] += output[1][count]
                 holders[key, GROUP_COUNT] += 1
                 holders[key, WORKER_COUNT] += int(totals[key, 1] + 0.5)
                 totals[key, 0] = totals[key, 1] = 0.0
+                count += 1
             cell_count += count
         group_ends[group], start = cell_count, end
+    for key in range(len(sums)):
+        sums[key] /= max(1, holders[key, GROUP_COUNT])
     return cell_count
 
 
 @compile_inline_helper
-def _add_workers(log: Any, order: Any, start: Any, end: Any, cell_keys: Any, scratch: Any) -> Any:
-    """Sum one group's scores by test, with the weight 1 for each worker. Return the cell count."""
+def _add_cells(keys: Any, means: Any, output: Any, first_cell: int, columns: Any) -> None:
+    """Add a cell for each of `keys`, which one worker of the group holds."""
+    cell_keys, cell_values = output[0][first_cell:], output[1][first_cell:]
+    for i in range(len(keys)):
+        cell_keys[i] = keys[i]
+    for i in range(len(keys)):
+        cell_values[i] = means[i]
+    for i in range(len(keys)):
+        columns[0][keys[i]] += means[i]
+        columns[1][keys[i], GROUP_COUNT] += 1
+        columns[1][keys[i], WORKER_COUNT] += 1
+
+
+@compile_inline_helper
+def _add_score(scratch: Any, summed_count: Any, key: Any, mean: float, weight: float) -> Any:
+    """Add to the group's totals of `key`, and return the new number of keys that have totals."""
+    totals = scratch[0]
+    scratch[3][summed_count] = key  # branch-free: a new test is unpredictable
+    summed_count += np.uint64(totals[key, 1] == 0)
+    totals[key, 0] += weight * mean
+    totals[key, 1] += weight
+    return summed_count
+
+
+@compile_inline_helper
+def _store_dense_totals(log: Any, segment: int, scratch: Any) -> None:
+    totals, dense = scratch[0], scratch[4]
+    if segment >= 0:
+        keys = _get_known_keys(log, segment)
+        for i in range(len(keys)):
+            totals[keys[i], 0], totals[keys[i], 1] = dense[0, i], dense[1, i]
+
+
+@compile_inline_helper
+def _have_same_known_keys(log: Any, segment: int, other: int) -> Any:
+    rows = log[0]
+    return (
+        other >= 0
+        and rows[segment, KNOWN_START] == rows[other, KNOWN_START]
+        and rows[segment, KNOWN_COUNT] == rows[other, KNOWN_COUNT]
+    )
+
+
+@compile_inline_helper
+def _add_workers(
+    log: Any, order: Any, start: int, end: int, output: Any, columns: Any, scratch: Any
+) -> Any:
+    """Sum one group's scores by test, with the weight 1 for each worker.
+
+    A test that only one record lists gets its cell at once. Any other gets a weighted sum and a
+    weight in `totals`, and is listed in `summed_keys`. Returns the number of each.
+
+    While consecutive workers have the known keys of `dense_segment`, their totals are in `dense`,
+    where vector instructions make the same additions in the same order.
+    """
     segments, _, workers = order
-    totals, buffer, copy_counts = scratch
-    cell_count = np.uint64(0)
+    sums, holders, is_known = columns
+    totals, buffer, copy_counts, _, dense = scratch
+    cell_count, summed_count, dense_segment = np.uint64(0), np.uint64(0), -1
     while start < end:
-        _prefetch_segments(log, segments, start)
+        _prefetch_segments(log, segments, start, sums, holders)
         worker_segments = segments[start : _find_run_end(workers, start, end)]
-        start += len(worker_segments)
-        is_reexecuted = len(worker_segments) > 1
-        for key in _get_keys(log, segments[min(start, end - 1)]):
-            intrinsics.prefetch(totals, 2 * np.int64(key))
-        for segment in worker_segments[: len(worker_segments) * is_reexecuted]:
-            for key in _get_keys(log, segment):
-                copy_counts[key] += 1
-        for segment in worker_segments:
-            keys, means = _get_keys(log, segment), _load_means(log, segment, buffer)
-            for i in range(np.uint64(len(keys))):
-                key = keys[i]
-                weight = 1.0 / copy_counts[key] if is_reexecuted else 1.0
-                cell_keys[cell_count] = key  # branch-free: a new test is unpredictable
-                cell_count += np.uint64(totals[key, 1] == 0)
-                totals[key, 0] += weight * means[i]
-                totals[key, 1] += weight
-        for segment in worker_segments[: len(worker_segments) * is_reexecuted]:
-            for key in _get_keys(log, segment):
-                copy_counts[key] = 0
-    return np.int64(cell_count)
+        start, segment = start + len(worker_segments), worker_segments[0]
+        if len(worker_segments) > 1 or not _have_same_known_keys(log, segment, dense_segment):
+            _store_dense_totals(log, dense_segment, scratch)
+            dense_segment = -1
+        if len(worker_segments) > 1:
+            for step in range(3):
+                for segment in worker_segments:
+                    means = _load_means(log, segment, buffer)
+                    for i in range(len(means)):
+                        key = get_key(log[1], log[0][segment], i)
+                        if step == 1:
+                            weight = 1.0 / copy_counts[key]
+                            summed_count = _add_score(scratch, summed_count, key, means[i], weight)
+                        else:
+                            copy_counts[key] = copy_counts[key] + 1 if step == 0 else 0
+            continue
+        keys, means = _get_known_keys(log, segment), _load_means(log, segment, buffer)
+        if dense_segment >= 0:
+            dense_sums, dense_weights = dense[0], dense[1]
+            for i in range(len(keys)):
+                dense_sums[i] += means[i]
+                dense_weights[i] += 1.0
+        else:
+            next_segment = segments[start] if start < end else -1
+            is_repeated = _have_same_known_keys(log, segment, next_segment)
+            for key in _get_known_keys(log, segment if is_repeated else next_segment):
+                intrinsics.prefetch(totals, 2 * np.int64(key))
+            for i in range(len(keys)):
+                summed_count = _add_score(scratch, summed_count, keys[i], means[i], 1.0)
+            if is_repeated:
+                dense_segment = segment
+                for i in range(len(keys)):
+                    dense[0, i], dense[1, i] = totals[keys[i], 0], totals[keys[i], 1]
+        keys, means = _get_new_keys(log, segment), means[len(keys) :]
+        for i in range(len(keys)):
+            key = keys[i]
+            if is_known[key]:
+                _store_dense_totals(log, dense_segment, scratch)
+                dense_segment = -1
+                summed_count = _add_score(scratch, summed_count, key, means[i], 1.0)
+            else:
+                output[0][cell_count] = key
+                output[1][cell_count] = sums[key] = 0.0 + means[i]
+                holders[key, GROUP_COUNT] = holders[key, WORKER_COUNT] = 1
+                cell_count += np.uint64(1)
+    _store_dense_totals(log, dense_segment, scratch)
+    return np.int64(cell_count), np.int64(summed_count)
 
 
 @compile_kernel
@@ -185,14 +287,15 @@ def count_attempts(log: Any, order: Any, scratch: Any, last_workers: Any, attemp
     """Count each test's scores and passes. Re-executions of a test are left out."""
     segments, _, workers = order
     for index in range(len(segments)):
-        keys, means = _get_keys(log, segments[index]), _load_means(log, segments[index], scratch)
-        repeats_start, worker = log[0][segments[index], REPEATS_START], workers[index] + 1
-        for i in range(len(keys)):
-            if last_workers[keys[i]] != worker:
-                last_workers[keys[i]] = worker
+        segment, means = log[0][segments[index]], _load_means(log, segments[index], scratch)
+        repeats_start, worker = segment[REPEATS_START], workers[index] + 1
+        for i in range(len(means)):
+            key = get_key(log[1], segment, i)
+            if last_workers[key] != worker:
+                last_workers[key] = worker
                 count = min(log[4][repeats_start + i], log[5]) if repeats_start >= 0 else 1
-                attempts[keys[i], 0] += count
-                attempts[keys[i], 1] += int(means[i] * count + 0.5)
+                attempts[key, 0] += count
+                attempts[key, 1] += int(means[i] * count + 0.5)
 
 
 @compile_kernel
@@ -209,9 +312,14 @@ def rate_attempts(tests: Any, attempts: Any, drawn_count: int, needs_all: bool, 
 @compile_kernel
 def mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
     """Mark the keys of `segments`."""
+    previous = -1
     for segment in segments:
-        for key in _get_keys(log, segment):
+        if not _have_same_known_keys(log, segment, previous):
+            for key in _get_known_keys(log, segment):
+                is_marked[key] = True
+        for key in _get_new_keys(log, segment):
             is_marked[key] = True
+        previous = segment
 
 
 @compile_kernel
@@ -240,7 +348,7 @@ def describe_groups(cells: Any, columns: Any, has_pairs: bool, hashes: Any, coun
     whether there are any.
     """
     keys, values, group_ends = cells
-    means, holders, key_facts = columns
+    means, holders, key_words = columns
     value_bits, start = values.view(np.int64), np.uint64(0)
     for group in range(len(group_ends)):
         total, end, has_private = np.uint64(0), np.uint64(group_ends[group]), False
@@ -260,7 +368,7 @@ def describe_groups(cells: Any, columns: Any, has_pairs: bool, hashes: Any, coun
             matching_count = min(matching_count, holder_count if is_matching else matching_count)
             differing_count = min(differing_count, differing_count if is_matching else holder_count)
             bits = np.uint64((value_bits[cell] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
-            total += multiply_fold(np.uint64(key_facts[key, KEY_HASH]), bits ^ SHARED_SEED[0])
+            total += multiply_fold(hash_key(SHARED_SEED, key_words, key), bits ^ SHARED_SEED[0])
         for cell in range(start, end if has_private and has_pairs else start):
             intrinsics.prefetch(means, _get_later_key(keys, cell))
             if not _is_at_mean(values[cell], means[keys[cell]]):
@@ -402,7 +510,9 @@ def label_context(log: Any, order: Any, worker_count: Any, states: Any, labels: 
         worker, group = workers[index] + 1, groups[index] + 1
         worker_hash = multiply_fold(np.uint64(worker) ^ SHARED_SEED[0], SHARED_SEED[1])
         worker_hash = multiply_fold(worker_hash, SHARED_SEED[2])
-        for key in _get_keys(log, segments[index]):
+        segment = log[0][segments[index]]
+        for i in range(segment[KEY_COUNT]):
+            key = get_key(log[1], segment, i)
             state = states[key]  # last worker, first group, worker count, hash
             if state[0] != worker:
                 state[0], state[1] = worker, state[1] or group
@@ -428,8 +538,8 @@ def rank_context(
             min_worker_count = max_test_worker_count + 1
             if not (CONTEXT - segment[SUBJECT]) & _SETTING_KINDS:
                 share = -(-share * _MIN_PER_TEST_ID_COUNT // id_count)
-        for key in _get_keys(log, segments[index]):
-            label = labels[key]
+        for key_index in range(segment[KEY_COUNT]):
+            label = labels[get_key(log[1], segment, key_index)]
             if label == 0 or label < row[width - 1] or label >> _LABEL_HASH_BITS < min_worker_count:
                 continue
             column = 0

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.arrays import Array
-from forkline.pooling.key_table import TABLE_SEED, find_keys
+from forkline.pooling.key_table import find_keys
 from forkline.pooling.per_test import score_kernels as kernels
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.cell_table import Cells, CellTable, SelectedScores
@@ -75,9 +75,8 @@ class ScoreSnapshot:
     def _other_keys(self) -> Array:
         """The index of each key in the other run, or the other run's key count."""
         assert self._other
-        log, indexes = self._other.log, np.empty(self.selection.key_count, np.int64)
-        find_keys(log.key_slots, log.key_words, TABLE_SEED, self.selection.log.key_words, indexes)
-        return indexes
+        log = self._other.log
+        return find_keys(log.key_slots, log.key_words, self.selection.log.key_words)
 
     def _join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
@@ -165,7 +164,7 @@ class ScoreSnapshot:
         )
         exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
         hashes, holder_counts = np.empty_like(cells[2]), np.empty((3, len(cells[2])), np.int32)
-        columns = table.means, table.holders, self.selection.log.key_facts
+        columns = table.means, table.holders, self.selection.log.key_words
         kernels.describe_groups(cells, columns, has_pairs, hashes, holder_counts)
         cluster_sizes = _count_values(tests[:0])
         if sample.cluster_by is not None:
@@ -273,7 +272,7 @@ class ScoreSnapshot:
             (
                 -float(differences[test]),
                 words[test].tobytes(),
-                self.selection.get_test_id(test),
+                self.selection.log.get_test_id(test),
                 float(means[test]),
                 float(other_means[self._other_keys[test]]),
             )

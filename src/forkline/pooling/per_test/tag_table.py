@@ -11,7 +11,7 @@ import xxhash
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel, multiply_fold
 from forkline.pooling.key_table import TABLE_SEED
-from forkline.pooling.per_test.score_index import FIRST_TAGS, ScoreLog, compare_texts
+from forkline.pooling.per_test.score_index import ScoreLog, compare_texts
 from forkline.records.message_pack import read_container, read_string
 
 _decode_tags = msgspec.msgpack.Decoder(dict[str, str]).decode
@@ -59,7 +59,9 @@ class TagTable:
 
     def __init__(self, log: ScoreLog, has_first_tags: Array, row_positions: Array) -> None:
         self._log, self._row_positions = log, row_positions
-        self._first_texts = log.key_facts[:, FIRST_TAGS] * has_first_tags - 1
+        self._first_texts = np.full(len(has_first_tags), -1, np.int32)
+        tagged_count = len(log.first_tags)
+        self._first_texts[:tagged_count] += log.first_tags * has_first_tags[:tagged_count]
         self._is_used = np.zeros(len(log.text_spans) + 1, np.bool_)
         self._is_used[self._first_texts] = True
         _mark_texts(log.other_tags, row_positions, self._is_used)
