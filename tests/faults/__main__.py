@@ -23,6 +23,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--seeds", type=int, default=20, help="number of clusters")
     parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, help="for every seed; 6 or more spread their runs")
     parser.add_argument("--faults", type=int, default=50, help="for each cluster")
     parser.add_argument("--jobs", type=int, default=4, help="clusters at a time; 2 cores each")
     parser.add_argument("--rate", type=float, default=100, help="submissions a second")
@@ -33,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_isolated_seed(arguments: argparse.Namespace) -> None:
     seed = arguments.isolated_seed
-    node_count = 3 if seed % 2 else 5
+    node_count = arguments.nodes or (3 if seed % 2 else 5)
     report = run_campaign(
         arguments.directory / f"seed-{seed}",
         node_count,

@@ -13,12 +13,12 @@ from typing import NamedTuple, TypeAlias
 
 from tests.faults.checker import Violation, check_history
 from tests.faults.driver import LoadDriver
-from tests.faults.failpoints import SEAL_STEPS
+from tests.faults.failpoints import MOVE_STEPS, SEAL_STEPS
 from tests.faults.history import Recorder, read_history
 from tests.faults.injector import Injector
 from tests.faults.isolation import Network
 from tests.faults.store_loss import StoreInjector
-from tests.faults.testbed import TOKEN, Servers, run_servers
+from tests.faults.testbed import MAX_SINGLE_GROUP_NODES, TOKEN, Servers, run_servers
 
 NODE_FAULTS = ("kill_node", "stop_node", "pause_node", "kill_process", "pause_process")
 DISK_FAULTS = ("empty_disk", "restore_old_disk", "corrupt_log", "corrupt_archives")
@@ -43,6 +43,7 @@ FAILPOINTS = (
     *(f"seal_{step}" for step in SEAL_STEPS),
     *(f"reduce_round_{index}" for index in range(REDUCE_ROUND_COUNT)),
 )
+MOVE_FAILPOINTS = tuple(f"move_{step}" for step in MOVE_STEPS)  # need several groups
 # Past the hedging delays, the peer timeouts of 3 and 4 s, and the request deadline of 10 s.
 DURATIONS_SECONDS = (0.05, 0.3, 0.3, 1.0, 1.0, 1.0, 2.5, 2.5, 5.0, 11.0)
 
@@ -68,10 +69,14 @@ def draw_episodes(
     rng: random.Random, node_count: int, fault_count: int, fault_counts: Counter[str]
 ) -> Iterator[Episode]:
     """Yield episodes until `fault_counts` holds `fault_count` faults. Needs a `Network`."""
-    failpoints = itertools.cycle(rng.sample(FAILPOINTS, len(FAILPOINTS)))
+    has_several_groups = node_count > MAX_SINGLE_GROUP_NODES
+    failpoint_names = FAILPOINTS + 3 * MOVE_FAILPOINTS * has_several_groups
+    failpoints = itertools.cycle(rng.sample(failpoint_names, len(failpoint_names)))
+    minority = 1 if has_several_groups else node_count // 2
     names = [*NODE_FAULTS, *CLUSTER_FAULTS, *ISOLATED_FAULTS, "kill_node", "partition_servers"]
+    names += ["drain_node"] * 3 * has_several_groups
     while fault_counts.total() < fault_count:
-        disk_faults = rng.choices(DISK_FAULTS, k=rng.choice([0, rng.randint(1, node_count // 2)]))
+        disk_faults = rng.choices(DISK_FAULTS, k=rng.choice([0, rng.randint(1, minority)]))
         other_faults = list(dict.fromkeys(rng.sample(names, rng.randint(1, 3))))
         first_faults = [next(failpoints)] if rng.random() < 0.6 else []
         if rng.random() < 0.4:
@@ -134,7 +139,7 @@ def _run_episode(
     faults, effective_names = [], []
     undamaged_nodes = rng.sample(servers.nodes, len(servers.nodes))
     for name in episode.fault_names:
-        if name in FAILPOINTS:
+        if name in FAILPOINTS + MOVE_FAILPOINTS:
             fault = injector.trigger_failpoint(name, episode.failpoint_signal)
         elif name in STORE_FAULTS:
             fault = getattr(store_injector, name)()

@@ -77,6 +77,7 @@ class RunChecker:
         self._check_inclusion(self.views, self.acknowledged_at)
         self._check_inclusion(late_views, self.late_at)
         self._check_record_counts()
+        self._check_progress()
         self._check_statistics()
         self._check_completeness()
         self._check_seal(late_views)
@@ -206,6 +207,22 @@ class RunChecker:
             if any(c > count and o.ended_at < operation.started_at for o, c in counts):
                 self._report("monotonic_reads", operation, f"record_count fell to {count}")
 
+    def _check_progress(self) -> None:
+        """A description counts distinct records, whichever streams hold them."""
+        for operation in self._select("describe", status=200):
+            count = json.loads(operation.response).get("received_count")
+            min_count = sum(time < operation.started_at for time in self.acknowledged_at.values())
+            max_count = sum(time < operation.ended_at for time in self._sent_at.values())
+            if count is not None and not min_count <= count <= max_count:
+                message = f"received_count is {count}, expected {min_count} to {max_count}"
+                self._report("contract", operation, message)
+
+    def has_several_groups(self) -> bool:
+        """Whether the run's nodes grew by more than the one that a moving archive adds."""
+        replies = (o for o in self._select("create", "describe") if o.status in (200, 201))
+        counts = [len(json.loads(o.response).get("nodes", ())) for o in replies]
+        return max(counts, default=0) > min(counts, default=0) + 1
+
     def _check_statistics(self) -> None:
         statistics_by_digest: dict[str, str] = {}
         expected_statistics: dict[frozenset[str], str] = {}
@@ -305,6 +322,7 @@ def check_history(operations: Iterable[Operation]) -> tuple[list[Violation], Cou
         counts["provisional_results"] += sum(not view.is_sealed for view in results)
         counts["unlisted_results"] += sum(view.record_ids is None for view in checker.views)
         counts["sealed_runs"] += any(view.is_sealed for view in results)
+        counts["runs_on_several_groups"] += checker.has_several_groups()
         counts["exports"] += sum(view.result is None for view in checker.views)
     return violations, counts
 

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 SEAL_STEPS = ("checked", "fenced", "listed", "written_back", "reduced", "committed")
+MOVE_STEPS = ("added", "announced")
 
 
 def install_failpoints(directory: Path) -> None:
@@ -20,6 +21,7 @@ def install_failpoints(directory: Path) -> None:
     from forkline.replication.messages import ListBatches
     from forkline.replication.quorum import Quorums
     from forkline.service.lifecycle import Lifecycle
+    from forkline.service.run_mover import RunMover
 
     def reach_failpoint(name: str) -> None:
         with contextlib.suppress(FileNotFoundError):
@@ -56,6 +58,7 @@ def install_failpoints(directory: Path) -> None:
     wrap_method(Quorums, "gather", name_step("fenced", is_fence), name_step("listed", is_fence))
     wrap_method(Lifecycle, "_select_by_quorum", name_nothing, name_step("written_back", is_fenced))
     wrap_method(Lifecycle, "_commit_sealed", name_step("reduced"), name_step("committed"))
+    wrap_method(RunMover, "_announce_streams", lambda _: "move_added", lambda _: "move_announced")
     wrap_method(
         TreeNode,
         "_answer_own_partition",

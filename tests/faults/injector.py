@@ -11,6 +11,7 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -79,6 +80,20 @@ class Injector:
         pid = _read_pid(node, role)
         yield _signal_child(node, pid, signal.SIGSTOP) and f"{role} of {node.name}"
         _signal_child(node, pid, signal.SIGCONT)
+
+    def drain_node(self) -> Fault:
+        """Its open runs move to other nodes, and it takes archives again afterwards."""
+        path = f"/v1/cluster/nodes/{self._rng.choice(self._nodes).name}/drain"
+
+        def send_request(method: str) -> bool:
+            url = random.choice(self._driver.urls)
+            return self._driver.recorder.exchange(url, method, path)[0] == 204
+
+        yield path if send_request("PUT") else None
+        # Other faults of the episode may be healed only after this one.
+        threading.Thread(
+            target=wait_until, args=(partial(send_request, "DELETE"), f"{path} is deleted")
+        ).start()
 
     def kill_all_nodes(self) -> Fault:
         yield from self._kill_together(self._nodes)

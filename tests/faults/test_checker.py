@@ -207,6 +207,11 @@ VIOLATIONS = {
         "describe",
         lambda: {"response": encode_run("sealed", confidence=0.9)},
     ),
+    "counted_twice": (
+        "contract",
+        "describe",
+        lambda: {"response": json.dumps(json.loads(encode_run("sealed")) | {"received_count": 99})},
+    ),
     "described_as_open": ("single_seal", "describe", lambda: {"response": encode_run("open")}),
     "explanation_differs": (
         "single_seal",

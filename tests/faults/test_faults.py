@@ -38,6 +38,14 @@ SCHEDULES = {
             Episode(("empty_disk", "restore_old_disk"), 0.1),
         ],
     ),
+    "two_groups": (
+        6,
+        [
+            Episode(("move_added",), 0.0),
+            Episode(("move_announced", "empty_disk"), 0.1),
+            Episode(("seal_written_back", "drain_node", "kill_node"), 1.0),
+        ],
+    ),
 }
 
 
@@ -51,3 +59,4 @@ def test_guarantees_hold_under_faults(tmp_path, schedule_name):
     assert report.fault_counts.keys() == {name for e in episodes for name in e.fault_names}
     for name in ("acknowledged_records", "provisional_results", "sealed_runs", "exports"):
         assert report.checked_counts[name] > len(episodes)
+    assert bool(report.checked_counts["runs_on_several_groups"]) == (schedule_name == "two_groups")

@@ -16,6 +16,9 @@ from tests.faults.isolation import Network, mount_disk
 SECRET = "the secret of a fault test"
 TOKEN = create_token(SECRET, "admin")
 ETCD_MEMBER_COUNT = 3
+# A larger cluster has groups of three, and moves or spreads every run that receives records.
+MAX_SINGLE_GROUP_NODES = 5
+SEVERAL_GROUPS_OPTIONS = ("--replication-factor=3", "--balance-above-rate=0")
 DISK_BYTES = 768 * MIB
 RESERVED_DISK_BYTES = 128 * MIB
 RETENTION_SECONDS = 30 * 86_400
@@ -51,6 +54,8 @@ def run_servers(directory: Path, node_count: int, network: Network | None) -> It
         servers.etcd_members = [_create_member(directory, name, etcd_hosts) for name in etcd_hosts]
         for name in (f"node-{index}" for index in range(node_count)):
             servers.nodes.append(_create_node(servers, name, *add_host(name)))
+            if node_count > MAX_SINGLE_GROUP_NODES:
+                servers.nodes[-1].command.extend(SEVERAL_GROUPS_OPTIONS)
         for process in servers.etcd_members + servers.nodes:
             stack.callback(process.kill)
             process.start()

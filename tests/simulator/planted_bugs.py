@@ -38,8 +38,10 @@ from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness_service import WitnessService
 from forkline.replication.witness_store import ClockReading, WitnessStore
-from forkline.service import lifecycle, replica_node
+from forkline.service import lifecycle, replica_node, submissions
+from forkline.service.maintenance import Maintenance
 from forkline.service.retention import Retention
+from forkline.service.run_mover import RunMover
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
 from forkline.storage.log import Log
@@ -557,3 +559,48 @@ def remove_any_node() -> Iterator[None]:
 @register_bug
 def reuse_given_up_epochs() -> Patch:
     return mock.patch.object(startup, "EPOCHS_PER_FORCED_RECOVERY", 0)
+
+
+@register_bug
+def ignore_placement_version() -> Patch:
+    def get_batch_sets(original, stream, listings):
+        return original(replace(stream, placement_version=2**62), listings)
+
+    return wrap_method(reader, "_get_batch_sets", get_batch_sets)
+
+
+@register_bug
+def route_without_announcement() -> Patch:
+    return mock.patch.object(RunMover, "_announce_streams", do_nothing)
+
+
+@register_bug
+def seal_primary_stream_only() -> Patch:
+    """The other streams are closed as if they were empty."""
+
+    async def select_by_quorum(original, owner, run, stream):
+        if stream.state == "fenced" and stream.kind == "records" and stream != run.primary_stream:
+            return Selection(run.run_id, run.config, stream, {}, ())
+        return await original(owner, run, stream)
+
+    return wrap_method(lifecycle.Lifecycle, "_select_by_quorum", select_by_quorum)
+
+
+@register_bug
+def look_up_primary_stream_only() -> Patch:
+    return wrap_method(submissions, "select_sealed", lambda select, run: select(run).parts[0])
+
+
+@register_bug
+def auto_seal_by_one_stream() -> Patch:
+    async def may_be_complete(maintenance, run):
+        counts = (maintenance._replica.store.get_record_count(s.stream_id) for s in run.streams)
+        return max(counts) >= run.config.expected_workers
+
+    return mock.patch.object(Maintenance, "_may_be_complete", may_be_complete)
+
+
+@register_bug
+def report_primary_losses_only() -> Patch:
+    lost_disks = property(lambda selection: sorted(selection.stream.accepted_losses))
+    return mock.patch.object(Selection, "lost_disks", lost_disks)
