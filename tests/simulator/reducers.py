@@ -90,6 +90,8 @@ class SimulatedReducer:
             messages.CountSelection: self.count_selection,
             messages.CountParts: self.count_parts,
             messages.ReadStreamPart: self.read_part,
+            messages.PrepareSeal: self._storage.answer_ping,
+            messages.CheckIdle: self.check_idle,
             messages.CountProgress: self.count_progress,
             messages.ComputeDocument: self.compute_document,
             messages.ListRecordIds: self.list_record_ids,
@@ -109,6 +111,9 @@ class SimulatedReducer:
     async def read_part(self, request: messages.ReadStreamPart) -> list[bytes]:
         part = request.selection
         return await self._storage.read_stream(part, part.batches, self._read_files)
+
+    async def check_idle(self, request: messages.CheckIdle) -> bool:
+        return self._rng.random() < 0.5
 
     async def count_progress(self, request: messages.CountProgress) -> list[Progress]:
         counts = [count_records(await self._read_records(item)) for item in request.selections]

@@ -22,6 +22,7 @@ from forkline.reduce.messages import (
     FindMissingWorkers,
     ListRecordIds,
     OpenExport,
+    PrepareSeal,
     ReadExport,
     ReadRoster,
     VerifyArchive,
@@ -85,10 +86,18 @@ class ReducerClient:
         return await self._call_root(selection, FindMissingWorkers(selection, limit), bytes)
 
     async def compute_result(
-        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
+        self,
+        selection: Selection,
+        state: ResultState,
+        options: PoolingOptions | None = None,
+        *,
+        allows_superset: bool = False,
     ) -> bytes:
-        request = ComputeDocument(selection, "result", state, options)
+        request = ComputeDocument(selection, "result", state, options, allows_superset)
         return await self._call_root(selection, request, bytes)
+
+    async def prepare_seal(self, selection: Selection, min_worker_count: int) -> None:
+        await self._dispatcher.send_hint(selection.stream, PrepareSeal(selection, min_worker_count))
 
     async def compute_explanation(
         self, selection: Selection, state: ResultState, options: PoolingOptions | None = None

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
 from forkline.metadata.model import Node, Stream
+from forkline.reduce.messages import CheckIdle
 from forkline.reduce.placement import choose_slot, list_candidate_nodes
 from forkline.replication.messages import CountRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
@@ -17,25 +18,51 @@ from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, R, Request
 MIN_HEDGE_DELAY_SECONDS = 0.3
 HEDGE_DELAY_SECONDS_PER_RECORD = 5e-6
 MAX_HEDGE_DELAY_SECONDS = 10
+# A callee that answers pings is hedged once it has taken as long as a slow rebuild and its reduce.
+SLOW_CALL_SECONDS_PER_RECORD = 4e-5
+ARCHIVED_RECORD_COUNT = 100_000  # assumed for a stream whose replicas count no batches
+IDLE_CHECK_INTERVAL_SECONDS = 0.5
+# For this long, a hedge's winner is asked first, and the successor of a silent reducer indexes.
+TAKEOVER_SECONDS = 5
+STANDBY_PING_INTERVAL_SECONDS = 0.25
 
 
 class Dispatcher:
-    """A call may take seconds, so its duration says nothing about the callee; a ping does.
+    """Chooses the nodes that compute a call. The choice affects only latency and load.
 
     A failed call moves to the next node at once. A call whose callee has stopped answering pings is
-    hedged on the next node, and that callee is asked last until it answers again.
+    hedged on the next node, and that callee is asked last until it answers again. A call that is
+    merely slow is hedged once, and only on an idle reducer, so that hedges add nothing to overload.
     """
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._monitor = context.liveness
+        self._hedge_winners: dict[tuple[str, Endpoint], Endpoint] = {}  # by stream ID, preferred
+        self._next_ping_at: dict[Endpoint, float] = {}
+        self._silent_at: dict[Endpoint, float] = {}
 
     async def call_reducer(
         self, stream: Stream, partition: int, request: Request, reply_type: type[R]
     ) -> R:
         """Return the first reply of a reducer that can compute `partition` of `stream`."""
         endpoints = await self.list_reducers(stream, partition)
-        return (await self.call_any(stream, endpoints, request, reply_type))[1]
+        ordered = self._put_winner_first(stream, endpoints)
+        endpoint, reply = await self.call_any(
+            stream, ordered, request, reply_type, hedges_slow_calls=True
+        )
+        if endpoint != ordered[0]:
+            key = stream.stream_id, endpoints[0]
+            self._hedge_winners[key] = endpoint
+            asyncio.get_running_loop().call_later(
+                TAKEOVER_SECONDS, self._hedge_winners.pop, key, None
+            )
+        return reply
+
+    async def send_hint(self, stream: Stream, request: Request) -> None:
+        """Send `request` to the reducer that is asked first for `stream`, and await no reply."""
+        for endpoint in self._put_winner_first(stream, await self.list_reducers(stream, 0))[:1]:
+            self._start_call(endpoint, request, type(None))
 
     async def list_reducers(self, stream: Stream, partition: int) -> list[Endpoint]:
         """Return the reducers that can compute `partition`, the preferred one first."""
@@ -52,9 +79,16 @@ class Dispatcher:
         if endpoint not in endpoints:
             return False
         predecessors = endpoints[: endpoints.index(endpoint)]
+        now = asyncio.get_running_loop().time()
         for predecessor in predecessors:
-            self._monitor.probe_endpoint(predecessor)
-        return not predecessors or set(predecessors) <= await self._find_silent(stream, endpoints)
+            if now >= self._next_ping_at.get(predecessor, now):
+                self._next_ping_at[predecessor] = now + STANDBY_PING_INTERVAL_SECONDS
+                self._monitor.probe_endpoint(predecessor)
+            if predecessor in await self._find_silent(stream, endpoints):
+                self._silent_at[predecessor] = now
+            if now - self._silent_at.get(predecessor, -math.inf) > TAKEOVER_SECONDS:
+                return False
+        return True
 
     async def list_endpoints(
         self, names: Iterable[str], choose_role: Callable[[Node], str]
@@ -74,6 +108,8 @@ class Dispatcher:
         request: Request,
         reply_type: type[R],
         max_silence_seconds: float = math.inf,
+        *,
+        hedges_slow_calls: bool = False,
     ) -> tuple[Endpoint, R]:
         """Return the first of `endpoints` to reply, and its reply.
 
@@ -81,29 +117,41 @@ class Dispatcher:
         """
         untried, failures = list(endpoints), []
         calls: dict[asyncio.Future[R], Endpoint] = {}
-        while untried or calls:
-            silent = await self._find_silent(stream, endpoints)
-            if untried and silent.issuperset(calls.values()):
-                endpoint = min(untried, key=silent.__contains__)
+        slow_hedge: asyncio.Task[None] | None = None
+
+        def start_call(endpoint: Endpoint) -> None:
+            if endpoint in untried:
                 untried.remove(endpoint)
                 calls[self._start_call(endpoint, request, reply_type)] = endpoint
-            finished, _ = await asyncio.wait(
-                calls, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
-            )
-            for call in finished:
-                endpoint = calls.pop(call)
-                try:
-                    return endpoint, call.result()
-                except (InvalidRequestError, InvalidRecordError):
-                    raise  # every node would refuse the request
-                except ForklineError as error:
-                    failures.append(str(error))
-            for endpoint in calls.values():
-                self._monitor.probe_endpoint(endpoint)
-            silences = map(self._monitor.get_silence_seconds, calls.values())
-            if not untried and min(silences, default=0) > max_silence_seconds:
-                failures.append("the others answer no ping")
-                break
+
+        async def hedge_slow_call() -> None:
+            start_call(await self._wait_for_idle_reducer(stream, untried))
+
+        with contextlib.ExitStack() as stack:
+            while untried or calls:
+                silent = await self._find_silent(stream, endpoints)
+                if untried and silent.issuperset(calls.values()):
+                    start_call(min(untried, key=silent.__contains__))
+                await asyncio.wait(
+                    calls, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for call in [call for call in calls if call.done()]:
+                    endpoint = calls.pop(call)
+                    try:
+                        return endpoint, call.result()
+                    except (InvalidRequestError, InvalidRecordError):
+                        raise  # every node would refuse the request
+                    except ForklineError as error:
+                        failures.append(str(error))
+                for endpoint in calls.values():
+                    self._monitor.probe_endpoint(endpoint)
+                if hedges_slow_calls and calls and slow_hedge is None:
+                    slow_hedge = asyncio.create_task(hedge_slow_call())
+                    stack.callback(slow_hedge.cancel)
+                silences = map(self._monitor.get_silence_seconds, calls.values())
+                if not untried and min(silences, default=0) > max_silence_seconds:
+                    failures.append("the others answer no ping")
+                    break
         raise UnavailableError(f"no node answered {type(request).__name__}: {'; '.join(failures)}")
 
     async def call_while_responsive(
@@ -123,15 +171,38 @@ class Dispatcher:
         timeout_seconds = self._context.settings.reduce_timeout_seconds
         return self._context.transport.call(endpoint, request, reply_type, timeout_seconds)
 
+    def _put_winner_first(self, stream: Stream, endpoints: list[Endpoint]) -> list[Endpoint]:
+        winner = self._hedge_winners.get((stream.stream_id, endpoints[0])) if endpoints else None
+        return sorted(endpoints, key=lambda endpoint: endpoint != winner)
+
+    async def _wait_for_idle_reducer(self, stream: Stream, candidates: list[Endpoint]) -> Endpoint:
+        """Wait until a call on `stream` counts as slow, and then until a candidate is idle."""
+        await asyncio.sleep(MIN_HEDGE_DELAY_SECONDS)
+        record_count = await self._count_records(stream, candidates)
+        await asyncio.sleep((record_count or ARCHIVED_RECORD_COUNT) * SLOW_CALL_SECONDS_PER_RECORD)
+        while True:
+            for endpoint in candidates.copy():
+                with contextlib.suppress(ForklineError):
+                    call = self._context.transport.call
+                    if await call(endpoint, CheckIdle(), bool, MIN_HEDGE_DELAY_SECONDS):
+                        return endpoint
+            await asyncio.sleep(IDLE_CHECK_INTERVAL_SECONDS)
+
     async def _find_silent(self, stream: Stream, endpoints: list[Endpoint]) -> set[Endpoint]:
         """Return those of `endpoints` for which waiting costs more than replacing them."""
         silences = {endpoint: self._monitor.get_silence_seconds(endpoint) for endpoint in endpoints}
         delay_seconds = MIN_HEDGE_DELAY_SECONDS
         if any(delay_seconds < seconds < MAX_HEDGE_DELAY_SECONDS for seconds in silences.values()):
-            replica = Endpoint(min(endpoints, key=silences.__getitem__).node)
-            request, transport = CountRecords([stream.stream_id]), self._context.transport
-            with contextlib.suppress(ForklineError):
-                counts = await transport.call(replica, request, list[int], delay_seconds)
-                delay_seconds += sum(counts) * HEDGE_DELAY_SECONDS_PER_RECORD
+            record_count = await self._count_records(stream, endpoints)
+            delay_seconds += record_count * HEDGE_DELAY_SECONDS_PER_RECORD
         delay_seconds = min(delay_seconds, MAX_HEDGE_DELAY_SECONDS)
         return {endpoint for endpoint, seconds in silences.items() if seconds > delay_seconds}
+
+    async def _count_records(self, stream: Stream, endpoints: list[Endpoint]) -> int:
+        """Ask the node of the least silent of `endpoints`. Return 0 if it does not answer."""
+        for endpoint in sorted(endpoints, key=self._monitor.get_silence_seconds)[:1]:
+            request, call = CountRecords([stream.stream_id]), self._context.transport.call
+            with contextlib.suppress(ForklineError):
+                replica = Endpoint(endpoint.node)
+                return sum(await call(replica, request, list[int], MIN_HEDGE_DELAY_SECONDS))
+        return 0

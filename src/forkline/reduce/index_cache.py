@@ -1,9 +1,11 @@
 """The indexes of one reducer process, within a memory budget. All of them can be rebuilt."""
 
 import asyncio
+import contextlib
 import itertools
+import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
 from forkline.pooling.run_index import RecordOrder, RunIndex
@@ -24,6 +26,11 @@ OPEN_STREAM_EXPIRY_SECONDS = 1800
 IDLE_SECONDS = 60
 # Above this, only a reduce creates an index. The rest is room for existing indexes to grow.
 MAX_EAGER_BUDGET_FRACTION = 0.75
+# Another index is built only while the builds in progress are projected to need less than this.
+MAX_BUILD_BUDGET_FRACTION = 0.5
+BUILD_CHECK_INTERVAL_SECONDS = 0.005
+SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
+MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any budget
 
 
 class IndexKey(NamedTuple):
@@ -34,11 +41,18 @@ class IndexKey(NamedTuple):
 
 
 class IndexCache:
+    """No index exceeds the budget, and `evict_indexes` brings their sum under it.
+
+    An index in use cannot be evicted, so large builds are admitted by their projected size.
+    """
+
     def __init__(self, reader: StreamReader, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
+        self._builds: dict[StreamIndex, int] = {}  # the row count that each is expected to reach
+        self._build_queue = asyncio.Lock()
 
     @property
     def size_bytes(self) -> int:
@@ -53,11 +67,7 @@ class IndexCache:
         """
 
         async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
-            entry = self._get_entry(key)
-            entry.is_archived |= any(item.stream.state == "archived" for item in selections)
-            async with entry.lock:
-                for selection in selections:
-                    await entry.add_missing_batches(self._reader, selection)
+            async with self._lock_index(key, selections, reduction.record_count) as entry:
                 return await asyncio.to_thread(
                     lambda: [read(entry.index, order) for order in entry.sort_records(selections)]
                 )
@@ -72,25 +82,32 @@ class IndexCache:
     ) -> list[T]:
         """Like `read_indexes` of partition 0, for each part of the one selection."""
         [(key, [selection])] = _list_keys(reduction, 0)
-        entry = self._get_entry(key)
-        async with entry.lock:
-            await entry.add_missing_batches(self._reader, selection)
+        async with self._lock_index(key, [selection], reduction.record_count) as entry:
             return await asyncio.to_thread(
                 lambda: [read(entry.index, *entry.sort_records([p])) for p in selection.parts]
             )
+
+    def needs_build(self, reduction: Reduction) -> bool:
+        """Return whether most records of a selection are missing from partition 0."""
+        return any(
+            _needs_build(self.indexes.get(key), reduction.record_count)
+            for key, _ in _list_keys(reduction, 0)
+        )
 
     async def extend_index(self, reduction: Reduction, partition: int) -> None:
         """Index a run's batches ahead of a reduce, if the index is likely to be kept."""
         [(key, [selection])] = _list_keys(reduction, partition)
         if key not in self.indexes and (
             key.stream_ids in self.evicted_at
+            or any(_has_outgrown(other_key, key) for other_key in self.indexes)
             or sum(entry.size_bytes for entry in self.indexes.values() if not entry.is_archived)
             > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
         ):
             return
         entry = self._get_entry(key)
-        async with entry.lock:
-            await entry.add_missing_batches(self._reader, selection)
+        if not entry.overflow_row_count:
+            async with entry.lock:
+                await entry.add_missing_batches(self._reader, selection)
 
     def set_open_streams(self, stream_ids: set[str]) -> None:
         """Let all indexes expire soon, except those of one of `stream_ids` alone."""
@@ -133,16 +150,58 @@ class IndexCache:
             if now - evicted_at < IDLE_SECONDS
         }
 
+    @contextlib.asynccontextmanager
+    async def _lock_index(
+        self, key: IndexKey, selections: Sequence[Selection], record_count: int
+    ) -> AsyncIterator[StreamIndex]:
+        """Yield the locked index, once it has all records of `selections`."""
+        entry = self._get_entry(key)
+        entry.is_archived |= any(item.stream.state == "archived" for item in selections)
+        async with entry.lock:
+            try:
+                is_large = record_count >= SMALL_RECORD_COUNT or key.partition_count > 1
+                if is_large and _needs_build(entry, record_count):
+                    await self._wait_for_memory()
+                    self._builds[entry] = record_count * len(selections)
+                for selection in selections:
+                    await entry.add_missing_batches(self._reader, selection)
+            finally:
+                self._builds.pop(entry, None)
+            yield entry
+
+    async def _wait_for_memory(self) -> None:
+        max_bytes = MAX_BUILD_BUDGET_FRACTION * max(self.budget_bytes, MIN_INDEX_LIMIT_BYTES)
+        async with self._build_queue:
+            while sum(itertools.starmap(_project_size, self._builds.items())) >= max_bytes:
+                await asyncio.sleep(BUILD_CHECK_INTERVAL_SECONDS)
+        if self.size_bytes > self.budget_bytes:
+            self.evict_indexes()
+
     def _get_entry(self, key: IndexKey) -> StreamIndex:
         entry = self.indexes.get(key)
         if entry is None or not (entry.lock.locked() or entry.index.is_consistent):
-            for other_key in [other for other in self.indexes if other[:2] == key[:2]]:
-                if other_key.partition_count < key.partition_count:  # the run has outgrown it
-                    del self.indexes[other_key]
-            entry = StreamIndex(key.fixed_kinds, key.partition, key.partition_count)
+            for other_key in [other for other in self.indexes if _has_outgrown(key, other)]:
+                del self.indexes[other_key]
+            max_size_bytes = max(self.budget_bytes, MIN_INDEX_LIMIT_BYTES)
+            entry = StreamIndex(key.fixed_kinds, key.partition, key.partition_count, max_size_bytes)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
+
+
+def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:
+    return key[:2] == other_key[:2] and key.partition_count > other_key.partition_count
+
+
+def _needs_build(entry: StreamIndex | None, record_count: int) -> bool:
+    return entry is None or 2 * entry.index.row_count < record_count
+
+
+def _project_size(entry: StreamIndex, final_row_count: int) -> float:
+    """Return the size that a build will reach. Before its first records, that is unknown."""
+    if entry.size_bytes and (row_count := entry.index.row_count):
+        return entry.size_bytes * max(1, final_row_count / row_count)
+    return math.inf
 
 
 def _list_keys(

@@ -5,7 +5,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from forkline.batch_sets import BatchSet, iterate_ranges
 from forkline.context import NodeContext
@@ -97,14 +97,24 @@ class LocalStorage:
     ) -> None:
         self._context = context
         self._read_archive_digest = read_archive_digest
+        self._pending_calls: dict[asyncio.Future[Any], None] = {}  # an ordered set
 
     def call_replica(self, request: Request, reply_type: type[R]) -> asyncio.Future[R]:
         endpoint = Endpoint(self._context.settings.name)
-        return self._context.transport.call(endpoint, request, reply_type, REPLICA_TIMEOUT_SECONDS)
+        call = self._context.transport.call(endpoint, request, reply_type, REPLICA_TIMEOUT_SECONDS)
+        self._pending_calls[call] = None
+        call.add_done_callback(self._pending_calls.pop)
+        return call
 
     async def answer_ping(self, _: Request) -> None:
-        """A reducer whose replica is paused cannot read new batches, so it counts as paused too."""
+        """Answer only once the replica has answered a new call and all earlier ones.
+
+        A reducer cannot read new batches while its replica is paused, waits for a slow disk or
+        pulls a whole stream from its peers, so it counts as silent then.
+        """
         await self.call_replica(CountRecords([]), object)
+        if self._pending_calls:
+            await asyncio.wait(self._pending_calls)
 
     async def count_records(self, selection: Selection) -> int:
         """Return about how many records the selected stream has on this node."""

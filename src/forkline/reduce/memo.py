@@ -28,6 +28,10 @@ class Memo(Generic[T]):
             self._keep_value(key, task)
         return await asyncio.shield(task)
 
+    def has_value(self, key: Hashable) -> bool:
+        """Return whether `get` would return without waiting."""
+        return key in self._timers
+
     def discard_value(self, key: Hashable) -> None:
         """Forget the value of `key`, if it has one."""
         if key in self._timers:

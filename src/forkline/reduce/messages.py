@@ -32,6 +32,18 @@ class ComputeDocument(Request, frozen=True):
     document: Literal["result", "explanation"]
     state: ResultState
     options: PoolingOptions | None = None  # None: those of the run
+    allows_superset: bool = False  # as in `Reducers.compute_result`
+
+
+class PrepareSeal(Request, frozen=True):
+    """A hint, as in `Reducers.prepare_seal`. Reply: None."""
+
+    selection: Selection
+    min_worker_count: int
+
+
+class CheckIdle(Request, frozen=True):
+    """Reply: whether the reducer could take a hedged call without delaying other work."""
 
 
 class CompareSelections(Request, frozen=True):
@@ -113,6 +125,7 @@ class Reduction(msgspec.Struct, frozen=True):
     fixed_kinds: tuple[EvidenceKind, ...]
     partition_count: int
     is_joint: bool = False  # both selections share one index, which also reduces their union
+    record_count: int = 0  # about as many as the largest selection has; only for scheduling
 
     def compute_key(self) -> Hashable:
         """Return a cache key. Reductions with equal keys give equal answers to a query."""

@@ -9,6 +9,7 @@ from forkline.schema import MAX_PARTITION_COUNT, RunConfig
 
 # Partitions divide the memory, but cost CPU time and round trips; see journal/reduce-partitions.md.
 MIN_PARTITIONED_RECORD_COUNT = 100_000
+MIN_PLANNED_RECORD_COUNT = 5000
 # With 200 distinct IDs a record, a partition of this size has an index of about 4 GB.
 MAX_RECORDS_PER_PARTITION = 400_000
 
@@ -17,6 +18,9 @@ def choose_partition_count(config: RunConfig, stream: Stream, record_count: int)
     """Return P for a stream of `record_count` records. It cannot change a result."""
     if config.partition_count is not None:
         return config.partition_count
+    # A run that outgrows its partition count is indexed again, so plan for the expected size.
+    if record_count >= MIN_PLANNED_RECORD_COUNT:
+        record_count = max(record_count, config.expected_workers or 0)
     if record_count < MIN_PARTITIONED_RECORD_COUNT:
         return 1
     replica_count = len(stream.replicas)

@@ -15,8 +15,9 @@ from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.progress_counter import ProgressCounter
 from forkline.reduce.root import Root
+from forkline.reduce.scheduling import ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.tailer import POLL_INTERVAL_SECONDS, Tailer
+from forkline.reduce.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.tree import TreeNode
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
@@ -24,8 +25,8 @@ from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint,
 # The rest of a node's budget is for process images, ingest queues and the reduces in progress.
 INDEX_BUDGET_FRACTION = 0.5
 EVICTION_INTERVAL_SECONDS = 0.2
-# More threads than cores, so that the kernel's time slices keep a large run from blocking others.
-REDUCER_THREAD_COUNT = 12
+# More than the queues admit, so that the kernel's time slices keep large runs from blocking others.
+REDUCER_THREAD_COUNT = 40
 ARCHIVER_THREAD_COUNT = 4
 GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 
@@ -41,9 +42,17 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     cache = IndexCache(reader, int(budget_bytes))
     progress = ProgressCounter(reader, settings.max_open_runs)
     tree = TreeNode(context.transport, cache, dispatcher)
-    root = Root(reader, cache, tree, settings.reduce_fan_in)
+    queues = ReduceQueues()
+    root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
+
+    async def check_idle(request: messages.CheckIdle) -> bool:
+        await storage.answer_ping(request)
+        return queues.is_idle
+
     handlers: Handlers = {
         Ping: storage.answer_ping,
+        messages.CheckIdle: check_idle,
+        messages.PrepareSeal: root.prepare_seal,
         messages.CountSelection: root.count_selection,
         messages.CountParts: root.count_parts,
         messages.ComputeDocument: root.compute_document,
@@ -62,7 +71,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     with closing(await serve_peers(context, endpoint.role, listener, handlers)):
         async with asyncio.TaskGroup() as group:
             tailer = Tailer(endpoint, storage, cache, dispatcher, Jobs(group))
-            group.create_task(repeat_forever(tailer.poll_replica, POLL_INTERVAL_SECONDS))
+            group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
             while True:
                 await asyncio.sleep(EVICTION_INTERVAL_SECONDS)
                 cache.evict_indexes()

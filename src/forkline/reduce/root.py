@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 import functools
 import itertools
-from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator
-from typing import Literal, TypeVar
+import math
+from collections.abc import Awaitable, Callable, Hashable, Iterator
+from typing import TypeVar
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from forkline.errors import LimitExceededError
 from forkline.pooling import methods
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
@@ -22,7 +24,7 @@ from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.roster import iterate_paths
-from forkline.reduce.index_cache import IndexCache
+from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import (
@@ -35,37 +37,44 @@ from forkline.reduce.messages import (
     FindMissingWorkers,
     ListRecordIds,
     PartitionSums,
+    PrepareSeal,
     ReadRoster,
     Reduction,
 )
-from forkline.reduce.placement import choose_partition_count
+from forkline.reduce.placement import MIN_PARTITIONED_RECORD_COUNT, choose_partition_count
 from forkline.reduce.query_codec import encode_value
+from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
-from forkline.schema import MethodOptions, MissingWorkers, PoolingOptions, Roster
+from forkline.schema import (
+    MAX_PARTITION_COUNT,
+    MethodOptions,
+    MissingWorkers,
+    PoolingOptions,
+    Roster,
+)
 
+K = TypeVar("K")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison"]
 
-# Each operation in progress pins its index in memory and occupies a thread. Polls, the steps of a
-# seal, comparisons and partitioned runs have separate queues, so that none waits behind another.
-MAX_CONCURRENCY: dict[tuple[Purpose, bool], int] = {  # by (purpose, is_partitioned)
-    ("poll", False): 2,
-    ("poll", True): 1,
-    ("seal", False): 3,
-    ("seal", True): 2,
-    ("comparison", False): 1,
-    ("comparison", True): 1,
-}
+# A seal follows its `PrepareSeal` within milliseconds, unless it is refused.
+PREPARATION_EXPIRY_SECONDS = 10
+PARTITION_COUNT_EXPIRY_SECONDS = 3600
+PARTITION_HEADROOM_FACTOR = 1.25
 
 
 class Root:
     """Answers the requests of `ReducerClient`. Equal requests share one computation."""
 
     def __init__(
-        self, reader: StreamReader, cache: IndexCache, tree: TreeNode, fan_in: int
+        self,
+        reader: StreamReader,
+        cache: IndexCache,
+        tree: TreeNode,
+        queues: ReduceQueues,
+        fan_in: int,
     ) -> None:
         self._reader = reader
         self._cache = cache
@@ -77,7 +86,11 @@ class Root:
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
-        self._queues = {kind: asyncio.Semaphore(limit) for kind, limit in MAX_CONCURRENCY.items()}
+        self._queues = queues
+        self._polls = PollMerger()
+        self._prepared_selections: dict[str, Selection] = {}  # by stream ID
+        # By stream IDs, for the runs of which a partition has exceeded the memory budget.
+        self._min_partition_counts: dict[tuple[str, ...], int] = {}
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         selection = request.selection
@@ -86,23 +99,40 @@ class Root:
 
     async def count_parts(self, request: CountParts) -> list[RecordCounts]:
         selection = request.selection
-        async with self._admit_reduction("seal", selection.config, selection) as reduction:
-            return await self._cache.read_parts(reduction, _count_records)
+        count = functools.partial(self._cache.read_parts, read=_count_records)
+        return await self._run_reduction("seal", selection.config, [selection], count)
+
+    async def prepare_seal(self, request: PrepareSeal) -> None:
+        """Reduce the selection while the run is being fenced."""
+        selection = request.selection
+        stream_id = selection.stream.stream_id
+        counts = await self.count_selection(CountSelection(selection))
+        if counts.worker_count < request.min_worker_count or stream_id in self._prepared_selections:
+            return
+        # The fence is a small part of a long seal, and a further record would double its work.
+        if counts.record_count < MIN_PARTITIONED_RECORD_COUNT:
+            _store_temporarily(
+                self._prepared_selections, stream_id, selection, PREPARATION_EXPIRY_SECONDS
+            )
+            await self._get_result(selection, selection.config.get_pooling_options(), "seal")
 
     async def compute_document(self, request: ComputeDocument) -> bytes:
         selection, state = request.selection, request.state
         run_options = selection.config.get_pooling_options()
         options = request.options or run_options
-        key = _compute_key(options, selection)
         explanation = None
-        if request.document == "result":
-            purpose: Purpose = "seal" if state == "sealed" and not request.options else "poll"
-            compute = functools.partial(self._compute_result, selection, options, purpose)
-            result = await self._results.get(key, compute)
-        else:
+        if request.document == "explanation":
             explain = functools.partial(self._compute_explanation, selection, options)
-            explanation = await self._explanations.get(key, explain)
+            explanation = await self._explanations.get(_compute_key(options, selection), explain)
             result = explanation.result
+        elif state == "sealed" and not request.options:
+            result = await self._get_result(await self._find_prepared(selection), options, "seal")
+        elif state == "provisional" and request.allows_superset:
+            key = selection.stream.stream_id, _compute_key(options)
+            async with self._polls.take_turn(key, selection) as selection:
+                result = await self._get_result(selection, options, "poll")
+        else:
+            result = await self._get_result(selection, options, "poll")
         if options != run_options:  # the run's own metric may have yet to be reported
             methods.check_metric(result)
         result = await self._set_run_fields(result, selection, state)
@@ -199,15 +229,30 @@ class Root:
         )
         return add_sequential_interval(result)
 
-    async def _compute_result(
+    async def _find_prepared(self, selection: Selection) -> Selection:
+        """Return the prepared selection if it has the same records: retries add only batches."""
+        if prepared := self._prepared_selections.get(selection.stream.stream_id):
+            counts = [await self.count_selection(CountSelection(s)) for s in (prepared, selection)]
+            if counts[0] == counts[1]:
+                return prepared
+        return selection
+
+    async def _get_result(
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
     ) -> Result:
         def pool(columns: list[RecordColumns]) -> Rounds[Result]:
-            result = yield from methods.compute_result(columns[0], options)
+            rounds = methods.compute_result(columns[0], options)
+            result = yield from self._queues.yield_to_seals(rounds) if purpose == "poll" else rounds
             return _add_sample_ratio(result, columns[0])
 
-        async with self._admit_reduction(purpose, options, selection) as reduction:
-            return await self._run_method(reduction, pool)
+        key = _compute_key(options, selection)
+        # A seal takes a poll's result, but does not wait for it in the queue of the polls.
+        if purpose == "seal" and not self._results.has_value(key):
+            key = key, purpose
+        run_method = functools.partial(self._run_method, method=pool)
+        return await self._results.get(
+            key, functools.partial(self._run_reduction, purpose, options, [selection], run_method)
+        )
 
     async def _compute_explanation(
         self, selection: Selection, options: PoolingOptions
@@ -216,14 +261,16 @@ class Root:
             explanation = yield from methods.compute_explanation(columns[0], options)
             return replace(explanation, result=_add_sample_ratio(explanation.result, columns[0]))
 
-        async with self._admit_reduction("poll", options, selection) as reduction:
+        async def run_explanation(reduction: Reduction) -> Explanation:
             explanation = await self._run_method(reduction, explain)
             sums = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
             candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
             most_shared = await self._read_buffers(
                 selection, functools.partial(merge_shared_evidence, candidates)
             )
-        return replace(explanation, most_shared_evidence=most_shared)
+            return replace(explanation, most_shared_evidence=most_shared)
+
+        return await self._run_reduction("poll", options, [selection], run_explanation)
 
     async def _compute_comparison(
         self, a: Selection, b: Selection, options: PoolingOptions
@@ -242,7 +289,7 @@ class Root:
                 item, a=_add_sample_ratio(item.a, columns_a), b=_add_sample_ratio(item.b, columns_b)
             )
 
-        async with self._admit_reduction("comparison", options, a, b) as reduction:
+        async def run_comparison(reduction: Reduction) -> Comparison:
             comparison = None
             part = max(a.parts, key=lambda part: bool(part.batches))
             first_batch = next(split_batches(part.batches, 1))
@@ -251,22 +298,52 @@ class Root:
             comparison = comparison or await self._run_method(
                 replace(reduction, is_joint=True), compare
             )
-        assert comparison is not None
-        return comparison
+            assert comparison is not None
+            return comparison
 
-    @contextlib.asynccontextmanager
-    async def _admit_reduction(
-        self, purpose: Purpose, options: MethodOptions, *selections: Selection
-    ) -> AsyncIterator[Reduction]:
-        """Choose the partition count, and wait in the operation's queue."""
-        stream = selections[0].stream
-        partition_count = 1
+        return await self._run_reduction("comparison", options, [a, b], run_comparison)
+
+    async def _run_reduction(
+        self,
+        purpose: Purpose,
+        options: MethodOptions,
+        selections: list[Selection],
+        operation: Callable[[Reduction], Awaitable[T]],
+    ) -> T:
+        """Run `operation` in its queue, and again with more partitions if one was too large."""
+        stream_ids = tuple(selection.stream.stream_id for selection in selections)
+        partition_count, record_count = self._min_partition_counts.get(stream_ids, 1), 0
         for selection in selections:
-            record_count = await self._reader.count_records(selection)
-            chosen_count = choose_partition_count(selection.config, stream, record_count)
+            count = await self._reader.count_records(selection)
+            chosen_count = choose_partition_count(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
-        async with self._queues[purpose, partition_count > 1]:
-            yield Reduction(selections, options.fixed_kinds, partition_count)
+            record_count = max(record_count, count)
+        while True:
+            reduction = Reduction(
+                tuple(selections), options.fixed_kinds, partition_count, record_count=record_count
+            )
+            try:
+                async with self._queues.admit(purpose, self._classify_cost(reduction)):
+                    return await operation(reduction)
+            except LimitExceededError as error:
+                indexed_count = error.details.get("indexed_record_count")
+                if not indexed_count or partition_count >= MAX_PARTITION_COUNT:
+                    raise
+            factor = max(2, math.ceil(PARTITION_HEADROOM_FACTOR * record_count / indexed_count))
+            partition_count = min(partition_count * factor, MAX_PARTITION_COUNT)
+            _store_temporarily(
+                self._min_partition_counts,
+                stream_ids,
+                partition_count,
+                PARTITION_COUNT_EXPIRY_SECONDS,
+            )
+
+    def _classify_cost(self, reduction: Reduction) -> CostClass:
+        if reduction.partition_count > 1:
+            return "partitioned"
+        if reduction.record_count < SMALL_RECORD_COUNT:
+            return "small"
+        return "unindexed" if self._cache.needs_build(reduction) else "indexed"
 
     async def _run_method(
         self, reduction: Reduction, method: Callable[[list[RecordColumns]], Rounds[T]]
@@ -319,9 +396,14 @@ class Root:
     async def _read_index(
         self, selection: Selection, read: Callable[[RunIndex, RecordOrder], T]
     ) -> T:
-        async with self._admit_reduction("seal", selection.config, selection) as reduction:
-            [value] = await self._cache.read_indexes(reduction, 0, read)
+        read_root = functools.partial(self._cache.read_indexes, partition=0, read=read)
+        [value] = await self._run_reduction("seal", selection.config, [selection], read_root)
         return value
+
+
+def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: float) -> None:
+    values[key] = value
+    asyncio.get_running_loop().call_later(expiry_seconds, values.pop, key, None)
 
 
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:

@@ -1,6 +1,7 @@
 """The index of one partition of a stream, and which batches its records came from."""
 
 import asyncio
+import functools
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -8,7 +9,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.run_index import RecordOrder, RunIndex
@@ -18,6 +19,7 @@ from forkline.replication.reducers import Selection
 from forkline.storage.extents import EXTENT
 
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
+_ORDER_BYTES = 40  # for each record: its ID and its row
 _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 
 
@@ -27,8 +29,15 @@ class StreamIndex:
     Hold `lock` across `add_missing_batches` and any use of `index`.
     """
 
-    def __init__(self, fixed_kinds: Iterable[str], partition: int, partition_count: int) -> None:
-        self.index = RunIndex(build_fixed_mask(fixed_kinds), partition, partition_count)
+    def __init__(
+        self, fixed_kinds: Iterable[str], partition: int, partition_count: int, max_size_bytes: int
+    ) -> None:
+        fixed_mask = build_fixed_mask(fixed_kinds)
+        self._create_index = functools.partial(RunIndex, fixed_mask, partition, partition_count)
+        self._max_size_bytes = max_size_bytes
+        self._last_order: tuple[object, RecordOrder] | None = None
+        self.index = self._create_index()
+        self.overflow_row_count = 0  # if not 0, the index was emptied when it had this many rows
         self.lock = asyncio.Lock()
         self.created_at = self.used_at = time.monotonic()
         self.is_stream_open = True
@@ -37,7 +46,12 @@ class StreamIndex:
         self._streams: defaultdict[str, _StreamRows] = defaultdict(_StreamRows)
 
     async def add_missing_batches(self, reader: StreamReader, selection: Selection) -> None:
-        """Index those batches of `selection` that the index lacks."""
+        """Index those batches of `selection` that the index lacks.
+
+        Raises:
+            LimitExceededError: The index has exceeded `max_size_bytes`, now or earlier.
+        """
+        self._require_capacity()
         for part in selection.parts:
             await self._add_part(reader, part)
 
@@ -57,10 +71,17 @@ class StreamIndex:
 
     def sort_records(self, selections: Sequence[Selection]) -> list[RecordOrder]:
         """Return exactly the records of each selection, and of several also their union. Blocks."""
-        orders = list(map(self._sort_selection, selections))
+        orders = list(map(self._get_order, selections))
         if len(orders) > 1:
             orders.append(self.index.sort_records(np.concatenate([item.rows for item in orders])))
         return orders
+
+    def _get_order(self, selection: Selection) -> RecordOrder:
+        """The steps of a seal, and the table and snapshot of a partition, share one order."""
+        key = selection.compute_key(), [part.stream.record_set_digest for part in selection.parts]
+        if self._last_order is None or self._last_order[0] != key:
+            self._last_order = key, self._sort_selection(selection)
+        return self._last_order[1]
 
     def _sort_selection(self, selection: Selection) -> RecordOrder:
         part_rows = []
@@ -81,8 +102,21 @@ class StreamIndex:
     def _add_buffer(self, buffer: memoryview) -> Array:
         rows = self.index.add_records(buffer)
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
-        self.size_bytes = self.index.size_bytes + copies_bytes
+        self.size_bytes = self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
+        if self.size_bytes > self._max_size_bytes:
+            self.overflow_row_count, self.size_bytes = self.index.row_count, 0
+            self.index, self._last_order = self._create_index(), None
+            self._streams.clear()
+            self._require_capacity()
         return rows
+
+    def _require_capacity(self) -> None:
+        if self.overflow_row_count:
+            raise LimitExceededError(
+                f"{self.overflow_row_count} records fill the {self._max_size_bytes} bytes that one "
+                "partition's index may take; restart the nodes with a higher --memory-budget-gib",
+                indexed_record_count=self.overflow_row_count,
+            )
 
 
 class _StreamRows:

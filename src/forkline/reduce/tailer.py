@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import math
 import time
 
 from msgspec.structs import replace
@@ -19,11 +20,17 @@ from forkline.replication.messages import ListOpenStreamIds, ListOpenStreams, Op
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
 
-POLL_INTERVAL_SECONDS = 0.04
+# The interval follows the ingest rate: it halves after a poll that finds work, and otherwise grows.
+MIN_POLL_INTERVAL_SECONDS = 0.01
+MAX_POLL_INTERVAL_SECONDS = 0.25
+POLL_BACKOFF_FACTOR = 1.5
 # The replica lists every changed stream, so this bounds the share of its time that polls take.
 POLL_DELAY_SECONDS_PER_STREAM = 0.001
 # Each addition has a fixed cost, so fewer new records than this wait for the next full listing.
-MIN_NEW_RECORD_COUNT = 512
+MIN_NEW_RECORD_COUNT = 1024
+# A seal waits for the records that are not indexed, so a nearly complete run is followed closely.
+MIN_NEW_RECORD_COUNT_BEFORE_SEAL = 128
+NEARLY_COMPLETE_FRACTION = 0.95
 # A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
 MAX_CONCURRENT_STREAMS = 2
@@ -52,6 +59,7 @@ class Tailer:
         self._slots = asyncio.Semaphore(MAX_CONCURRENT_STREAMS)
         self._version = self._full_listing_version = 0
         self._next_full_listing_at = 0.0
+        self._interval_seconds = MIN_POLL_INTERVAL_SECONDS
         self._visited_record_counts: dict[str, int] = {}  # by stream ID
 
     async def poll_replica(self) -> None:
@@ -67,14 +75,28 @@ class Tailer:
             self._cache.set_open_streams(open_ids)
             for stream_id in self._visited_record_counts.keys() - open_ids:
                 del self._visited_record_counts[stream_id]
+        has_work = any(not item.others and self._is_due(item) for item in items)
         for item in items:
-            stream_id = item.stream.stream_id
-            new_record_count = item.record_count - self._visited_record_counts.get(stream_id, 0)
             if item.others:
-                self._jobs.start(stream_id, functools.partial(self._visit_spread_run, item))
-            elif new_record_count >= (1 if is_full else MIN_NEW_RECORD_COUNT):
-                self._jobs.start(stream_id, functools.partial(self._visit_stream, item))
-        await asyncio.sleep(len(items) * POLL_DELAY_SECONDS_PER_STREAM)
+                visit = functools.partial(self._visit_spread_run, item)
+                self._jobs.start(item.stream.stream_id, visit)
+            elif self._is_due(item) or (is_full and self._count_new_records(item)):
+                self._jobs.start(item.stream.stream_id, functools.partial(self._visit_stream, item))
+        interval_seconds = self._interval_seconds * (0.5 if has_work else POLL_BACKOFF_FACTOR)
+        self._interval_seconds = min(
+            max(interval_seconds, MIN_POLL_INTERVAL_SECONDS), MAX_POLL_INTERVAL_SECONDS
+        )
+        delay_seconds = max(self._interval_seconds, len(items) * POLL_DELAY_SECONDS_PER_STREAM)
+        await asyncio.sleep(delay_seconds - MIN_POLL_INTERVAL_SECONDS)
+
+    def _count_new_records(self, item: OpenStream) -> int:
+        return item.record_count - self._visited_record_counts.get(item.stream.stream_id, 0)
+
+    def _is_due(self, item: OpenStream) -> bool:
+        expected_workers = item.config.expected_workers or math.inf
+        if item.record_count >= NEARLY_COMPLETE_FRACTION * expected_workers >= MIN_NEW_RECORD_COUNT:
+            return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT_BEFORE_SEAL
+        return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT
 
     async def _visit_spread_run(self, item: OpenStream) -> None:
         """No replica here sees the run's other streams grow, so they are polled."""

@@ -99,14 +99,27 @@ class Reducers(Protocol):
         """Return `MissingWorkers` as JSON, with at most `limit` IDs in each list."""
 
     async def compute_result(
-        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
+        self,
+        selection: Selection,
+        state: ResultState,
+        options: PoolingOptions | None = None,
+        *,
+        allows_superset: bool = False,
     ) -> bytes:
         """Return the result as a JSON object, with its run fields set.
 
-        Without `options`, those of the run apply, and every record set has a result.
+        Without `options`, those of the run apply, and every record set has a result. With
+        `allows_superset`, a provisional result may be that of a larger selection, which another
+        caller has passed with the same flag.
 
         Raises:
             InvalidRequestError: `options` do not fit the records.
+        """
+
+    async def prepare_seal(self, selection: Selection, min_worker_count: int) -> None:
+        """Start to reduce what a seal will probably hold, if it has `min_worker_count` workers.
+
+        This neither waits for a reducer nor raises.
         """
 
     async def compute_explanation(

@@ -109,7 +109,7 @@ class Lifecycle:
         if run.state == "open" and not allow_incomplete:
             await self._require_complete(run)
         elif run.state == "open":
-            await self._require_records(run)
+            await self.reducers.prepare_seal(await self._require_records(run), 0)
         return run if run.result else await self.close_records(run_id)
 
     async def close_records(self, run_id: str) -> Run:
@@ -196,6 +196,7 @@ class Lifecycle:
     async def _require_complete(self, run: Run) -> None:
         """The sealed set contains every earlier selection, so this check stays true."""
         selection = await self._require_records(run)
+        await self.reducers.prepare_seal(selection, run.config.expected_workers or 0)
         if run.roster_stream is not None:
             await self._require_roster_reported(selection)
         elif (expected_workers := run.config.expected_workers) is not None:

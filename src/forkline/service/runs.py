@@ -236,10 +236,13 @@ class RunService:
         run_id, include_record_ids, overrides = key
         async with self._select_records(run_id) as (run, selection):
             options = resolve_pooling_options([run.config], json.loads(overrides))
-            if options == run.config.get_pooling_options():
-                result = run.result or await self._reducers.compute_result(selection, "provisional")
-            else:
-                result = await self._reducers.compute_result(selection, _get_state(run), options)
+            is_default = options == run.config.get_pooling_options()
+            result = (is_default and run.result) or await self._reducers.compute_result(
+                selection,
+                _get_state(run),
+                None if is_default else options,
+                allows_superset=not include_record_ids,
+            )
         if not include_record_ids:
             return result
         raw_ids = await self._reducers.list_record_ids(selection)

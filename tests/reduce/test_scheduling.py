@@ -1,0 +1,227 @@
+"""Seals, polls, hedges and the memory limit change when a result is computed, never its bits."""
+
+import asyncio
+import json
+import os
+import threading
+from pathlib import Path
+
+import pytest
+
+from forkline.batch_sets import add_batch, copy_batches
+from forkline.errors import LimitExceededError
+from forkline.pooling import methods
+from forkline.reduce import dispatch, index_cache, scheduling
+from forkline.reduce.root import Root
+from forkline.reduce.scheduling import PollMerger, ReduceQueues
+from forkline.reduce.stream_index import StreamIndex
+from forkline.replication.messages import Locate
+from tests.reduce.harness import (
+    NODES,
+    ORIGINS,
+    ROOT_NODE,
+    ReduceCluster,
+    generate_records,
+    wait_until,
+)
+
+
+@pytest.fixture(scope="module")
+def records():
+    return generate_records()
+
+
+def log_reduces(monkeypatch, path: Path) -> None:
+    """Have reducer processes append the record count of each reduce to `path`."""
+    compute_result, parent_pid = methods.compute_result, os.getpid()
+    path.touch()
+
+    def compute_logged_result(columns, options):
+        if os.getpid() != parent_pid:
+            with path.open("a") as file:
+                file.write(f"{len(columns.estimates)}\n")
+        return compute_result(columns, options)
+
+    monkeypatch.setattr(methods, "compute_result", compute_logged_result)
+
+
+@pytest.mark.parametrize(("is_new_record", "expected_reduce_count"), [(False, 1), (True, 2)])
+def test_seal_reuses_the_prepared_result_only_for_the_same_records(
+    tmp_path, records, monkeypatch, is_new_record, expected_reduce_count
+):
+    log_reduces(monkeypatch, log_path := tmp_path / "reduces")
+    first, *others = dict.fromkeys(records)
+    last = first if is_new_record else others[0]
+    cluster = ReduceCluster(tmp_path, [*others[:40], last], batch_size=1)
+    prepared = cluster.select({origin: [0, 20] for origin in ORIGINS})
+    sealed = cluster.select()
+
+    async def run():
+        async with cluster.start() as client:
+            log_path.write_text("")
+            await client.prepare_seal(prepared, 1000)  # the seal would be refused
+            await client.count_records(prepared)
+            assert not log_path.read_text()
+            await client.prepare_seal(prepared, 1)
+            await wait_until(log_path.read_text)
+            return json.loads(await client.compute_result(sealed, "sealed"))
+
+    expected = json.loads(cluster.pool_offline(sealed)) | {"state": "sealed"}
+    assert asyncio.run(run()) == expected
+    assert expected["record_count"] == 40 + is_new_record
+    assert len(log_path.read_text().split()) == expected_reduce_count
+
+
+def test_waiting_polls_share_the_newest_selection_that_includes_their_own(tmp_path, records):
+    cluster = ReduceCluster(tmp_path, records)
+    bounds = [[0, 1], [0, 2], [5, 6], [0, 3], [0, 4], [7, 8]]
+    merger = PollMerger()
+
+    async def poll(own_bounds):
+        async with merger.take_turn("run", cluster.select({ORIGINS[0]: own_bounds})) as selection:
+            await asyncio.sleep(0)
+            return selection.batches[ORIGINS[0]]
+
+    async def run():
+        return await asyncio.gather(*map(poll, bounds))
+
+    assert asyncio.run(run()) == [[0, 1], [0, 4], [5, 6], [0, 4], [0, 4], [7, 8]]
+
+
+def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
+    cluster = ReduceCluster(tmp_path, records)
+    batches, selections = {}, []
+    for batch_id in list(cluster.batches)[:12]:
+        add_batch(batches, *batch_id)
+        selections.append(cluster.select(copy_batches(batches)))
+    expected = list(map(cluster.pool_offline, selections))
+
+    async def run():
+        async with cluster.start() as client:
+            return await asyncio.gather(
+                *(client.compute_result(s, "provisional", allows_superset=True) for s in selections)
+            )
+
+    for index, result in enumerate(asyncio.run(run())):
+        assert result in expected[index:]
+
+
+def test_poll_pauses_during_a_short_seal_but_not_during_a_long_one(monkeypatch):
+    monkeypatch.setattr(scheduling, "MAX_POLL_PAUSE_SECONDS", 30)
+    queues, has_started = ReduceQueues(), threading.Event()
+
+    def ask_nothing():
+        has_started.set()
+        yield []
+
+    async def run():
+        async with queues.admit("seal", "partitioned"):
+            assert not queues.is_idle
+            async with queues.admit("seal", "indexed"):
+                rounds = queues.yield_to_seals(ask_nothing())
+                poll = asyncio.create_task(asyncio.to_thread(next, rounds))
+                await asyncio.sleep(0.1)
+                assert not has_started.is_set()
+            assert await asyncio.wait_for(poll, 10) == []
+        assert queues.is_idle
+
+    asyncio.run(run())
+
+
+def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():
+    async def run():
+        queues = ReduceQueues()
+        async with (
+            queues.admit("poll", "unindexed"),
+            queues.admit("poll", "unindexed"),
+            asyncio.timeout(10),
+            queues.admit("poll", "small"),
+            queues.admit("poll", "indexed"),
+            queues.admit("seal", "unindexed"),
+        ):
+            assert not queues.is_idle
+
+    asyncio.run(run())
+
+
+def test_reducer_whose_replica_waits_for_its_disk_is_hedged(tmp_path, records, monkeypatch):
+    monkeypatch.setattr(dispatch, "SLOW_CALL_SECONDS_PER_RECORD", 1)  # only silence hedges
+    monkeypatch.setattr("forkline.reduce.local_storage.REPLICA_TIMEOUT_SECONDS", 60)
+    cluster = ReduceCluster(tmp_path, records)
+    cluster.replicas[ROOT_NODE].handlers[Locate] = lambda _: asyncio.Future()
+    selection = cluster.select()
+
+    async def run():
+        async with cluster.start() as client, asyncio.timeout(20):
+            return await client.compute_result(selection, "provisional")
+
+    assert asyncio.run(run()) == cluster.pool_offline(selection)
+
+
+@pytest.mark.parametrize("are_others_idle", [True, False])
+def test_slow_reducer_that_answers_pings_is_hedged_only_on_an_idle_one(
+    tmp_path, records, are_others_idle
+):
+    def prepare_child(endpoint):
+        compute_document = Root.compute_document
+
+        async def compute_after_release(self, request):
+            await wait_until((tmp_path / "release").exists)
+            return await compute_document(self, request)
+
+        if endpoint.node == ROOT_NODE:
+            Root.compute_document = compute_after_release
+        elif not are_others_idle:
+            ReduceQueues.is_idle = False
+
+    cluster = ReduceCluster(tmp_path, records, prepare_child)
+    selection = cluster.select()
+
+    async def run():
+        async with cluster.start() as client, asyncio.timeout(20):
+            read = asyncio.create_task(client.compute_result(selection, "provisional"))
+            if not are_others_idle:
+                await asyncio.sleep(1.5)
+                assert not any(cluster.replicas[node].located_batch_count for node in NODES)
+                (tmp_path / "release").touch()
+            return await read
+
+    assert asyncio.run(run()) == cluster.pool_offline(selection)
+
+
+def test_run_whose_index_exceeds_the_budget_gets_more_partitions(tmp_path, monkeypatch):
+    limit_bytes, sizes_path = 2**21, tmp_path / "sizes"
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", limit_bytes)
+    sort_records = StreamIndex.sort_records
+
+    def sort_and_log_size(self, selections):
+        with sizes_path.open("a") as file:
+            file.write(f"{self.size_bytes}\n")
+        return sort_records(self, selections)
+
+    monkeypatch.setattr(StreamIndex, "sort_records", sort_and_log_size)
+    records = generate_records(800, ids_per_record=200, pattern="distinct")
+    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1)
+    selection = cluster.select()
+
+    async def run():
+        async with cluster.start() as client:
+            assert (await client.count_records(selection)).worker_count == 800
+            result = await client.compute_result(selection, "provisional")
+            assert result == cluster.pool_offline(selection)
+
+    asyncio.run(run())
+    sizes = list(map(int, sizes_path.read_text().split()))
+    assert max(sizes) <= limit_bytes < sum(set(sizes))
+
+
+def test_run_that_fits_no_partition_count_is_refused(tmp_path, records, monkeypatch):
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 100)
+    cluster = ReduceCluster(tmp_path, records, memory_budget_bytes=1)
+
+    async def run():
+        async with cluster.start() as client:
+            with pytest.raises(LimitExceededError, match="higher --memory-budget-gib"):
+                await client.compute_result(cluster.select(), "sealed")
+
+    asyncio.run(run())
