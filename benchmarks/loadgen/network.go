@@ -44,9 +44,10 @@ type connection struct {
 
 // endpoint is one node. After a connection failure it gets one request every probeInterval.
 type endpoint struct {
-	url         *url.URL
-	connections chan *connection // idle ones, in FIFO order; Conn is nil when disconnected
-	nextProbe   atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
+	url             *url.URL
+	connections     chan *connection // idle ones, in FIFO order; Conn is nil when disconnected
+	nextProbe       atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
+	pinnedTLSConfig atomic.Pointer[tls.Config]
 }
 
 // route holds the nodes that take a run's records, and the Forkline-Urls header that named them.
@@ -187,11 +188,36 @@ func disableLinger(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// dialTLS verifies a node's chain once and then requires the same certificate. That saves the
+// generator a signature check in each handshake, and changes nothing for the node.
+func (n *network) dialTLS(dialer *net.Dialer, e *endpoint) (net.Conn, error) {
+	config := e.pinnedTLSConfig.Load()
+	if config != nil {
+		return tls.DialWithDialer(dialer, "tcp", e.url.Host, config)
+	}
+	socket, err := tls.DialWithDialer(dialer, "tcp", e.url.Host, n.tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	certificate := socket.ConnectionState().PeerCertificates[0]
+	config = n.tlsConfig.Clone()
+	config.InsecureSkipVerify = true
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if !certificate.Equal(state.PeerCertificates[0]) {
+			e.pinnedTLSConfig.Store(nil)
+			return errors.New("the node's certificate changed")
+		}
+		return nil
+	}
+	e.pinnedTLSConfig.Store(config)
+	return socket, nil
+}
+
 func (n *network) connect(e *endpoint, c *connection) (err error) {
 	dialer := &net.Dialer{Timeout: toDuration(n.plan.AttemptTimeoutSeconds), KeepAlive: -1, Control: disableLinger}
 	var socket net.Conn
 	if e.url.Scheme == "https" {
-		socket, err = tls.DialWithDialer(dialer, "tcp", e.url.Host, n.tlsConfig)
+		socket, err = n.dialTLS(dialer, e)
 	} else {
 		socket, err = dialer.Dial("tcp", e.url.Host)
 	}

@@ -68,6 +68,10 @@ def main() -> None:
         latencies = measurement.select_latencies(metric, seconds)
         figures[f"{name}s_per_second"] = round(latencies.get_count() / len(seconds))
         figures |= summarize_latencies(name, latencies)
+    figures["ack_p99_ms_by_second"] = [
+        measurement.select_latencies("acknowledgement", [second]).get_quantile_ms(0.99)
+        for second in range(seconds.stop)
+    ]
     figures["worst_second_records"] = min(measurement.count_acknowledgements([s]) for s in seconds)
     figures["readyz_max_ms"] = round(1000 * probe.max_seconds)
     figures["readyz_failure_count"] = probe.failure_count

@@ -32,7 +32,9 @@ class ConnectionLimits:
     read_ticks: int = 10  # for a whole head, and the most a body may lag behind the minimum rate
     write_ticks: int = 30  # the most a response may lag behind the minimum rate
     min_bytes_per_tick: int = 16 * 1024
-    # Once requests have been queueing for `burst_seconds`, those that wait longer get 429.
+    # Once the queueing delay has exceeded its target for `burst_seconds`, a request gets 429 after
+    # the maximum delay, or after twice the target if its run is over its share.
+    target_queue_delay_seconds: float = 0.015
     max_queue_delay_seconds: float = 0.1
     burst_seconds: float = 0.5
 

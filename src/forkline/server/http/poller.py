@@ -82,6 +82,7 @@ class SocketPoller:
         self._received = self.state["received"].data
         self.state["epoll"], self.state["listener"] = self._epoll.fileno(), listener.fileno()
         self.state["max_connections"] = server.limits.max_connections
+        self.state["target_delay_ns"] = server.limits.target_queue_delay_seconds * 1e9
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
 
@@ -233,7 +234,9 @@ class SocketPoller:
             self._fast_path.submit_groups(group_count)
         if self._ready_channels:
             self._read_channels()
-        return has_backlog, group_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
+        is_paced = group_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
+        # A wait would lengthen the round, and so the excess that is refused.
+        return has_backlog, is_paced and time.monotonic_ns() >= self.state["shed_until_ns"]
 
     def _dispatch_events(self, events: list[list[int]]) -> None:
         for descriptor, mask in events:

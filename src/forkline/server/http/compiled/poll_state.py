@@ -82,16 +82,18 @@ _RUN = np.dtype(
     [
         ("round", np.int64),  # in which the run used `spent_ns`
         ("spent_ns", np.int64),
-        ("refused_until_ns", np.int64),
+        ("refused_until_ns", np.int64),  # all of its requests
+        ("shed_until_ns", np.int64),  # its requests past the quantum
         ("groups", np.int32, 2),  # its last refused and converted rows of `groups`; may be stale
     ],
     align=True,
 )
 _INTEGERS = (
     *("epoll", "listener", "max_connections", "header_name_count", "hash_seed"),
-    *("max_delay_ns", "burst_ns", "tick", "max_buffered_bytes"),
+    *("target_delay_ns", "max_delay_ns", "burst_ns", "tick", "max_buffered_bytes"),
     *("connection_count", "descriptor_end", "buffered_bytes", "submitted_count"),
     *("queue_start", "queue_length", "round", "round_length", "backlog_ns", "polled_ns"),
+    *("longest_wait_ns", "shed_until_ns"),  # of the last poll; the latest of any run
     *("handoff_count", "group_count", "request_count", "record_count", "stored_size"),
     *("template_count", "key_size", "key_hash", "expires_at"),
     # Addresses from `KernelCallbacks`. Those of TLS are 0 on a plain listener.

@@ -4,8 +4,11 @@
 
 Sockets are edge-triggered, and wait in one queue. A *round* is one pass over that queue. A run that
 has used its quantum of a round has its further requests DEFERRED to the next, so a run delays the
-others by at most a quantum and one request. Once the queue has stayed non-empty for `burst_ns`, a
-request that has waited for `max_delay_ns` is refused before it is parsed.
+others by at most a quantum and one request.
+
+The queue is *standing* once its delay has exceeded `target_delay_ns` for `burst_ns`. Requests are
+then refused before they are parsed: any that has waited for `max_delay_ns`, and without a wait the
+excess of a run whose deferred requests have fallen behind.
 
 Only its response closes a SUBMITTED connection, so the descriptor in a ticket stays valid.
 """
@@ -287,14 +290,31 @@ def _add_request(
 
 
 @compile_inline_helper
-def _is_overdue(state: PollState, connection: Any, now_ns: int) -> bool:
-    is_standing = state.backlog_ns >= state.burst_ns
-    return bool(is_standing and now_ns - connection.queued_ns >= state.max_delay_ns)
+def _update_backlog(state: PollState, now_ns: int) -> None:
+    """Count the time since the last poll as backlog if a request waited too long in that poll."""
+    step_ns = now_ns - state.polled_ns
+    is_delayed = state.longest_wait_ns >= state.target_delay_ns or now_ns < state.shed_until_ns
+    step_ns = min(step_ns, _MAX_BACKLOG_STEP_NS) if is_delayed else -step_ns
+    state.backlog_ns = max(0, min(state.backlog_ns + step_ns, 2 * state.burst_ns))
+    state.polled_ns, state.longest_wait_ns = now_ns, 0
 
 
 @compile_inline_helper
 def _has_used_quantum(state: PollState, run: Any) -> bool:
     return bool(run.round == state.round and run.spent_ns >= _QUANTUM_NS)
+
+
+@compile_helper
+def _must_refuse(state: PollState, run: Any, wait_ns: int, now_ns: int) -> bool:
+    if now_ns < run.refused_until_ns:
+        return True
+    if state.backlog_ns < state.burst_ns:
+        return False
+    if not _has_used_quantum(state, run):
+        return bool(wait_ns >= state.max_delay_ns)
+    if wait_ns >= 2 * state.target_delay_ns:
+        run.shed_until_ns = state.shed_until_ns = now_ns + state.max_delay_ns
+    return bool(now_ns < run.shed_until_ns)
 
 
 @compile_inline_helper
@@ -326,7 +346,7 @@ def _serve_request(
     if body_size < 0:
         return RECEIVING if body_size == INCOMPLETE else GENERAL, 0
     run, offset = state.runs[template.run], state.stored_size
-    if now_ns < run.refused_until_ns or _is_overdue(state, connection, now_ns):
+    if _must_refuse(state, run, now_ns - connection.queued_ns, now_ns):
         _add_request(state, descriptor, template, 0, 0, offset)
         return SUBMITTED, 0
     if _has_used_quantum(state, run):
@@ -366,8 +386,8 @@ def _serve_connection(state: PollState, workspace: Workspace, descriptor: int, n
             return
     elif connection.state != DEFERRED:
         return
-    elif _has_used_quantum(state, state.runs[connection.run]) and not _is_overdue(
-        state, connection, now_ns
+    elif _has_used_quantum(state, state.runs[connection.run]) and not _must_refuse(
+        state, state.runs[connection.run], now_ns - connection.queued_ns, now_ns
     ):
         _enqueue_connection(state, descriptor, connection.queued_ns)
         return
@@ -413,7 +433,9 @@ def _serve_queue(state: PollState, workspace: Workspace, start_ns: int) -> None:
         # An empty ring starts again, so that it touches few pages.
         state.queue_start = (state.queue_start + 1) % MAX_DESCRIPTOR_COUNT
         state.queue_start *= state.queue_length > 0
-        state.connections[descriptor].is_queued = False
+        connection = state.connections[descriptor]
+        connection.is_queued = False
+        state.longest_wait_ns = max(state.longest_wait_ns, now_ns - connection.queued_ns)
         _serve_connection(state, workspace, descriptor, now_ns)
         now_ns = read_clock_ns(state.scratch)
 
@@ -457,10 +479,7 @@ def poll_sockets(
     state.handoff_count = state.group_count = state.request_count = 0
     state.record_count = state.stored_size = 0
     now_ns = read_clock_ns(state.scratch)
-    step_ns = now_ns - state.polled_ns
-    step_ns = min(step_ns, _MAX_BACKLOG_STEP_NS) if state.queue_length else -step_ns
-    state.backlog_ns = max(0, min(state.backlog_ns + step_ns, 2 * state.burst_ns))
-    state.polled_ns = now_ns
+    _update_backlog(state, now_ns)
     event_count = _collect_events(state, now_ns)
     accepted_count, accept_errno = _accept_connections(state, now_ns)
     _serve_queue(state, workspace, read_clock_ns(state.scratch))
