@@ -69,7 +69,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     max_backlog_seconds: float = 5.0  # the load stops early once a request is this late
     attempt_timeout_seconds: float = 15.0
     is_chunked: bool = False
-    ignores_moves: bool = False
+    routing: str = "follow"
     # A failed request takes the place of a later arrival, so retries do not raise the offered rate.
     is_single_attempt: bool = False
     duplicate_fraction: float = 0.05

@@ -77,7 +77,12 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--noise", type=float, default=0.1, help="fraction of scores that each worker redraws")
     add("--tags", action="store_true", help="tag each scored test with its repository")
     add("--metadata-bytes", type=int, default=0, help="in each record")
-    add("--ignore-moves", action="store_true", help="keep the URLs that a run had at its creation")
+    add(
+        "--routing",
+        choices=("follow", "fixed", "any"),
+        default="follow",
+        help="send to a run's current nodes, to those of its creation, or to all nodes",
+    )
     add("--chunked", action="store_true", help="send bodies with chunked transfer coding")
     add("--workers", type=int, default=40_000, help="workers of a run")
     add("--equal-runs", action="store_true", help="give the open runs equal shares of the load")
@@ -155,6 +160,6 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
         connection_count=options.connections or (64 if options.mode == "batch" else 1024),
         keep_alive=options.mode != "connect",
         is_chunked=options.chunked,
-        ignores_moves=options.ignore_moves,
+        routing=options.routing,
         streams=streams,
     )

@@ -103,7 +103,7 @@ func (f *forkline) readReply(reader *bufio.Reader, r *run) error {
 			status, err = strconv.Atoi(string(value[:3]))
 		} else if bytes.EqualFold(name, []byte("content-length:")) {
 			contentLength, err = strconv.Atoi(string(value))
-		} else if bytes.EqualFold(name, []byte("forkline-urls:")) && !f.network.plan.IgnoresMoves {
+		} else if bytes.EqualFold(name, []byte("forkline-urls:")) && f.network.plan.Routing == "follow" {
 			f.network.followMove(r, value)
 		}
 		exitOnError(err)
@@ -171,6 +171,9 @@ func (f *forkline) createRun(spec *RunSpec) []string {
 	var info struct{ URLs []string }
 	config := fmt.Sprintf(`{"expected_workers":%d}`, spec.WorkerCount)
 	f.request(f.network.getEndpoints(nil), http.MethodPut, spec.RunID, config, &info)
+	if f.network.plan.Routing == "any" {
+		return nil
+	}
 	return info.URLs
 }
 

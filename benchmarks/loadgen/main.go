@@ -34,7 +34,7 @@ type Plan struct {
 	ConnectionCount       int      `json:"connection_count"` // for each URL
 	KeepAlive             bool     `json:"keep_alive"`
 	IsChunked             bool     `json:"is_chunked"`
-	IgnoresMoves          bool     `json:"ignores_moves"`
+	Routing               string   `json:"routing"`
 	IsSingleAttempt       bool     `json:"is_single_attempt"`
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end

@@ -28,7 +28,9 @@ class MetadataPoller:
     ) -> None:
         self.active_runs: dict[str, Run] = {}  # those with an unarchived stream on this node
         self.open_run_ids: set[str] = set()  # those of them that are not sealed
-        self.spread_run_ids: set[str] = set()  # those of them with several record streams
+        self.spread_run_ids: set[str] = (
+            set()
+        )  # those of them with several unfinished record streams
         self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
         self.needs_store_sweep = False  # set if the disk may lack changes that have no notice
         self._replica = replica
@@ -171,8 +173,10 @@ class MetadataPoller:
             self.spread_run_ids.discard(run.run_id)
         elif run.version >= self.active_runs.get(run.run_id, run).version:
             self.active_runs[run.run_id] = run
-            if run.placement_version:
+            if run.placement_version and sum(not s.is_final for s in run.record_streams) > 1:
                 self.spread_run_ids.add(run.run_id)
+            else:
+                self.spread_run_ids.discard(run.run_id)
             if run.primary_stream.is_final:
                 self.open_run_ids.discard(run.run_id)
             else:

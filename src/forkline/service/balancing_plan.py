@@ -67,28 +67,31 @@ def plan_routes(
     def get_load(group: Names) -> float:
         return max(loads[name] for name in group)
 
-    for group in sorted(runs_by_group, key=get_load, reverse=True):
-        while get_load(group) > max_load:
-            targets = sorted(groups, key=get_load)
-            changes = [
-                change
-                for run in runs_by_group[group]
-                if group in routes[run.run_id]
-                for route in _iterate_routes(run, routes[run.run_id], group, targets)
-                if len(route) <= max_group_count
-                and (change := _evaluate_route(run, routes[run.run_id], route, loads))
-                and change.highest_load <= (1 - MIN_GAIN) * get_load(group)
-            ]
-            if not changes:
-                break
-            best = min(changes, key=lambda change: change.cost)
-            routes[best.run_id] = best.route
-            loads.update(best.differences)
+    while (group := max(runs_by_group, key=get_load, default=None)) and get_load(group) > max_load:
+        targets = sorted(groups, key=get_load)
+        changes = [
+            change
+            for run in runs_by_group[group]
+            if group in routes[run.run_id]
+            for route in _iterate_routes(run, routes[run.run_id], group, targets)
+            if len(route) <= max_group_count
+            and (change := _evaluate_route(run, routes[run.run_id], route, loads))
+            and change.highest_load <= (1 - MIN_GAIN) * get_load(group)
+        ]
+        if not changes:
+            del runs_by_group[group]
+            continue
+        best = min(changes, key=lambda change: change.cost)
+        for target in best.route:
+            if target not in routes[best.run.run_id]:
+                runs_by_group.setdefault(target, []).append(best.run)
+        routes[best.run.run_id] = best.route
+        loads.update(best.differences)
     return {r.run_id: routes[r.run_id] for r in runs if {*routes[r.run_id]} != {*r.routed_groups}}
 
 
 class _Change(NamedTuple):
-    run_id: str
+    run: BusyRun
     route: tuple[Names, ...]
     differences: Counter[str]  # of the nodes' loads
     highest_load: float  # afterwards, among the nodes whose load changes
@@ -105,7 +108,7 @@ def _iterate_routes(
     open_groups = {*run.open_groups, *route}
     has_room = len(open_groups) < MAX_OPEN_STREAM_COUNT
     for target in targets:
-        if target not in route and (has_room or target in open_groups):
+        if target not in (*route, run.favored_group) and (has_room or target in open_groups):
             yield (*others, target)
             if busy_group != run.favored_group:
                 yield (*route, target)
@@ -122,6 +125,4 @@ def _evaluate_route(
         name: loads[name] + value for name, value in differences.items() if abs(value) > 1e-6
     }
     cost = sum(load**2 - loads[name] ** 2 for name, load in changed.items())
-    return (
-        _Change(run.run_id, route, differences, max(changed.values()), cost) if cost < 0 else None
-    )
+    return _Change(run, route, differences, max(changed.values()), cost) if cost < 0 else None

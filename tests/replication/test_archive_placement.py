@@ -1,0 +1,41 @@
+"""Where archives go after a node joins."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.metadata.model import Node, Stream
+from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
+
+STREAM_COUNT = 2000
+
+
+def settle_stream(stream, nodes):
+    for _ in range(10):
+        name = choose_new_replica(stream, nodes)
+        replicas = (*stream.replicas, name) if name else list_staying_replicas(stream, nodes)
+        if replicas == stream.replicas:
+            return stream
+        stream = replace(stream, replicas=replicas)
+    raise AssertionError(f"{stream.stream_id} keeps moving")
+
+
+@pytest.mark.parametrize(("new_count", "zone_count"), [(0, 1), (1, 1), (3, 1), (3, 3)])
+def test_new_nodes_take_equal_shares_and_nothing_else_moves(new_count, zone_count):
+    nodes = {
+        f"n{i}": Node(name=f"n{i}", url="", zone=f"z{i % zone_count}", member_since=2.0 * (i >= 6))
+        for i in range(6 + new_count)
+    }
+    counts = Counter()
+    for index in range(STREAM_COUNT):
+        replicas = tuple(nodes)[3 * (index % 2) :][:3]
+        epochs = dict.fromkeys(replicas, 1)
+        stream = Stream(stream_id=f"{index}#0", replicas=replicas, epochs=epochs, opened_at=1.0)
+        settled = settle_stream(stream, nodes).replicas
+        assert len(settled) == 3
+        assert all(name in replicas or nodes[name].member_since for name in settled)
+        assert len({nodes[name].zone for name in settled}) == zone_count
+        assert settle_stream(replace(stream, opened_at=3.0), nodes).replicas == replicas
+        counts.update(settled)
+    assert list(counts.values()) == pytest.approx([3 * STREAM_COUNT / len(nodes)] * len(nodes), 0.1)
