@@ -57,10 +57,9 @@ def simulate_policy(group_count: int, min_rate: float, max_group_count: int) -> 
         routes = plan_routes(groups, Counter(), busy, min_rate, max_group_count)
         plan_seconds += time.process_time() - started_at
         change_count += len(routes)
-    return (
-        f"{statistics.median(efficiencies):.0%} | {statistics.quantiles(efficiencies, n=10)[0]:.0%} | "
-        f"{change_count / STEP_COUNT / INTERVAL_SECONDS:.1f} | {1000 * plan_seconds / STEP_COUNT:.1f}"
-    )
+    deciles = statistics.quantiles(efficiencies, n=10)
+    change_rate, plan_ms = change_count / now, 1000 * plan_seconds / STEP_COUNT
+    return f"{deciles[4]:.0%} | {deciles[0]:.0%} | {change_rate:.1f} | {plan_ms:.1f}"
 
 
 def main() -> None:

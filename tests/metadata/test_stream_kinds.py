@@ -34,8 +34,7 @@ def test_index_gives_the_kind_in_a_value_without_kinds(roster_digest, second_kin
     assert decode_value(encode_value(run), Run) == run
 
 
-def test_only_a_spread_run_has_format_version_2():
-    assert [encode_value(run)[0] for run in (RUN, SPREAD_RUN)] == [1, 2]
+def test_second_record_stream_keeps_its_kind():
     assert len(decode_value(encode_value(SPREAD_RUN), Run).record_streams) == 2
 
 

@@ -12,8 +12,6 @@ from forkline.schema import RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 1
-# Of a run with several record streams. Releases before 0.3.0 would take them for late streams.
-SPREAD_RUN_FORMAT_VERSION = 2
 
 T = TypeVar("T")
 StreamKind = Literal["records", "roster", "late_records"]
@@ -267,15 +265,12 @@ def get_run_id(stream_id: str) -> str:
 
 
 def encode_value(value: msgspec.Struct) -> bytes:
-    is_spread_run = isinstance(value, Run) and value.placement_version
-    version = SPREAD_RUN_FORMAT_VERSION if is_spread_run else FORMAT_VERSION
-    return bytes([version]) + msgspec.msgpack.encode(value)
+    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
 
 
 def decode_value(data: bytes, value_type: type[T]) -> T:
-    if not FORMAT_VERSION <= data[0] <= SPREAD_RUN_FORMAT_VERSION:
+    if data[0] != FORMAT_VERSION:
         raise CorruptDataError(
-            f"metadata has format version {data[0]}; this release reads versions {FORMAT_VERSION} "
-            f"to {SPREAD_RUN_FORMAT_VERSION}"
+            f"metadata has format version {data[0]}; this release reads version {FORMAT_VERSION}"
         )
     return msgspec.msgpack.decode(data[1:], type=value_type)

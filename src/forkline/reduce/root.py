@@ -19,7 +19,6 @@ from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.pooling.shared_evidence import merge_shared_evidence
-from forkline.records.archive import read_record_ids
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.layout import RECORD_ID_SIZE
@@ -186,10 +185,7 @@ class Root:
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if not _is_archived(selection):
             return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
-        parts = [
-            await self._reader.read_stream(part, {}, lambda f: read_record_ids(str(f.archive_path)))
-            for part in selection.parts
-        ]
+        parts = await asyncio.gather(*map(self._reader.read_archived_ids, selection.parts))
         return await asyncio.to_thread(_unite_ids, parts) if selection.others else parts[0]
 
     async def _read_buffers(

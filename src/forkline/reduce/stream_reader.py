@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
+from forkline.records.archive import read_record_ids
 from forkline.records.roster import decode_roster
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
@@ -22,7 +23,7 @@ from forkline.reduce.local_storage import (
     StreamFiles,
     split_batches,
 )
-from forkline.reduce.messages import CountStored, ReadStreamPart, StreamPart
+from forkline.reduce.messages import CountStored, ListRecordIds, ReadStreamPart, StreamPart
 from forkline.replication.messages import ReportCorruption
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
@@ -107,6 +108,12 @@ class StreamReader:
                     call(Endpoint(source.node), report, object, REPLICA_TIMEOUT_SECONDS)
                 if not sources:
                     raise UnavailableError(f"cannot copy {stream.stream_id!r}: {error}") from None
+
+    async def read_archived_ids(self, part: Selection) -> bytes:
+        """Return the sorted record IDs of one archived stream, without copying its archive."""
+        if self._context.settings.name not in part.stream.replicas:
+            return await self._dispatcher.call_reducer(part.stream, 0, ListRecordIds(part), bytes)
+        return await self.read_stream(part, {}, lambda f: read_record_ids(str(f.archive_path)))
 
     async def read_roster(self, selection: Selection) -> list[str] | None:
         """Return the sorted worker IDs that the selection's run expects, if it has a roster."""

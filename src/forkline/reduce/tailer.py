@@ -100,7 +100,7 @@ class Tailer:
 
     async def _visit_spread_run(self, item: OpenStream) -> None:
         """No replica here sees the run's other streams grow, so they are polled."""
-        stream_id, is_active = item.stream.stream_id, False
+        stream_id, is_active, started_at = item.stream.stream_id, False, time.monotonic()
         try:
             others, record_count = await peek_parts(self._dispatcher, item)
             item = replace(item, record_count=item.record_count + record_count)
@@ -108,7 +108,10 @@ class Tailer:
                 is_active = await self._visit_stream(item, *others)
         except ForklineError as error:
             logger.info("cannot index the streams of %s ahead: %s", stream_id, error)
-        await asyncio.sleep(REMOTE_INTERVAL_SECONDS if is_active else IDLE_REMOTE_INTERVAL_SECONDS)
+        if is_active:
+            self._interval_seconds = MIN_POLL_INTERVAL_SECONDS
+        interval_seconds = REMOTE_INTERVAL_SECONDS if is_active else IDLE_REMOTE_INTERVAL_SECONDS
+        await asyncio.sleep(started_at + interval_seconds - time.monotonic())
 
     async def _visit_stream(self, item: OpenStream, *others: Selection) -> bool:
         """Returns whether this reducer has a partition of the run."""
