@@ -67,7 +67,7 @@ def plan_routes(
     def get_load(group: Names) -> float:
         return max(loads[name] for name in group)
 
-    while (group := max(runs_by_group, key=get_load, default=None)) and get_load(group) > max_load:
+    while runs_by_group and get_load(group := max(runs_by_group, key=get_load)) > max_load:
         targets = sorted(groups, key=get_load)
         changes = [
             change
