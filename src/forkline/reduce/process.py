@@ -8,6 +8,7 @@ from contextlib import closing
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext, serve_peers
+from forkline.pooling.arrays import MAPPING_POOL
 from forkline.reduce import messages
 from forkline.reduce.archiver import Archiver
 from forkline.reduce.dispatch import Dispatcher
@@ -24,6 +25,9 @@ from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint,
 
 # The rest of a node's budget is for process images, ingest queues and the reduces in progress.
 INDEX_BUDGET_FRACTION = 0.5
+# Freed index memory is kept for reuse, in addition to the indexes' budget.
+POOL_BUDGET_FRACTION = 0.125
+MAX_POOL_BYTES = 2**29
 EVICTION_INTERVAL_SECONDS = 0.2
 # More than the queues admit, so that the kernel's time slices keep large runs from blocking others.
 REDUCER_THREAD_COUNT = 40
@@ -37,6 +41,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     _configure_threads(REDUCER_THREAD_COUNT)
     storage = LocalStorage(context)
     budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
+    MAPPING_POOL.max_idle_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
     dispatcher = Dispatcher(context)
     reader = StreamReader(context, storage, dispatcher)
     cache = IndexCache(reader, int(budget_bytes))

@@ -12,7 +12,9 @@ from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unit
 from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.kinds import build_fixed_mask
+from forkline.pooling.record_chunk import Buffer
 from forkline.pooling.run_index import RecordOrder, RunIndex
+from forkline.records.archive import iterate_archive_batches
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
@@ -63,7 +65,9 @@ class StreamIndex:
         missing = subtract_batches(selection.batches, stream_rows.batches)
 
         def add_files(files: StreamFiles) -> None:
-            rows = [np.empty(0, np.uint32), *map(self._add_buffer, files.iterate_buffers())]
+            path = files.archive_path
+            buffers = iterate_archive_batches(path) if path else files.iterate_batch_buffers()
+            rows = [np.empty(0, np.uint32), *map(self._add_buffer, buffers)]
             stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
@@ -99,8 +103,8 @@ class StreamIndex:
                     return order
         return self.index.sort_records(np.concatenate(part_rows))
 
-    def _add_buffer(self, buffer: memoryview) -> Array:
-        rows = self.index.add_records(buffer)
+    def _add_buffer(self, buffer: Buffer) -> Array:
+        rows = self.index.add_batches(buffer)
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
         self.size_bytes = self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
         if self.size_bytes > self._max_size_bytes:
