@@ -12,9 +12,9 @@ from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unit
 from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling.arrays import Array, GrowingArray
 from forkline.pooling.kinds import build_fixed_mask
-from forkline.pooling.record_chunk import Buffer
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.records.archive import iterate_archive_batches
+from forkline.records.encoding import Buffer
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
