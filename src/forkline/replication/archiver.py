@@ -16,7 +16,13 @@ from forkline.records.archive_description import ArchiveDescription
 from forkline.records.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
 from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.messages import CheckArchive, QuorumReply, ReadArchive, ReportCorruption
+from forkline.replication.messages import (
+    CheckArchive,
+    ObtainArchive,
+    QuorumReply,
+    ReadArchive,
+    ReportCorruption,
+)
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_final
 from forkline.replication.reducers import Reducers
@@ -28,6 +34,8 @@ COPY_CHUNK_BYTES = 4 * 2**20
 CHECK_TIMEOUT_SECONDS = 1.0
 # One replica builds and the others copy. The next in turn builds only after this delay.
 BUILD_TURN_SECONDS = 15.0
+# For this share of a turn, the others send nothing and wait for the builder's `ObtainArchive`.
+QUIET_TURN_FRACTION = 0.2
 MAX_CONCURRENT_BUILDS = 2
 MAX_CONCURRENT_COPIES = 4
 
@@ -52,6 +60,7 @@ class Archiver:
         self._runs = runs
         self._reducers = reducers
         self._closed_since: dict[str, float] = {}
+        self._holders: dict[str, str] = {}  # by stream ID: a peer that has offered its archive
         self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
         self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
@@ -74,7 +83,7 @@ class Archiver:
         )
 
     async def settle_stream(self, run: Run, stream: Stream) -> None:
-        """Bring the disk in line with `stream`, which must be freshly read.
+        """Bring the disk in line with `stream`.
 
         Raises:
             ForklineError: work remains; call again later.
@@ -82,17 +91,27 @@ class Archiver:
         if run.is_deleted or self._replica.name not in stream.replicas:
             if self.needs_work(run, stream):
                 with suppress(StorageFullError):  # deleting runs must free a full disk
-                    await self._runs.confirm_run(run)  # a recovery must not bring the stream back
+                    # Neither a recovery nor a later value may bring the stream back.
+                    if (await self._runs.confirm_run(run)).version > run.version:
+                        raise UnavailableError(f"run {run.run_id!r} has changed")
             self._drop_batches(stream)
             await self._archives.remove(stream.stream_id)
         elif stream.is_final:
+            is_waiting = self._is_waiting_for_builder(stream)
             if not self._archives.has_intact_archive(stream.stream_id):
+                if is_waiting and stream.stream_id not in self._holders:
+                    return
                 await self._obtain_archive(run, stream)
             if stream.state == "closed":
-                await self._confirm_archived(run, stream)
+                if not is_waiting:
+                    await self._confirm_archived(run, stream)
             else:
                 self._drop_batches(stream)
                 await self._move_stream(run, stream)
+
+    def note_holder(self, stream: Stream, holder: str) -> None:
+        """Have the next `settle_stream` copy the archive from `holder`."""
+        self._holders[stream.stream_id] = holder
 
     async def verify_archive(self, stream: Stream) -> None:
         """Check the installed archive, and mark it for replacement if it is damaged."""
@@ -120,10 +139,22 @@ class Archiver:
         except ForklineError as error:
             logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
 
+    def _measure_wait_seconds(self, stream: Stream) -> float:
+        now = asyncio.get_running_loop().time()
+        return now - self._closed_since.setdefault(stream.stream_id, now)
+
+    def _is_waiting_for_builder(self, stream: Stream) -> bool:
+        return (
+            stream.state == "closed"
+            and get_turn(stream, self._replica.name) > 0
+            and self._measure_wait_seconds(stream) < QUIET_TURN_FRACTION * BUILD_TURN_SECONDS
+        )
+
     def _drop_batches(self, stream: Stream) -> None:
         self._replica.streams.retire(stream)
         self._replica.store.drop_stream(stream.stream_id)
         self._closed_since.pop(stream.stream_id, None)
+        self._holders.pop(stream.stream_id, None)
         self._mismatched_ids.discard(stream.stream_id)
 
     async def _obtain_archive(self, run: Run, stream: Stream) -> None:
@@ -147,7 +178,8 @@ class Archiver:
 
     async def _copy_archive(self, stream: Stream, path: str) -> bool:
         """Copy a verified archive from any peer to `path`. Returns whether one had it."""
-        for peer in await self._find_holders(stream):
+        holder = self._holders.pop(stream.stream_id, None)
+        for peer in [holder] if holder else await self._find_holders(stream):
             try:
                 async with self._copy_slots:
                     await self._download(peer, stream, path)
@@ -186,12 +218,13 @@ class Archiver:
         if stream.manifest is None:
             stream = self._guess_manifest(stream)
         await self._replica.pull_batches(stream, stream.manifest or {}, ())
-        now = asyncio.get_running_loop().time()
-        waited_seconds = now - self._closed_since.setdefault(stream.stream_id, now)
-        if waited_seconds < BUILD_TURN_SECONDS * get_turn(stream, self._replica.name):
+        turn = get_turn(stream, self._replica.name)
+        if self._measure_wait_seconds(stream) < BUILD_TURN_SECONDS * turn:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._build_slots:
-            if not await self._copy_archive(stream, path):
+            # A peer may have taken its turn while this one waited for a slot.
+            is_late = self._measure_wait_seconds(stream) >= BUILD_TURN_SECONDS
+            if not (is_late and await self._copy_archive(stream, path)):
                 digest = await self._write_archive(run, stream, path)
                 if digest != stream.record_set_digest:
                     self._mismatched_ids.add(stream.stream_id)
@@ -220,12 +253,16 @@ class Archiver:
         check_archive_digest(stream, await self._reducers.verify_archive(absolute_path))
 
     async def _confirm_archived(self, run: Run, stream: Stream) -> None:
-        await self._quorums.gather(stream, CheckArchive(stream), QuorumReply, CHECK_TIMEOUT_SECONDS)
-        await self._runs.confirm_run(run)  # the batches may yet be needed for another seal
-        await self._runs.modify_run(
-            run.run_id,
-            lambda run: run.replace_stream(stream.stream_id, state="archived", manifest=None),
-        )
+        request = ObtainArchive(stream, self._replica.name)
+        await self._quorums.gather(stream, request, QuorumReply, CHECK_TIMEOUT_SECONDS)
+        run = await self._context.registry.get_run(run.run_id)
+        if run.is_unconfirmed or stream.kind != "records" or run.state != "sealed":
+            run = await self._runs.confirm_run(run)  # another close may yet need the batches
+        current = run.get_stream(stream.stream_id)
+        is_due = (current.state, current.record_set_digest) == ("closed", stream.record_set_digest)
+        if is_due and not run.is_deleted:
+            archived = run.replace_stream(stream.stream_id, state="archived", manifest=None)
+            await self._context.registry.replace_run(archived, run)
 
     def _needs_move(self, stream: Stream) -> bool:
         nodes = self._context.directory.nodes

@@ -125,6 +125,13 @@ class CheckArchive(Request, frozen=True):
     stream: Stream
 
 
+class ObtainArchive(Request, frozen=True):
+    """Like `CheckArchive`, after an attempt to copy the archive from `holder`."""
+
+    stream: Stream
+    holder: str
+
+
 class CountRecords(Request, frozen=True):
     """Reply: the stored records of each stream in the replica's log, copies included."""
 

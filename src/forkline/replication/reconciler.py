@@ -25,8 +25,10 @@ from forkline.replication.messages import (
     ListOpenStreams,
     NodeLoad,
     Obstacle,
+    ObtainArchive,
     OpenStream,
     PeekStream,
+    QuorumReply,
     ReportCorruption,
     StartScrub,
     StreamChanges,
@@ -68,6 +70,7 @@ class Reconciler:
         self._witness = witness
         self._repairer = Repairer(replica, Jobs(group))
         self._settle_jobs: Jobs[str] = Jobs(group)
+        self._settle_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
         self._verify_jobs: Jobs[str] = Jobs(group)
         # Runs for which this node has work, with the newest version that has shown it.
         self._unsettled: dict[str, int] = {}
@@ -87,7 +90,7 @@ class Reconciler:
         self._copied_slots = witness.copies.header.copied_slots
         # The runs that removals have left without a quorum, with obstacles by stream.
         self._orphaned_runs: dict[str, dict[str, Obstacle]] = {}
-        self.poller.listeners += [self._mark_if_unsettled, self._repairer.track_run]
+        self.poller.listeners += [self._follow_run, self._repairer.track_run]
 
     def get_handlers(self) -> Handlers:
         return {
@@ -99,6 +102,7 @@ class Reconciler:
             ListOpenStreamIds: self.list_open_stream_ids,
             ListOpenStreams: self.list_open_streams,
             PeekStream: self.peek_stream,
+            ObtainArchive: self.obtain_archive,
             ReportCorruption: self.report_corruption,
             StartScrub: self.start_scrub,
         }
@@ -152,8 +156,20 @@ class Reconciler:
         await self._witness.observe_runs([run])
         for stream in run.streams if run.is_deleted else ():
             self._replica.streams.retire(stream)
-        self._unsettled.setdefault(run.run_id, 0)
+        self._unsettled.setdefault(run.run_id, run.version)
         self._start_settling(run.run_id)
+
+    async def obtain_archive(self, request: ObtainArchive) -> QuorumReply:
+        replica, stream = self._replica, request.stream
+        run_id = get_run_id(stream.stream_id)
+        if not replica.archives.has_intact_archive(stream.stream_id):
+            if run_id not in self._unsettled:
+                await self.apply_run(ApplyRun(run_id))
+            self._archiver.note_holder(stream, request.holder)
+            self._start_settling(run_id)
+            await self._settle_events[run_id].wait()
+        replica.archives.require_archive(stream.stream_id)
+        return QuorumReply(replica.get_epochs(stream.replicas))
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
         free_bytes = self._replica.store.log.disk.get_free_bytes()
@@ -260,6 +276,11 @@ class Reconciler:
     def _has_work(self, run: Run) -> bool:
         return any(self._archiver.needs_work(run, stream) for stream in run.streams)
 
+    def _follow_run(self, run: Run) -> None:
+        self._mark_if_unsettled(run)
+        if run.run_id in self._unsettled and len(self._settle_jobs) < MAX_JOB_COUNT:
+            self._start_settling(run.run_id)
+
     def _mark_if_unsettled(self, run: Run) -> None:
         if self._has_work(run):
             self._unsettled[run.run_id] = max(run.version, self._unsettled.get(run.run_id, 0))
@@ -288,12 +309,21 @@ class Reconciler:
 
     def _start_settling(self, run_id: str) -> None:
         self._settle_jobs.start(run_id, functools.partial(self._settle_run, run_id))
+        self._settle_events.setdefault(run_id, asyncio.Event())
+
+    async def _read_unsettled_run(self, run_id: str) -> Run:
+        """A notice follows if the disk's copy is outdated."""
+        copy = self._witness.copies.get_cached_copy(run_id)
+        if copy and 0 < self._unsettled[run_id] <= copy.run.version and self._witness.has_all_runs:
+            return copy.run
+        run = await self._registry.get_run(run_id)
+        await self._witness.observe_runs([run])
+        return run
 
     async def _settle_run(self, run_id: str) -> None:
         run = None
         try:
-            run = await self._registry.get_run(run_id)
-            await self._witness.observe_runs([run])
+            run = await self._read_unsettled_run(run_id)
             for stream in run.streams:
                 await self._archiver.settle_stream(run, stream)
         except ForklineError as error:
@@ -306,11 +336,14 @@ class Reconciler:
                 self._reported_runs.add(run_id)
                 logger.warning("the archive of run %s is missing: %s", run_id, error)
         else:
-            if self._unsettled[run_id] <= run.version:
-                del self._unsettled[run_id]
+            version = self._unsettled.pop(run_id)
+            if version > run.version:
+                self._unsettled[run_id] = version
             self._missing_archives.discard(run_id)
             self._reported_runs.discard(run_id)
             self._mark_if_unsettled(run)
+        finally:
+            self._settle_events.pop(run_id).set()
 
     async def _sweep(self) -> None:
         """Compare every run with the disk, which may be empty, old or damaged."""

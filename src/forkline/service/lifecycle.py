@@ -25,9 +25,8 @@ from forkline.replication.messages import ApplyRun
 from forkline.replication.quorum import Quorums
 from forkline.replication.reader import select_by_quorum, select_final, unite_parts
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
-from forkline.rpc.transport import Endpoint
 from forkline.schema import MissingWorkers, RunConfig
-from forkline.service.cluster import STATUS_TIMEOUT_SECONDS, broadcast
+from forkline.service.cluster import broadcast
 from forkline.service.placer import request_replicas
 
 MAX_NAMED_WORKER_COUNT = 5
@@ -241,7 +240,6 @@ class Lifecycle:
             await self.read_epochs()
             selection = await self._select_by_quorum(run, stream)
             run = await self._commit_closed(selection, await self.reducers.count_records(selection))
-            self._notify_replicas(run, [stream])
         return run if run.get_stream(stream_id).is_final else await self.close_records(run_id)
 
     async def _close_records(self, run_id: str) -> Run:
@@ -256,14 +254,7 @@ class Lifecycle:
         await self.read_epochs()
         selection = await self._select_parts(run, select_part)
         result = await self._compute_sealed_result(run, selection)
-        run = await self._commit_sealed(selection, result)
-        self._notify_replicas(run, run.record_streams)
-        return run
-
-    def _notify_replicas(self, run: Run, streams: list[Stream]) -> None:
-        request = ApplyRun(run.run_id)
-        for name in dict.fromkeys(name for stream in streams for name in stream.replicas):
-            self.context.transport.call(Endpoint(name), request, object, STATUS_TIMEOUT_SECONDS)
+        return await self._commit_sealed(selection, result)
 
     async def _compute_sealed_result(self, run: Run, selection: Selection) -> bytes:
         if run.restoration and run.restoration.result:
