@@ -34,10 +34,21 @@ async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run
     }
     unsealed = [run for run in runs if run.state in ("open", "sealing")]
     progress_by_id |= await _count_progress(context, reducers, unsealed)
-    names = sorted({name for run in runs for name in _list_names(run.routed_streams)})
-    nodes = await asyncio.gather(*map(context.directory.get_node, names))
-    urls = {node.name: node.url for node in nodes}
+    urls = await _find_urls(context, runs)
     return [_describe_run(run, urls, progress_by_id.get(run.run_id)) for run in runs]
+
+
+async def describe_new_run(context: NodeContext, run: Run) -> RunInfo:
+    """Describe `run` as it was at its creation, without asking its replicas."""
+    return _describe_run(run, await _find_urls(context, [run]), Progress(0, 0))
+
+
+async def _find_urls(context: NodeContext, runs: list[Run]) -> dict[str, str]:
+    names = sorted({name for run in runs for name in _list_names(run.routed_streams)})
+    return {
+        node.name: node.url
+        for node in await asyncio.gather(*map(context.directory.get_node, names))
+    }
 
 
 def _list_names(streams: list[Stream]) -> list[str]:

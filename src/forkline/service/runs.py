@@ -34,7 +34,7 @@ from forkline.schema import (
 )
 from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.losses import accept_losses
-from forkline.service.progress import describe_runs
+from forkline.service.progress import describe_new_run, describe_runs
 from forkline.service.restoration import restore_run
 from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.run_listing import find_runs
@@ -69,8 +69,11 @@ class RunService:
 
         run = await self._retry(create_run)
         self._submissions.remember_run(run)
+        is_new = run.created_at == now
+        if is_new and run.state == "open":
+            return await describe_new_run(self._context, run), True
         [info] = await describe_runs(self._context, self._reducers, [run])
-        return info, run.created_at == now
+        return info, is_new
 
     async def get_run(self, run_id: str) -> RunInfo:
         runs = self._lifecycle.runs
