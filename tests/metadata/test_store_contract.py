@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from forkline.errors import UnavailableError
-from forkline.metadata import open_store
+from forkline.metadata import etcd, open_store
 from forkline.metadata.endpoints import MetadataRequestError
 from forkline.metadata.store import Entry, KeyValueStore
 from forkline.node.local_metadata import MetadataKind, run_metadata
@@ -128,8 +128,23 @@ def test_concurrent_calls_keep_their_own_outcomes(run_scenario: RunScenario) -> 
                 assert entry == Entry(key, values[key], revision or entry.revision)
         assert len({entry.revision for entry in entries if entry}) < 30
         assert await store.count_prefix(prefix + "0") == 66
-        listing = await store.list_prefix(prefix + "0", limit=1, keys_only=True)
-        assert listing.entries == [Entry(keys[1], b"", entries[1].revision)]
+
+    run_scenario(scenario)
+
+
+def test_iterate_keys_finds_dense_and_sparse_keys(
+    run_scenario: RunScenario, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(etcd, "KEY_PAGE_SIZE", 4)
+    dense = [f"{stem}{index:02}" for stem in ("a-", "a-9" + "x" * 100, "z") for index in range(15)]
+    suffixes = sorted([*dense, "", "-", "a", "m", "zz", "é"])
+
+    async def scenario(store: KeyValueStore, prefix: str) -> None:
+        await store.commit(
+            {}, {f"{prefix}r{s}": b"" for s in ["", "0", *(f"/{s}" for s in suffixes)]}
+        )
+        keys = [key async for page in store.iterate_keys(prefix + "r/") for key in page]
+        assert keys == [f"{prefix}r/{suffix}" for suffix in suffixes]
 
     run_scenario(scenario)
 

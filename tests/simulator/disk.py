@@ -169,6 +169,9 @@ class SimulatedDisk:
     def get_size(self, path: str) -> int:
         return len(self._get_file(path).cached)
 
+    def list_names(self, directory: str) -> list[str]:
+        return list(self.list_files(directory))
+
     def list_files(self, directory: str) -> dict[str, int]:
         self.sync(directory)
         return {

@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from typing import Any, NamedTuple
 
 import msgspec
@@ -89,11 +89,11 @@ class SimulatedStore:
     async def get(self, key: str) -> Entry | None:
         return await self._call("get", self._server.get_entry, key)
 
-    async def list_prefix(
-        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
-    ) -> Snapshot:
-        entries, revision = await self._call("list", self._server.list_prefix, prefix, after, limit)
-        return Snapshot([e._replace(value=b"") if keys_only else e for e in entries], revision)
+    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
+        return await self._call("list", self._server.list_prefix, prefix, after, limit)
+
+    async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
+        yield [entry.key for entry in (await self.list_prefix(prefix)).entries]
 
     async def count_prefix(self, prefix: str) -> int:
         return len((await self._call("count", self._server.list_prefix, prefix)).entries)

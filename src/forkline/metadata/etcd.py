@@ -1,11 +1,14 @@
 """`KeyValueStore` over etcd's v3 JSON gateway, which the SQLite server also implements."""
 
+import functools
 import logging
+import math
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 
 import msgspec
 
+from forkline.concurrency import retry_while_unavailable
 from forkline.metadata import messages
 from forkline.metadata.batching import CallBatcher
 from forkline.metadata.endpoints import (
@@ -29,6 +32,9 @@ from forkline.settings import MetadataLogin, TlsSettings
 DEFAULT_TIMEOUT_SECONDS = 5.0
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused writes trigger
+KEY_PAGE_SIZE = 5000
+KEY_NUMBER_BYTES = 256  # more than any key has
+SCAN_RETRY_SECONDS = 10.0  # an election must not end a scan that takes minutes
 MAX_BATCH_COMMITS = messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
 MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
@@ -63,11 +69,35 @@ class EtcdStore:
     async def get(self, key: str) -> Entry | None:
         return await self._gets.call(key)
 
-    async def list_prefix(
-        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
-    ) -> Snapshot:
-        start, end = max(prefix.encode(), after.encode() + b"\0"), prefix.encode() + PREFIX_END
-        return await self._read_range(RangeRequest(start, end, limit, keys_only))
+    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
+        start = max(prefix.encode(), after.encode() + b"\0")
+        return await self._read_range(RangeRequest(start, prefix.encode() + PREFIX_END, limit))
+
+    async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
+        """etcd visits every key of a range, so each range is about twice as wide as the last page.
+
+        Only the first, and one that reaches a dense group of keys after a gap, can hold many more.
+        """
+        start, prefix_end = prefix.encode(), prefix.encode() + PREFIX_END
+        end, width = prefix_end, 0
+        while True:
+            request = RangeRequest(start, end, KEY_PAGE_SIZE, keys_only=True)
+            keys = await retry_while_unavailable(
+                functools.partial(self._read_key_page, request),
+                SCAN_RETRY_SECONDS,
+                timeout_seconds=math.inf,
+            )
+            if keys:
+                yield [key.decode() for key in keys]
+            if len(keys) == KEY_PAGE_SIZE:
+                start = keys[-1] + b"\0"
+                width = 2 * max(_convert_to_number(keys[-1]) - _convert_to_number(keys[0]), 1)
+            elif end == prefix_end:
+                return
+            else:
+                start, width = end, width * (2 if keys else 16)
+            number = min(_convert_to_number(start) + width, _convert_to_number(prefix_end))
+            end = number.to_bytes(KEY_NUMBER_BYTES).rstrip(b"\0")
 
     async def count_prefix(self, prefix: str) -> int:
         request = RangeRequest(prefix.encode(), prefix.encode() + PREFIX_END, count_only=True)
@@ -108,6 +138,15 @@ class EtcdStore:
         await self._gets.close()
         await self._commits.close()
         await self._endpoints.close()
+
+    async def _read_key_page(self, request: RangeRequest) -> list[bytes]:
+        """Hedging a range of millions of keys would overload every member."""
+        await self._read_revision()  # selects a live member
+        url = self._endpoints.preferred_url
+        response = await self._endpoints.send_once(
+            url, messages.RANGE_PATH, request, MAINTENANCE_TIMEOUT_SECONDS
+        )
+        return [pair.key for pair in response.kvs]
 
     async def _read_keys(self, keys: Sequence[str]) -> list[Entry | None]:
         """A txn of reads alone is linearizable without a write to etcd's log."""
@@ -164,6 +203,11 @@ class EtcdStore:
     async def _read_range(self, request: RangeRequest) -> Snapshot:
         response = await self._endpoints.send_hedged(messages.RANGE_PATH, request)
         return Snapshot(_list_entries(response), response.header.revision)
+
+
+def _convert_to_number(key: bytes) -> int:
+    """Numbers sort like their keys."""
+    return int.from_bytes(key[:KEY_NUMBER_BYTES].ljust(KEY_NUMBER_BYTES, b"\0"))
 
 
 def _list_entries(response: Response) -> list[Entry]:

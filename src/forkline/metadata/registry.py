@@ -41,7 +41,6 @@ CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 250
 NOTICE_PAGE_SIZE = 1000
-KEY_PAGE_SIZE = 20_000  # each page costs etcd a visit of all later keys
 
 
 class Notice(NamedTuple):
@@ -230,18 +229,10 @@ class Registry:
         self, is_selected: Callable[[str], bool]
     ) -> AsyncGenerator[list[Run], None]:
         """Yield the runs whose IDs are selected, in that order."""
-        key = ""
-        while True:
-            entries, _ = await self.store.list_prefix(
-                RUNS_PREFIX, after=key, limit=KEY_PAGE_SIZE, keys_only=True
-            )
-            for start in range(0, len(entries), PAGE_SIZE):
-                keys = (entry.key for entry in entries[start : start + PAGE_SIZE])
-                run_ids = (key.removeprefix(RUNS_PREFIX) for key in keys)
-                yield await self.find_runs(filter(is_selected, run_ids))
-            if len(entries) < KEY_PAGE_SIZE:
-                return
-            key = entries[-1].key
+        async for keys in self.store.iterate_keys(RUNS_PREFIX):
+            run_ids = list(filter(is_selected, (key.removeprefix(RUNS_PREFIX) for key in keys)))
+            for start in range(0, len(run_ids), PAGE_SIZE):
+                yield await self.find_runs(run_ids[start : start + PAGE_SIZE])
 
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""

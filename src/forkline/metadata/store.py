@@ -1,6 +1,6 @@
 """The linearizable key-value interface that etcd and SQLite both implement."""
 
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from typing import NamedTuple, Protocol
 
 
@@ -23,13 +23,14 @@ class KeyValueStore(Protocol):
 
     async def get(self, key: str) -> Entry | None: ...
 
-    async def list_prefix(
-        self, prefix: str, *, after: str = "", limit: int = 0, keys_only: bool = False
-    ) -> Snapshot:
+    async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
         """Read the keys with `prefix` that sort after the key `after`. A `limit` of 0 is none.
 
         etcd visits all those keys in its index, whatever the `limit`.
         """
+
+    def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
+        """Yield pages of the keys with `prefix`, in order, at a cost that follows their number."""
 
     async def count_prefix(self, prefix: str) -> int: ...
 

@@ -8,6 +8,7 @@ from forkline.storage.disk import Disk
 
 ARCHIVE_DIRECTORY = "archives"
 FILES_PER_CHECK = 50
+FILES_PER_MEASUREMENT = 200
 
 
 class ArchiveStore:
@@ -18,15 +19,25 @@ class ArchiveStore:
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self._damaged_paths: set[str] = set()
         self._unchecked_paths: list[str] = []
+        self._unmeasured_paths: list[str] = []
 
     async def load(self) -> None:
-        files = await self.disk.run(functools.partial(self.disk.list_files, ARCHIVE_DIRECTORY))
-        for name, size in files.items():
+        """Find the archives. Their sizes are 0 until the first check, which reads each inode."""
+        for name in await self.disk.run(functools.partial(self.disk.list_names, ARCHIVE_DIRECTORY)):
             path = f"{ARCHIVE_DIRECTORY}/{name}"
             if name.endswith(".archive"):
-                self.sizes[path] = size
+                self.sizes[path] = 0
             elif ".partial" in name:
                 await self.remove_file(path)
+        self._unmeasured_paths = list(self.sizes)
+
+    async def _measure_files(self) -> None:
+        while paths := self._unmeasured_paths[-FILES_PER_MEASUREMENT:]:
+            sizes = await self.disk.run(functools.partial(self._find_sizes, paths))
+            del self._unmeasured_paths[-FILES_PER_MEASUREMENT:]
+            for path, size in zip(paths, sizes, strict=True):
+                if self.sizes.get(path) == 0:
+                    self.sizes[path] = size or 0
 
     def get_path(self, stream_id: str) -> str:
         return f"{ARCHIVE_DIRECTORY}/{hashlib.sha256(stream_id.encode()).hexdigest()[:32]}.archive"
@@ -49,6 +60,7 @@ class ArchiveStore:
 
     async def check_next_files(self) -> list[str]:
         """Mark and return those of the next few archives that were removed or resized."""
+        await self._measure_files()
         self._unchecked_paths = self._unchecked_paths or list(self.sizes)
         sizes = {
             path: self.sizes[path]
@@ -89,6 +101,9 @@ class ArchiveStore:
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    def _find_sizes(self, paths: list[str]) -> list[int | None]:
+        return list(map(self._find_size, paths))
 
     def _find_size(self, path: str) -> int | None:
         try:

@@ -32,6 +32,9 @@ class Disk(Protocol):
     def list_files(self, directory: str) -> dict[str, int]:
         """Return the size of each file by name. Creates `directory` durably if it is absent."""
 
+    def list_names(self, directory: str) -> list[str]:
+        """Like `list_files`, without reading an inode for each file."""
+
     def read_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         """Read each (offset, size). A range past the end, or of a missing file, is short."""
 
@@ -73,12 +76,15 @@ class LocalDisk:
         return Path(self._root, path).stat().st_size
 
     def list_files(self, directory: str) -> dict[str, int]:
+        return {name: self.get_size(f"{directory}/{name}") for name in self.list_names(directory)}
+
+    def list_names(self, directory: str) -> list[str]:
         path = Path(self._root, directory)
         path.mkdir(parents=True, exist_ok=True)
         self.sync(f"{directory}/..")
         self.sync(directory)
         with os.scandir(path) as entries:
-            return {entry.name: entry.stat().st_size for entry in entries if entry.is_file()}
+            return [entry.name for entry in entries if entry.is_file()]
 
     def read_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         try:
