@@ -312,9 +312,10 @@ class Reconciler:
         self._settle_events.setdefault(run_id, asyncio.Event())
 
     async def _read_unsettled_run(self, run_id: str) -> Run:
-        """A notice follows if the disk's copy is outdated."""
-        copy = self._witness.copies.get_cached_copy(run_id)
-        if copy and 0 < self._unsettled[run_id] <= copy.run.version and self._witness.has_all_runs:
+        """A replica can use its copy, since it gets a notice of the next change."""
+        copy = self._witness.copies.get_cached_copy(run_id) if self._witness.has_all_runs else None
+        is_replica = copy is not None and copy.run.has_replica(self._replica.name)
+        if copy and is_replica and 0 < self._unsettled[run_id] <= copy.run.version:
             return copy.run
         run = await self._registry.get_run(run_id)
         await self._witness.observe_runs([run])
