@@ -47,6 +47,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_run_groups: int = 8
     memory_budget_bytes: int = 8 * GIB
     reserved_disk_bytes: int = 1 * GIB  # submissions are refused below this much free space
+    run_quota_bytes: int = 32 * GIB  # of one run's records in a node's log
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never

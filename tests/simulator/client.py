@@ -5,13 +5,13 @@ import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
-from forkline.errors import ConflictError, ForklineError, RunSealedError
+from forkline.errors import ConflictError, ForklineError, LimitExceededError, RunSealedError
 from forkline.metadata.layout import Names
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.run_mover import RunMover
 from forkline.service.runs import RunService
 from tests.simulator.checker import Knowledge, require
-from tests.simulator.cluster import Cluster, Ingress, Machine
+from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
 from tests.simulator.reducers import split_records
 
@@ -150,7 +150,9 @@ class RunClient:
             except RunSealedError as error:
                 return error.code
             except ForklineError as error:
-                self.checker.check_error(before, error)
+                has_quota = self._cluster.options.run_quota_bytes != ClusterOptions.run_quota_bytes
+                if not (has_quota and isinstance(error, LimitExceededError)):
+                    self.checker.check_error(before, error)
                 return error.code
             return "ok"
 

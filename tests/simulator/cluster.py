@@ -60,6 +60,7 @@ class ClusterOptions:
     max_reducer_delay_seconds: float = 0.1
     retention_seconds: float = 30 * 86_400.0
     has_short_delays: bool = True
+    run_quota_bytes: int = 2**30
     balance_above_rate: float = 1000.0
 
 
@@ -216,6 +217,7 @@ class Machine:
             replication_factor=cluster.options.replication_factor,
             retention_seconds=cluster.options.retention_seconds,
             balance_above_rate=cluster.options.balance_above_rate,
+            run_quota_bytes=cluster.options.run_quota_bytes,
             reserved_disk_bytes=RESERVED_DISK_BYTES,
             request_timeout_seconds=cluster.options.request_timeout_seconds,
             reduce_timeout_seconds=4 * cluster.options.request_timeout_seconds,

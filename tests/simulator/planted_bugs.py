@@ -72,7 +72,7 @@ async def do_nothing(*_: object) -> None:
 @register_bug
 def acknowledge_before_fsync() -> Patch:
     async def append(original, replica, request):
-        coroutine = original(replica, request)
+        coroutine = original(replica, replace(request, is_paced=False))
         with mock.patch.object(Log, "flush", do_nothing):
             return await coroutine  # nothing suspends it
 

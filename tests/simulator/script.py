@@ -3,6 +3,7 @@
 import asyncio
 import random
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 
 import pytest
 
@@ -85,7 +86,9 @@ def check_race(
         run_script(steps, node_count, replication_factor)
 
 
-def run_script(steps: Steps, node_count: int = 3, replication_factor: int = 3) -> None:
+def run_script(
+    steps: Steps, node_count: int = 3, replication_factor: int = 3, **changes: int
+) -> None:
     """Run `steps` on an open run that every ingress knows. Then heal, seal and read it all back."""
 
     async def run_steps(cluster: Cluster) -> None:
@@ -103,4 +106,4 @@ def run_script(steps: Steps, node_count: int = 3, replication_factor: int = 3) -
     options = ClusterOptions(
         node_count, replication_factor, request_timeout_seconds=2, max_reducer_delay_seconds=0
     )
-    run_scenario(run_steps, options, random.Random(0))
+    run_scenario(run_steps, replace(options, **changes), random.Random(0))

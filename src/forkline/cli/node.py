@@ -157,6 +157,12 @@ def run_node_command(
         float,
         declare_limit_option("reserved-disk-gib", "Refuse records below this much free space.", 0),
     ] = DEFAULTS.reserved_disk_bytes / GIB,
+    run_quota_gib: Annotated[
+        float,
+        declare_limit_option(
+            "run-quota-gib", "Refuse a run's records past this size on a node.", 0
+        ),
+    ] = DEFAULTS.run_quota_bytes / GIB,
     max_open_runs: Annotated[
         int, declare_limit_option("max-open-runs", "Refuse new runs past this many open ones.")
     ] = DEFAULTS.max_open_runs,
@@ -221,6 +227,7 @@ def run_node_command(
         replication_factor=replication_factor,
         memory_budget_bytes=convert_gib_to_bytes("memory-budget-gib", memory_budget_gib),
         reserved_disk_bytes=convert_gib_to_bytes("reserved-disk-gib", reserved_disk_gib),
+        run_quota_bytes=convert_gib_to_bytes("run-quota-gib", run_quota_gib),
         max_open_runs=max_open_runs,
         max_connections=max_connections,
         retention_seconds=retention_seconds,

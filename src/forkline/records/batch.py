@@ -6,6 +6,7 @@ buffer or one dictionary-coded block. The log and the transport add the checksum
 
 import struct
 from collections.abc import Iterator
+from typing import Any
 
 import numpy as np
 
@@ -13,18 +14,19 @@ from forkline.errors import CorruptDataError
 from forkline.records.block_decoder import decode_block, read_block_header
 from forkline.records.block_encoder import BlockEncoder, count_entries
 from forkline.records.block_format import BLOCK_VERSION, Dictionary, allocate_dictionary
-from forkline.records.canonical import split_sections
 from forkline.records.encoding import Buffer
-from forkline.records.intrinsics import Bytes, compile_kernel, copy_bytes, load_uint32, view_bytes
-from forkline.records.kernel_helpers import compile_inline_helper
-from forkline.records.layout import (
-    ALIGNMENT,
-    KEY_SIZE,
-    KEYS_OFFSET,
-    UNSCORED_VERSION,
-    VERSION_OFFSET,
+from forkline.records.intrinsics import (
+    Bytes,
+    compile_kernel,
+    copy_bytes,
+    load_uint32,
+    load_word,
+    view_bytes,
 )
-from forkline.records.structure import is_record_buffer
+from forkline.records.kernel_helpers import compile_inline_helper
+from forkline.records.layout import ALIGNMENT, EVIDENCE_COUNT_OFFSET, KEY_SIZE, KEYS_OFFSET
+from forkline.records.score_access import locate_tail
+from forkline.records.structure import is_record_buffer, read_record_sizes
 
 # The format tag is b"FB", the version and the coding: 0, or the version of the block.
 _HEADER = struct.Struct("<II")  # format tag, payload size
@@ -36,43 +38,52 @@ _DICTIONARY_CODED = _RAW | BLOCK_VERSION << _CODING_SHIFT
 # Coding costs more CPU time than it saves below these values: see journal/batch-coding.md.
 _MIN_CODED_RECORD_COUNT = 2
 _MIN_REPEATED_KEY_FRACTION = 0.2
+_SAMPLED_KEY_COUNT = 4  # of each record
+_SAMPLE_SLOT_COUNT = 2048
 
 
-def _estimate_repeated_key_fraction(records: list[bytes]) -> float:
-    # Keys are sorted hashes, so the first key of a record is a MinHash sample of its evidence.
-    first_keys = {stored[KEYS_OFFSET : KEYS_OFFSET + KEY_SIZE] for stored in records}
-    return 1 - len(first_keys) / len(records)
-
-
-def _has_scored_names(stored: bytes) -> bool:
-    """Return whether a block would omit most keys of `stored`, even if no other record has them."""
-    if stored[VERSION_OFFSET] == UNSCORED_VERSION:
+@compile_kernel
+def _is_worth_coding(buffer: Bytes, sampled_keys: Any) -> bool:
+    """Estimate whether a block of a record buffer would omit many of its keys."""
+    offset = record_count = sample_count = repeat_count = 0
+    while offset < len(buffer):
+        size, key_count = read_record_sizes(buffer, offset, len(buffer) - offset)
+        if size == 0:
+            return False
+        # Keys are sorted hashes, so a record's first keys are a MinHash sample of its evidence.
+        for row in range(min(key_count, _SAMPLED_KEY_COUNT)):
+            word = load_word(buffer, offset + KEYS_OFFSET + row * KEY_SIZE + 8)
+            slot = word % np.uint64(_SAMPLE_SLOT_COUNT)
+            repeat_count += sampled_keys[slot] == word
+            sampled_keys[slot], sample_count = word, sample_count + 1
+        offset, record_count = offset + size, record_count + 1
+    if record_count < _MIN_CODED_RECORD_COUNT:
         return False
-    sections = split_sections(stored)
-    return len(sections.names) > 2 * len(sections.masks)
+    # A block omits the key of a scored name, even if no other record has it.
+    names_offset, names_end, tags_end, scores_end = locate_tail(buffer, 0)
+    has_names = names_end - names_offset > 2 * load_uint32(buffer, EVIDENCE_COUNT_OFFSET)
+    is_repetitive = repeat_count >= _MIN_REPEATED_KEY_FRACTION * sample_count
+    return is_repetitive or (has_names and tags_end < scores_end)
 
 
-def pack_raw_batch(records: list[bytes]) -> bytes:
-    """Return a batch that holds `records` unchanged."""
-    return b"".join((_HEADER.pack(_RAW, sum(map(len, records))), *records))
+def pack_raw_batch(buffers: list[bytes]) -> bytes:
+    """Return a batch that holds the record buffers unchanged."""
+    return b"".join((_HEADER.pack(_RAW, sum(map(len, buffers))), *buffers))
 
 
-def pack_coded_batch(records: list[bytes]) -> bytes:
-    """Return a batch that holds each distinct key, name and set of tags of `records` once."""
-    buffer = b"".join(records)
+def pack_coded_batch(buffers: list[bytes]) -> bytes:
+    """Return a batch that holds each distinct key, name and set of tags of `buffers` once."""
+    buffer = b"".join(buffers)
     block = BlockEncoder(count_entries(buffer), len(buffer)).encode(buffer)
     padding = bytes(-len(block) % ALIGNMENT)
     return b"".join((_HEADER.pack(_DICTIONARY_CODED, len(block)), block, padding))
 
 
-def pack_batch(records: list[bytes]) -> bytes:
-    """Return one batch of stored records, dictionary-coded if that makes it much smaller."""
-    if len(records) >= _MIN_CODED_RECORD_COUNT and (
-        _has_scored_names(records[0])
-        or _estimate_repeated_key_fraction(records) >= _MIN_REPEATED_KEY_FRACTION
-    ):
-        return pack_coded_batch(records)
-    return pack_raw_batch(records)
+def pack_batch(buffers: list[bytes]) -> bytes:
+    """Return one batch of record buffers, dictionary-coded if that makes it much smaller."""
+    buffer = b"".join(buffers)
+    is_coded = _is_worth_coding(view_bytes(buffer), np.zeros(_SAMPLE_SLOT_COUNT, np.uint64))
+    return pack_coded_batch([buffer]) if is_coded else pack_raw_batch([buffer])
 
 
 @compile_inline_helper

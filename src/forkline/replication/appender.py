@@ -1,37 +1,43 @@
-"""The ingress side of an append: batching, group commit and acknowledgement at a majority."""
+"""The ingress side of an append: batching, fair sharing, and acknowledgement at a majority."""
 
 import asyncio
-import random
-from collections.abc import Callable, Iterable
+import math
+from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
 from forkline.concurrency import BackgroundTasks
+from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
-from forkline.replication.messages import Append, AppendReply, Refusal
+from forkline.replication.append_pacer import AppendPacer
+from forkline.replication.messages import Append, AppendItem, AppendReply, Refusal
 from forkline.replication.quorum import Quorums
 from forkline.storage.segment import Batch, compute_checksum
 
 ORIGIN_SIZE = 16
+# These three count records before coding.
 MAX_REQUEST_BYTES = 4 * 2**20
-FULL_BYTES = 2**20  # this much is sent without waiting
+MAX_BATCH_BYTES = 2 * 2**20
+FULL_BYTES = 2**20  # a submission of this size is sent without waiting for others
 MAX_REQUESTS_IN_FLIGHT = 4
-# A request to the replicas costs as much CPU as several records, so submissions wait for others.
-# The wait ends when they stop arriving: clients that wait for their replies add none.
-QUIET_SECONDS = 0.003
-MAX_LINGER_SECONDS = 0.014
+# A writer with this many coded bytes in flight waits, which bounds what it puts ahead of others.
+WRITER_WINDOW_BYTES = 2**20
 TIMER_RESOLUTION_SECONDS = 0.0005
 
 
 class Submission(msgspec.Struct):
-    """The stored records of one client request.
+    """Stored records of one run that get one answer.
 
     The garbage collector must track it: the traceback of its future's error refers back to it.
     """
 
-    records: list[bytes]
+    run_id: str
+    buffers: list[bytes]  # each holds one or more records
+    record_count: int
     size: int
     deadline: float  # event loop time
     future: asyncio.Future[None]
@@ -39,182 +45,211 @@ class Submission(msgspec.Struct):
     durable_error: ForklineError | None = None
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class StreamWriter:
-    """Numbers the batches that this process sends to one stream."""
+    """Queues and numbers the batches that this process sends to one stream."""
 
     stream: Stream
     origin: bytes
     queue: "_GroupQueue"
+    quota_bytes: float
+    is_full: bool = False  # a replica holds more than `quota_bytes` of the stream
     next_sequence: int = 0
+    submissions: deque[Submission] = field(default_factory=deque)  # not yet sent
+    queued_bytes: int = 0
+    in_flight_bytes: int = 0
 
 
-@dataclass
+@dataclass(slots=True)
 class _GroupQueue:
-    """Submissions for all streams that have the same replicas. They share requests."""
+    """The writers of all streams that have the same replicas. They share requests."""
 
-    submissions: list[tuple[StreamWriter, Submission]] = field(default_factory=list)
-    size: int = 0
+    # Those with submissions and room in their window, in the order of their turns.
+    ready_writers: dict[StreamWriter, None] = field(default_factory=dict)
+    pacer: AppendPacer = field(default_factory=AppendPacer)
     in_flight_count: int = 0
-    is_scheduled: bool = False
-    arrived_at: float = 0.0  # of the last submission
-    sent_at: float = 0.0
-    has_concurrent_clients: bool = False  # a lone client never waits
+    is_full: bool = False  # waiting would not make the next request cheaper
+    wakeup: asyncio.Handle | None = None
+
+
+class _SentBatch(NamedTuple):
+    writer: StreamWriter
+    submissions: list[Submission]
+    item: AppendItem
 
 
 class Appender:
-    """Calls either `on_done` or `on_fenced` exactly once for each submission.
+    """Calls either `on_done` or `on_closed` exactly once for each submission.
 
-    A fenced submission may still be in the stream: another replica may have stored it.
+    `on_closed` reports a stream that is fenced or full. A fenced submission may still be in the
+    stream: another replica may have stored it.
+
+    Writers take turns in a request, and each has a window, so a busy run delays only itself.
     """
 
     def __init__(
         self,
+        context: NodeContext,
         quorums: Quorums,
-        rng: random.Random,
         pack_batch: Callable[[list[bytes]], bytes],
         *,
         on_done: Callable[[list[Submission], BaseException | None], None],
-        on_fenced: Callable[[Stream, list[Submission]], None],
+        on_closed: Callable[[StreamWriter, list[Submission]], None],
         on_outdated: Callable[[Stream], None] = lambda _: None,
     ) -> None:
+        self._context = context
         self._quorums = quorums
-        self._rng = rng
         self._pack_batch = pack_batch
         self._on_done = on_done
-        self._on_fenced = on_fenced
+        self._on_closed = on_closed
         self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
         self._tasks = BackgroundTasks()
 
-    def create_writer(self, stream: Stream) -> StreamWriter:
+    def create_writer(self, stream: Stream, quota_bytes: float = math.inf) -> StreamWriter:
+        self._quorums.epochs.observe(stream.epochs)
         queue = self._queues.setdefault(stream.replicas, _GroupQueue())
-        return StreamWriter(stream, self._rng.randbytes(ORIGIN_SIZE), queue)
+        return StreamWriter(stream, self._context.rng.randbytes(ORIGIN_SIZE), queue, quota_bytes)
 
     def append(self, writer: StreamWriter, submission: Submission) -> None:
         queue = writer.queue
-        queue.submissions.append((writer, submission))
-        queue.size += submission.size
-        queue.arrived_at = self._loop.time()
-        if not queue.is_scheduled:
-            self._schedule(queue)
+        has_unanswered = queue.in_flight_count > 0 or len(queue.ready_writers) > 0
+        queue.pacer.record_arrival(self._loop.time(), has_unanswered)
+        writer.submissions.append(submission)
+        writer.queued_bytes += submission.size
+        if writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+            queue.ready_writers[writer] = None
+            is_large = submission.size >= FULL_BYTES or writer.queued_bytes >= MAX_BATCH_BYTES
+            if is_large or queue.wakeup is None:
+                self._schedule_send(queue, is_full=is_large)
 
-    def _schedule(self, queue: _GroupQueue) -> None:
-        if queue.submissions and queue.in_flight_count < MAX_REQUESTS_IN_FLIGHT:
-            queue.is_scheduled = True
-            self._loop.call_soon(self._linger, queue)
+    def _schedule_send(self, queue: _GroupQueue, *, is_full: bool) -> None:
+        if is_full and not queue.is_full:
+            queue.is_full = True
+            if queue.wakeup is not None:
+                queue.wakeup.cancel()
+                queue.wakeup = None
+        has_room = queue.in_flight_count < MAX_REQUESTS_IN_FLIGHT
+        if queue.wakeup is None and queue.ready_writers and has_room:
+            queue.wakeup = self._loop.call_soon(self._send_when_due, queue)
 
-    def _linger(self, queue: _GroupQueue) -> None:
-        send_at = min(queue.arrived_at + QUIET_SECONDS, queue.sent_at + MAX_LINGER_SECONDS)
-        delay_seconds = send_at - self._loop.time()
-        is_shared = queue.has_concurrent_clients or len(queue.submissions) > 1
-        if delay_seconds > TIMER_RESOLUTION_SECONDS and is_shared and queue.size < FULL_BYTES:
-            self._loop.call_later(delay_seconds, self._linger, queue)
-        else:
-            self._start_send(queue)
+    def _send_when_due(self, queue: _GroupQueue) -> None:
+        now = self._loop.time()
+        delay_seconds = queue.pacer.compute_delay(now, self._context.get_unix_time())
+        if delay_seconds > TIMER_RESOLUTION_SECONDS and not queue.is_full:
+            queue.wakeup = self._loop.call_later(delay_seconds, self._send_when_due, queue)
+            return
+        is_paced = queue.pacer.record_send(now)
+        batches = self._take_batches(queue)
+        queue.wakeup, queue.is_full = None, False
+        if batches:
+            queue.in_flight_count += 1
+            self._tasks.start(self._send_request(queue, batches, is_paced))
+        self._schedule_send(queue, is_full=bool(queue.ready_writers))
 
-    def _start_send(self, queue: _GroupQueue) -> None:
-        grouped: dict[StreamWriter, list[Submission]] = {}
-        size = count = 0
-        for writer, submission in queue.submissions:
-            grouped.setdefault(writer, []).append(submission)
-            count += 1
-            size += submission.size
-            if size >= MAX_REQUEST_BYTES:
+    def _take_batches(self, queue: _GroupQueue) -> list[_SentBatch]:
+        """Take one batch from each ready writer in turn, until the request is full."""
+        batches, request_size = [], 0
+        for writer in list(queue.ready_writers):
+            del queue.ready_writers[writer]
+            submissions, size = [], 0
+            while writer.submissions and (size < MAX_BATCH_BYTES or writer.is_full):
+                submissions.append(writer.submissions.popleft())
+                size += submissions[-1].size
+            writer.queued_bytes -= size
+            if writer.is_full:
+                self._on_closed(writer, submissions)
+                continue
+            try:
+                batches.append(self._build_batch(writer, submissions))
+            except Exception as error:
+                self._on_done(submissions, error)
+            if writer.submissions and writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+                queue.ready_writers[writer] = None
+            request_size += size
+            if request_size >= MAX_REQUEST_BYTES:
                 break
-        del queue.submissions[:count]
-        queue.size -= size
-        queue.sent_at = self._loop.time()
-        queue.has_concurrent_clients = count > 1 or queue.in_flight_count > 0
-        queue.in_flight_count += 1
-        queue.is_scheduled = False
-        self._tasks.start(self._send(queue, grouped))
-        self._schedule(queue)
+        return batches
 
-    async def _send(
-        self, queue: _GroupQueue, grouped: dict[StreamWriter, list[Submission]]
+    def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> _SentBatch:
+        buffers, record_count = [], 0
+        for submission in submissions:
+            buffers += submission.buffers
+            record_count += submission.record_count
+        data, stream, sequence = self._pack_batch(buffers), writer.stream, writer.next_sequence
+        writer.next_sequence += 1
+        writer.in_flight_bytes += len(data)
+        checksum = compute_checksum(data)
+        batch = Batch(stream.stream_id, writer.origin, sequence, record_count, checksum, data)
+        item = AppendItem(batch, stream.revision, stream.epochs, writer.quota_bytes)
+        return _SentBatch(writer, submissions, item)
+
+    async def _send_request(
+        self, queue: _GroupQueue, batches: list[_SentBatch], is_paced: bool
     ) -> None:
         try:
-            batches = {writer: self._build_batch(writer, grouped[writer]) for writer in grouped}
-            replies = await self._replicate(batches, grouped.values())
+            replies = await self._replicate(batches, is_paced=is_paced)
         except Exception as error:
-            for submissions in grouped.values():
-                self._on_done(submissions, error)
+            for sent in batches:
+                self._on_done(sent.submissions, error)
         else:
-            for writer, submissions in grouped.items():
-                if any(writer.stream.stream_id in reply.refusals for reply in replies.values()):
-                    self._tasks.start(
-                        self._send_alone(writer, batches[writer], submissions, replies)
-                    )
+            remarks = [reply for reply in replies.values() if reply.has_remarks()]
+            for sent in batches:
+                if remarks and any(sent.item.batch.stream_id in r.refusals for r in remarks):
+                    self._tasks.start(self._send_alone(sent, replies))
                 else:
-                    self._report_outcome(writer.stream, submissions, replies)
+                    self._report_outcome(sent, remarks)
         queue.in_flight_count -= 1
-        if not queue.is_scheduled:
-            self._schedule(queue)
+        has_backlog = False
+        for writer, _, item in batches:
+            writer.in_flight_bytes -= len(item.batch.data)
+            if writer.submissions and writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+                queue.ready_writers[writer] = None
+                has_backlog |= writer.queued_bytes >= FULL_BYTES
+        self._schedule_send(queue, is_full=has_backlog)
 
-    async def _send_alone(
-        self,
-        writer: StreamWriter,
-        batch: Batch,
-        submissions: list[Submission],
-        replies: dict[str, AppendReply],
-    ) -> None:
+    async def _send_alone(self, sent: _SentBatch, replies: dict[str, AppendReply]) -> None:
         """Complete the quorum of a stream that a replica refused, without delaying the others."""
 
         def get_refusal(reply: AppendReply) -> Refusal | None:
-            return reply.refusals.get(batch.stream_id)
+            return reply.refusals.get(sent.item.batch.stream_id)
 
         known_replies = {node: reply for node, reply in replies.items() if not get_refusal(reply)}
         try:
-            replies = await self._replicate(
-                {writer: batch}, [submissions], known_replies, get_refusal
-            )
+            replies = await self._replicate([sent], known_replies, get_refusal)
         except Exception as error:
-            self._on_done(submissions, error)
+            self._on_done(sent.submissions, error)
         else:
-            self._report_outcome(writer.stream, submissions, replies)
+            self._report_outcome(sent, list(replies.values()))
 
     async def _replicate(
         self,
-        batches: dict[StreamWriter, Batch],
-        groups: Iterable[list[Submission]],
+        batches: list[_SentBatch],
         known_replies: dict[str, AppendReply] | None = None,
         get_refusal: Callable[[AppendReply], Refusal | None] = lambda _: None,
+        *,
+        is_paced: bool = False,
     ) -> dict[str, AppendReply]:
-        revisions = {}
-        opened_epochs = {}
-        for writer in batches:
-            stream = writer.stream
-            self._quorums.epochs.observe(stream.epochs)
-            revisions[stream.stream_id] = stream.revision
-            opened_epochs[stream.stream_id] = stream.epochs
+        stream = batches[0].writer.stream
         # A rerouted submission is older than its neighbors, and must not shorten their time.
-        deadline = max(s.deadline for submissions in groups for s in submissions)
+        deadline = max([s.deadline for sent in batches for s in sent.submissions])
         return await self._quorums.gather(
             stream,
-            Append(stream.replicas, revisions, opened_epochs, list(batches.values())),
+            Append(stream.replicas, [sent.item for sent in batches], is_paced),
             AppendReply,
             deadline - self._loop.time(),
             known_replies=known_replies,
             get_refusal=get_refusal,
         )
 
-    def _report_outcome(
-        self, stream: Stream, submissions: list[Submission], replies: dict[str, AppendReply]
-    ) -> None:
-        if any(stream.stream_id in reply.fenced_stream_ids for reply in replies.values()):
-            self._on_fenced(stream, submissions)
+    def _report_outcome(self, sent: _SentBatch, replies: list[AppendReply]) -> None:
+        writer, stream = sent.writer, sent.writer.stream
+        if replies and any(stream.stream_id in reply.fenced_stream_ids for reply in replies):
+            self._on_closed(writer, sent.submissions)
             return
-        self._on_done(submissions, None)
-        for reply in replies.values():
+        self._on_done(sent.submissions, None)
+        for reply in replies:
+            writer.is_full |= stream.stream_id in reply.full_stream_ids
             if reply.placement_versions.get(stream.stream_id, 0) > stream.placement_version:
                 self._on_outdated(stream)
-
-    def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> Batch:
-        records = [record for submission in submissions for record in submission.records]
-        data = self._pack_batch(records)
-        sequence = writer.next_sequence
-        writer.next_sequence += 1
-        stream_id = writer.stream.stream_id
-        return Batch(stream_id, writer.origin, sequence, len(records), compute_checksum(data), data)

@@ -189,6 +189,8 @@ class Archiver:
                 self._context.transport.call(Endpoint(peer), report, object, CHECK_TIMEOUT_SECONDS)
                 await self._archives.remove_file(path)
             else:
+                # Evict the copy: the next one reuses its pages, which costs less than new memory.
+                await self._archives.disk.run(functools.partial(self._archives.disk.sync, path))
                 return True
         return False
 

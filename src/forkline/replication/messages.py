@@ -16,13 +16,19 @@ class QuorumReply(msgspec.Struct, frozen=True):
     epochs: dict[str, int]  # the newest epoch that the sender knows for each replica of the group
 
 
+class AppendItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    batch: Batch
+    revision: int  # `Stream.revision`
+    opened_epochs: dict[str, int]  # `Stream.epochs`
+    quota_bytes: float
+
+
 class Append(Request, frozen=True):
     """Store batches of open streams that share `replicas`."""
 
     replicas: tuple[str, ...]
-    revisions: dict[str, int]  # `Stream.revision` by stream ID
-    opened_epochs: dict[str, dict[str, int]]  # `Stream.epochs` by stream ID
-    batches: list[Batch]
+    items: list[AppendItem]
+    is_paced: bool  # sent at a tick, so the requests of other processes are about to arrive
 
 
 class Refusal(msgspec.Struct, frozen=True):
@@ -37,7 +43,14 @@ class AppendReply(QuorumReply, frozen=True):
 
     fenced_stream_ids: list[str]
     refusals: dict[str, Refusal]  # by stream ID
-    placement_versions: dict[str, int] = {}  # by stream ID; those that are not 0
+    full_stream_ids: list[str]  # past their quota; the sender stops appending to them
+    placement_versions: dict[str, int]  # by stream ID; those that are not 0
+
+    def has_remarks(self) -> bool:
+        """Whether the reply says more than that every batch is stored."""
+        return any(
+            (self.fenced_stream_ids, self.refusals, self.full_stream_ids, self.placement_versions)
+        )
 
 
 class ListBatches(Request, frozen=True):

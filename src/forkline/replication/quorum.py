@@ -107,10 +107,12 @@ class _Gathering(Generic[Q]):
         self._replies: dict[str, Q] = {}
         self._errors: dict[str, BaseException] = {}
         self._outcome: asyncio.Future[dict[str, Q]] = self._loop.create_future()
+        self._timer: asyncio.TimerHandle | None = None
 
     async def run(self, known_replies: Mapping[str, Q]) -> dict[str, Q]:
-        self._replies.update(known_replies)
-        self._check_replies()
+        if known_replies:
+            self._replies.update(known_replies)
+            self._check_replies()
         for node in self._group.replicas:
             if node not in known_replies:
                 self._send(node)
@@ -121,9 +123,9 @@ class _Gathering(Generic[Q]):
     def _schedule_check(self) -> None:
         check_at = self._loop.time() + PING_INTERVAL_SECONDS
         if check_at < self._deadline:
-            self._loop.call_at(check_at, self._check_silence)
+            self._timer = self._loop.call_at(check_at, self._check_silence)
         else:
-            self._loop.call_at(self._deadline, self._expire)
+            self._timer = self._loop.call_at(self._deadline, self._expire)
 
     def _check_silence(self) -> None:
         """Probe the replicas that have not answered, even if a majority has."""
@@ -164,6 +166,8 @@ class _Gathering(Generic[Q]):
             self._waiting_nodes.discard(node)
             self._quorums.liveness.record_reply(Endpoint(node))
         if self._outcome.done():
+            if self._timer is not None and not self._waiting_nodes:
+                self._timer.cancel()  # it would wake the process for nothing
             return
         if error is None and (refusal := self._get_refusal(call.result())):
             error = build_recovery_error(refusal)

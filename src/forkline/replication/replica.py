@@ -20,6 +20,7 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.metadata.model import Stream
+from forkline.replication.append_pacer import GATHER_SECONDS
 from forkline.replication.messages import (
     Append,
     AppendReply,
@@ -75,6 +76,9 @@ class Replica:
         self.store = store
         self.archives = archives
         self._pull_locks: WeakValueDictionary[tuple[str, str], asyncio.Lock] = WeakValueDictionary()
+        self._loop = asyncio.get_running_loop()
+        self._tick_waiters: list[asyncio.Future[None]] = []
+        self._free_bytes, self._free_bytes_read_at = 0, -1.0
 
     def get_handlers(self) -> Handlers:
         return {
@@ -94,29 +98,31 @@ class Replica:
         pass
 
     async def append(self, request: Append) -> AppendReply:
+        if request.is_paced:
+            await self._wait_for_tick_end()
         if self.store.log.unsynced_bytes > MAX_UNSYNCED_BYTES:
             raise OverloadedError(f"{self.name} has over {MAX_UNSYNCED_BYTES} unsynced bytes")
-        fenced_ids = [
-            stream_id
-            for stream_id, revision in request.revisions.items()
-            if (state := self.streams.get_state(stream_id, revision)) is None or state.is_fenced
-        ]
-        refusals = {
-            stream_id: self._describe_recovery(stream_id)
-            for stream_id, epochs in request.opened_epochs.items()
-            if stream_id not in fenced_ids and not self.streams.may_confirm(stream_id, epochs)
-        }
-        skipped_ids = {*fenced_ids, *refusals}
-        if len(skipped_ids) < len(request.revisions):
+        batches, fenced_ids, refusals, full_ids, versions = [], [], {}, [], {}
+        for item in request.items:
+            stream_id = item.batch.stream_id
+            state = self.streams.get_state(stream_id, item.revision)
+            if state is None or state.is_fenced:
+                fenced_ids.append(stream_id)
+            elif state.may_confirm or self.streams.may_confirm(stream_id, item.opened_epochs):
+                state.may_confirm = True
+                batches.append(item.batch)
+                if self.store.get_size(stream_id) + len(item.batch.data) > item.quota_bytes:
+                    full_ids.append(stream_id)
+                if state.placement_version:
+                    versions[stream_id] = state.placement_version
+            else:
+                refusals[stream_id] = self._describe_recovery(stream_id)
+        if batches:
             self.require_disk_space(1.0)
-            self._add_batches(b for b in request.batches if b.stream_id not in skipped_ids)
+            self._add_batches(batches)
         await self.store.log.flush()
-        versions = {
-            stream_id: state.placement_version
-            for stream_id in request.revisions
-            if (state := self.streams.states.get(stream_id)) and state.placement_version
-        }
-        return AppendReply(self.get_epochs(request.replicas), fenced_ids, refusals, versions)
+        epochs = self.get_epochs(request.replicas)
+        return AppendReply(epochs, fenced_ids, refusals, full_ids, versions)
 
     async def list_batches(self, request: ListBatches) -> Listing:
         stream = request.stream
@@ -187,7 +193,9 @@ class Replica:
             raise UnavailableError(f"{self.name} cannot obtain all batches of {stream.stream_id!r}")
 
     def require_disk_space(self, reserve_fraction: float) -> None:
-        free_bytes = self.store.log.disk.get_free_bytes() - self.store.log.unsynced_bytes
+        if (now := self._loop.time()) != self._free_bytes_read_at:
+            self._free_bytes, self._free_bytes_read_at = self.store.log.disk.get_free_bytes(), now
+        free_bytes = self._free_bytes - self.store.log.unsynced_bytes
         reserved_bytes = int(self.context.settings.reserved_disk_bytes * reserve_fraction)
         if free_bytes < reserved_bytes:
             raise StorageFullError(
@@ -201,6 +209,19 @@ class Replica:
                 f"node {self.name!r} was started again elsewhere, in epoch {epoch}; "
                 f"this process of epoch {self.epoch} stops"
             )
+
+    def _wait_for_tick_end(self) -> asyncio.Future[None]:
+        """Resume all appends of a tick in one iteration of the loop, so they share a commit."""
+        if not self._tick_waiters:
+            self._loop.call_later(GATHER_SECONDS, self._end_tick)
+        self._tick_waiters.append(self._loop.create_future())
+        return self._tick_waiters[-1]
+
+    def _end_tick(self) -> None:
+        for waiter in self._tick_waiters:
+            if not waiter.cancelled():
+                waiter.set_result(None)
+        self._tick_waiters.clear()
 
     def _describe_recovery(self, stream_id: str) -> Refusal:
         if obstacle := self.obstacles.get(stream_id):

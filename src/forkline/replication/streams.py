@@ -19,6 +19,7 @@ class StreamState:
     revision: int  # the newest store revision at which the stream is known to exist
     is_fenced: bool = False
     is_retired: bool = False  # archived here, or deleted
+    may_confirm: bool = False  # caches `StreamTable.may_confirm`, which stays true in a process
     accepted_losses: dict[str, int] = field(default_factory=dict)  # as in `Stream`
     placement_version: int = 0  # likewise
     is_evacuated: bool = False  # likewise

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import math
 import ssl
 from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple
@@ -26,7 +27,7 @@ _get_decoder = functools.cache(msgspec.msgpack.Decoder)
 class _Call(NamedTuple):
     future: asyncio.Future[Any]
     reply_type: Any
-    timer: asyncio.TimerHandle
+    deadline: float  # event loop time
 
 
 class _ClientConnection(Connection):
@@ -46,19 +47,19 @@ class _ClientConnection(Connection):
         self._calls: dict[int, _Call] = {}
         self._queued: list[tuple[int, bytes]] = []
         self._queued_bytes = 0
+        # One timer serves all calls: it is never later than the earliest deadline.
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
 
-    def call(
-        self, request: Request, reply_type: type[R], timeout_seconds: float
-    ) -> asyncio.Future[R]:
+    def call(self, body: bytes, reply_type: type[R], timeout_seconds: float) -> asyncio.Future[R]:
         future: asyncio.Future[R] = self._loop.create_future()
-        future.add_done_callback(discard_outcome)
         if self.failure or self._get_unsent_bytes() > self._max_unsent_bytes:
-            future.set_exception(self._build_error(self.failure or "its send queue is full"))
+            _fail_future(future, self._build_error(self.failure or "its send queue is full"))
             return future
-        call_id = next(self._call_ids)
-        timer = self._loop.call_later(timeout_seconds, self._fail_call, call_id, "timed out")
-        self._calls[call_id] = _Call(future, reply_type, timer)
-        body = msgspec.msgpack.encode(request)
+        call_id, deadline = next(self._call_ids), self._loop.time() + timeout_seconds
+        self._calls[call_id] = _Call(future, reply_type, deadline)
+        if deadline < self._timer_deadline:
+            self._set_timer(deadline)
         if self.is_authenticated:
             self.send_frame(call_id, body)
         else:
@@ -87,6 +88,20 @@ class _ClientConnection(Connection):
         self._queued.clear()
         for call_id in list(self._calls):
             self._fail_call(call_id, reason)
+        self._set_timer(math.inf)
+
+    def _set_timer(self, deadline: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_deadline = deadline
+        is_finite = deadline < math.inf
+        self._timer = self._loop.call_at(deadline, self._expire_calls) if is_finite else None
+
+    def _expire_calls(self) -> None:
+        now = max(self._loop.time(), self._timer_deadline)
+        for call_id in [call_id for call_id, call in self._calls.items() if call.deadline <= now]:
+            self._fail_call(call_id, "timed out")
+        self._set_timer(min((call.deadline for call in self._calls.values()), default=math.inf))
 
     def _get_unsent_bytes(self) -> int:
         if self.is_authenticated and not self.transport.is_closing():
@@ -101,14 +116,18 @@ class _ClientConnection(Connection):
         self._finish_call(call_id, self._build_error(reason))
 
     def _finish_call(self, call_id: int, outcome: object) -> None:
-        future, _, timer = self._calls.pop(call_id)
-        timer.cancel()
+        future = self._calls.pop(call_id).future
         if future.cancelled():
             return
         if isinstance(outcome, ForklineError):
-            future.set_exception(outcome)
+            _fail_future(future, outcome)
         else:
             future.set_result(outcome)
+
+
+def _fail_future(future: asyncio.Future[Any], error: ForklineError) -> None:
+    future.set_exception(error)
+    discard_outcome(future)  # a caller need not await it
 
 
 class Peers:
@@ -125,6 +144,7 @@ class Peers:
         self._tls_context = tls_context
         self._connections: dict[Endpoint, _ClientConnection] = {}
         self._connect_tasks: dict[Endpoint, asyncio.Task[None]] = {}
+        self._encoded: tuple[Request, bytes] | None = None
 
     def call(
         self, endpoint: Endpoint, request: Request, reply_type: type[R], timeout_seconds: float
@@ -137,7 +157,7 @@ class Peers:
             connection = _ClientConnection(self._get_key(endpoint), endpoint)
             self._connections[endpoint] = connection
             self._connect_tasks[endpoint] = asyncio.create_task(self._connect(endpoint, connection))
-        return connection.call(request, reply_type, timeout_seconds)
+        return connection.call(self._encode_request(request), reply_type, timeout_seconds)
 
     def close(self) -> None:
         for task in self._connect_tasks.values():
@@ -145,6 +165,17 @@ class Peers:
         for connection in self._connections.values():
             if connection.is_authenticated:
                 connection.transport.abort()
+
+    def _encode_request(self, request: Request) -> bytes:
+        """Encode a request once if one callback sends it to several endpoints."""
+        if self._encoded is None:
+            asyncio.get_running_loop().call_soon(self._forget_request)
+        if self._encoded is None or self._encoded[0] is not request:
+            self._encoded = request, msgspec.msgpack.encode(request)
+        return self._encoded[1]
+
+    def _forget_request(self) -> None:
+        self._encoded = None
 
     async def _connect(self, endpoint: Endpoint, connection: _ClientConnection) -> None:
         try:

@@ -30,11 +30,11 @@ class RosterWriter:
     def __init__(self, lifecycle: Lifecycle) -> None:
         self._lifecycle = lifecycle
         self._appender = Appender(
+            lifecycle.context,
             lifecycle.quorums,
-            lifecycle.context.rng,
             pack_raw_batch,
             on_done=_finish_submissions,
-            on_fenced=lambda _, submissions: _finish_submissions(submissions, None),
+            on_closed=lambda _, submissions: _finish_submissions(submissions, None),
         )
 
     async def store_roster(self, run: Run, records: Sequence[bytes]) -> Run:
@@ -50,7 +50,9 @@ class RosterWriter:
             size += len(stored)
             if size >= FULL_BYTES or count == len(records):
                 deadline = loop.time() + self._lifecycle.context.settings.request_timeout_seconds
-                submission = Submission(part, size, deadline, loop.create_future())
+                submission = Submission(
+                    run.run_id, part, len(part), size, deadline, loop.create_future()
+                )
                 self._appender.append(writer, submission)
                 await submission.future
                 part, size = [], 0

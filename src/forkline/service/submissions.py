@@ -9,11 +9,13 @@ from forkline.concurrency import MAX_RETRY_DELAY_SECONDS, retry_while_unavailabl
 from forkline.errors import (
     ForklineError,
     InvalidRecordError,
+    LimitExceededError,
     OverloadedError,
     RunSealedError,
     UnavailableError,
 )
 from forkline.metadata.model import Run, Stream, get_run_id
+from forkline.records.encoding import split_records
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
@@ -24,6 +26,9 @@ from forkline.service.roster import require_stored_roster
 
 # Of the node's memory budget, for all ingress processes together.
 PENDING_BUDGET_FRACTION = 1 / 16
+# A run is refused while its unsent records exceed both. Its queue then adds only latency.
+MAX_BACKLOG_BYTES = 8 * 2**20
+MAX_BACKLOG_SECONDS = 0.1
 # Submissions that arrived together fail with their group's error, which names the cause. Only one
 # that is older than its group by this fraction of the timeout expires alone.
 EXPIRY_DELAY_FRACTION = 0.02
@@ -48,16 +53,18 @@ class Submissions:
         self._max_cached_runs = 2 * settings.max_open_runs
         self._deadlines: dict[asyncio.Future[None], float] = {}  # of unanswered ones, ascending
         self._is_expiry_scheduled = False
+        self._quota_bytes = settings.run_quota_bytes
         self._pending_bytes = 0
+        self._pending_run_bytes: dict[str, int] = {}  # by run ID; never 0
         self._max_pending_bytes = int(
             settings.memory_budget_bytes * PENDING_BUDGET_FRACTION / settings.ingress_count
         )
         self._appender = Appender(
+            lifecycle.context,
             lifecycle.quorums,
-            lifecycle.context.rng,
             pack_batch,
             on_done=self._finish,
-            on_fenced=self._reroute,
+            on_closed=self._reroute,
             on_outdated=self._refresh_later,
         )
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
@@ -68,24 +75,37 @@ class Submissions:
         self._refreshes: dict[str, asyncio.Task[None]] = {}
         self._node_name = settings.name
 
-    def submit(self, run_id: str, records: list[bytes]) -> asyncio.Future[None]:
-        """Store `records`. The future resolves once a majority of the run's replicas has them.
+    def submit(
+        self, run_id: str, buffers: list[bytes], record_count: int | None = None
+    ) -> asyncio.Future[None]:
+        """Store records. The future resolves once a majority of the run's replicas has them.
 
-        It fails with `RunSealedError` once those that missed the seal are stored as late records.
+        `buffers` hold `record_count` stored records, or one each if that is None. The future fails
+        with `RunSealedError` once those that missed the seal are stored as late records.
         """
         future: asyncio.Future[None] = self._loop.create_future()
-        if self._pending_bytes > self._max_pending_bytes:
-            message = f"{self._pending_bytes} bytes of records are waiting for the replicas"
+        deadline = self._loop.time() + self._timeout_seconds
+        writer, run_bytes = self._writers.get(run_id), self._pending_run_bytes.get(run_id, 0)
+        # A run may hold only as much as is still free, so some of the budget is left for others.
+        if run_bytes > self._max_pending_bytes - self._pending_bytes or (
+            writer is not None and _has_backlog(writer, deadline)
+        ):
+            message = (
+                f"{self._pending_bytes} bytes of records are waiting for the replicas, "
+                f"{run_bytes} of them in run {run_id!r}"
+            )
             future.set_exception(OverloadedError(message))
             return future
-        size = sum(map(len, records))
+        size = sum(map(len, buffers))
         self._pending_bytes += size
-        submission = Submission(records, size, self._loop.time() + self._timeout_seconds, future)
-        self._deadlines[future] = submission.deadline
+        if size:
+            self._pending_run_bytes[run_id] = run_bytes + size
+        record_count = len(buffers) if record_count is None else record_count
+        submission = Submission(run_id, buffers, record_count, size, deadline, future)
+        self._deadlines[future] = deadline
         if not self._is_expiry_scheduled:
             self._expire_submissions()
-        writer = self._writers.get(run_id)
-        if writer is None or not records:
+        if writer is None or not buffers:
             self._route_later(run_id, [submission])
         elif self._admit_submission(self._policies[run_id], submission):
             self._appender.append(writer, submission)
@@ -100,7 +120,7 @@ class Submissions:
                 self.forget_run(next(iter(self.open_runs)))
             self.open_runs[run.run_id] = run
             self._writers[run.run_id] = self._appender.create_writer(
-                run.choose_record_stream(self._node_name)
+                run.choose_record_stream(self._node_name), self._quota_bytes
             )
             self._policies[run.run_id] = build_score_policy(run)
         elif run.placement_version > cached.placement_version:
@@ -109,7 +129,7 @@ class Submissions:
             if stream.stream_id == writer.stream.stream_id:
                 writer.stream = stream
             else:
-                self._writers[run.run_id] = self._appender.create_writer(stream)
+                self._writers[run.run_id] = self._appender.create_writer(stream, self._quota_bytes)
         if run.placement_version and self.open_runs.get(run.run_id) is run:
             nodes = self._lifecycle.context.directory.nodes
             names = dict.fromkeys(name for s in run.routed_streams for name in s.replicas)
@@ -124,7 +144,7 @@ class Submissions:
     def _admit_submission(self, policy: ScorePolicy, submission: Submission) -> bool:
         """Return whether `submission` satisfies `policy`, and otherwise fail it."""
         try:
-            policy.check_records(submission.records)
+            policy.check_records(submission.buffers)
         except InvalidRecordError as error:
             self._finish([submission], error)
             return False
@@ -133,6 +153,8 @@ class Submissions:
     def _finish(self, submissions: list[Submission], error: BaseException | None) -> None:
         for submission in submissions:
             self._pending_bytes -= submission.size
+            if run_bytes := self._pending_run_bytes.pop(submission.run_id, 0) - submission.size:
+                self._pending_run_bytes[submission.run_id] = run_bytes
             self._deadlines.pop(submission.future, None)
             if submission.future.done():
                 continue
@@ -155,10 +177,11 @@ class Submissions:
             wait_seconds = max(next(iter(self._deadlines.values())) - cutoff, delay_seconds)
             self._loop.call_later(wait_seconds, self._expire_submissions)
 
-    def _reroute(self, stream: Stream, submissions: list[Submission]) -> None:
-        run_id = get_run_id(stream.stream_id)
-        self.forget_run(run_id)
-        self._late_writers.pop(stream.stream_id, None)
+    def _reroute(self, writer: StreamWriter, submissions: list[Submission]) -> None:
+        run_id = get_run_id(writer.stream.stream_id)
+        if not writer.is_full:  # a new writer would not know that
+            self.forget_run(run_id)
+            self._late_writers.pop(writer.stream.stream_id, None)
         self._route_later(run_id, submissions)
 
     def _refresh_later(self, stream: Stream) -> None:
@@ -198,8 +221,10 @@ class Submissions:
 
     async def _route(self, run_id: str, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
-        # An empty submission reaches no replica, so no fence would reveal a stale cache entry.
-        run = self.open_runs.get(run_id) if all(s.records for s in submissions) else None
+        # Only a submission that reaches the replicas would meet the fence of a stale cache entry.
+        writer = self._writers.get(run_id)
+        may_use_cache = writer and not writer.is_full and all(s.buffers for s in submissions)
+        run = self.open_runs.get(run_id) if may_use_cache else None
         run = run or await self._lifecycle.read_run(run_id)
         self.remember_run(require_stored_roster(run))
         policy = build_score_policy(run)
@@ -208,13 +233,25 @@ class Submissions:
             await self._route_late(run, submissions)
             return
         for submission in submissions:
-            if submission.records:
-                self._appender.append(self._writers[run_id], submission)
-            else:
-                self._finish([submission], None)
+            self._append_within_quota(self._writers[run_id], submission, "records")
+
+    def _append_within_quota(self, writer: StreamWriter, submission: Submission, kind: str) -> None:
+        if not submission.buffers:
+            self._finish([submission], None)
+        elif writer.is_full:
+            message = (
+                f"the {kind} of run {submission.run_id!r} exceed their quota of "
+                f"{writer.quota_bytes:.0f} bytes on a node, which --run-quota-gib sets"
+            )
+            self._finish([submission], LimitExceededError(message))
+        else:
+            self._appender.append(writer, submission)
 
     async def _route_late(self, run: Run, submissions: list[Submission]) -> None:
-        missing_ids = [_get_id(record) for s in submissions for record in s.records]
+        for submission in submissions:
+            if len(submission.buffers) < submission.record_count:
+                submission.buffers = list(split_records(b"".join(submission.buffers)))
+        missing_ids = [_get_id(record) for s in submissions for record in s.buffers]
         if missing_ids:
             if run.state == "sealing":
                 run = await self._lifecycle.close_records(run.run_id)
@@ -235,17 +272,21 @@ class Submissions:
         unstored_ids = set(missing_ids)
         for submission in submissions:
             _report_late_records(run, submission, late_ids)
-            submission.records = [r for r in submission.records if _get_id(r) in unstored_ids]
-            if submission.records:
-                self._appender.append(self._get_late_writer(run.late_streams[index]), submission)
+            submission.buffers = [r for r in submission.buffers if _get_id(r) in unstored_ids]
+            submission.record_count = len(submission.buffers)
+            if submission.buffers:
+                self._append_within_quota(self._get_late_writer(run), submission, "late records")
             else:
                 self._finish([submission], None)
 
-    def _get_late_writer(self, stream: Stream) -> StreamWriter:
+    def _get_late_writer(self, run: Run) -> StreamWriter:
+        """Return the writer of the last late stream. The quotas of all of them sum to a run's."""
+        stream, count = run.late_streams[-1], len(run.late_streams)
         if stream.stream_id not in self._late_writers:
             if len(self._late_writers) >= self._max_cached_runs:
                 del self._late_writers[next(iter(self._late_writers))]
-            self._late_writers[stream.stream_id] = self._appender.create_writer(stream)
+            quota_bytes = self._quota_bytes // (count * (count + 1))
+            self._late_writers[stream.stream_id] = self._appender.create_writer(stream, quota_bytes)
         return self._late_writers[stream.stream_id]
 
 
@@ -254,13 +295,21 @@ def build_score_policy(run: Run) -> ScorePolicy:
     return ScorePolicy(run.config.score_range, run.config.require_scores, run.config.metric)
 
 
+def _has_backlog(writer: StreamWriter, deadline: float) -> bool:
+    """`deadline` is that of a submission that arrives now."""
+    return (
+        writer.queued_bytes > MAX_BACKLOG_BYTES
+        and deadline - writer.submissions[0].deadline > MAX_BACKLOG_SECONDS
+    )
+
+
 def _get_id(record: bytes) -> bytes:
     return record[:RECORD_ID_SIZE]
 
 
 def _report_late_records(run: Run, submission: Submission, late_ids: set[bytes]) -> None:
     """Set the outcome on the first pass only: later passes see only the unstored records."""
-    record_ids = dict.fromkeys(_get_id(record) for record in submission.records)
+    record_ids = dict.fromkeys(_get_id(record) for record in submission.buffers)
     late_record_ids = [record_id.hex() for record_id in record_ids if record_id in late_ids]
     if late_record_ids and submission.durable_error is None:
         submission.durable_error = RunSealedError(

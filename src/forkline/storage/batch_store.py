@@ -42,6 +42,7 @@ class _Position(NamedTuple):
 class StoredStream:
     batches: BatchSet = field(default_factory=dict)
     record_count: int = 0  # copies included
+    size: int = 0  # of the batches
     version: int = 0  # the store's `version` after the last addition
     extent_tables: dict[bytes, bytearray] = field(default_factory=dict)  # indexed by sequence
     segment_bytes: defaultdict[int, int] = field(default_factory=lambda: defaultdict(int))
@@ -81,6 +82,9 @@ class BatchStore:
 
     def get_record_count(self, stream_id: str) -> int:
         return self.streams.get(stream_id, _EMPTY_STREAM).record_count
+
+    def get_size(self, stream_id: str) -> int:
+        return self.streams.get(stream_id, _EMPTY_STREAM).size
 
     def find_missing(self, stream_id: str, batches: BatchSet) -> BatchSet:
         present = self.streams.get(stream_id, _EMPTY_STREAM).batches
@@ -206,6 +210,7 @@ class BatchStore:
         else:
             add_batch(stream.batches, batch.origin, batch.sequence)
             stream.record_count += batch.record_count
+            stream.size += size
             stream.version = self.version = self.version + 1
             self.streams.move_to_end(batch.stream_id)
         table[start : start + EXTENT.size] = EXTENT.pack(
