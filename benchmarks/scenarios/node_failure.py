@@ -1,6 +1,8 @@
-"""Acknowledgement latency of the main job while one node is killed or paused."""
+"""Latency of the main job while one node is killed, paused or restarted on an empty disk."""
 
+import contextlib
 import os
+import shutil
 import signal
 import threading
 
@@ -17,9 +19,10 @@ from benchmarks.report import (
     summarize_latencies,
     summarize_measurement,
 )
+from benchmarks.scenarios.restart import start_node, stop_nodes
 from benchmarks.verification import verify_sealed_runs
 
-SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "wipe": signal.SIGKILL}
 
 
 def summarize_fault(measurement: Measurement, before: range, after: range) -> Figures:
@@ -29,6 +32,8 @@ def summarize_fault(measurement: Measurement, before: range, after: range) -> Fi
     return {
         **summarize_latencies("before_fault", select("acknowledgement", before)),
         **summarize_latencies("after_fault", select("acknowledgement", after)),
+        **summarize_latencies("read_after_fault", select("read", after)),
+        **summarize_latencies("seal_after_fault", select("seal", after)),
         "after_fault_p99_ms_by_second": p99_by_second,
     }
 
@@ -43,9 +48,18 @@ def main() -> None:
     prepare_process(options)
     fault_second = options.warmup_seconds + options.seconds // 3
 
-    with start_cluster(options) as system:
+    with start_cluster(options) as system, contextlib.ExitStack() as stack:
         node = system.nodes[-1]
-        timer = threading.Timer(fault_second, os.killpg, (node.pid, SIGNALS[options.fault]))
+
+        def inject_fault() -> None:
+            if options.fault == "wipe":
+                stop_nodes([node], SIGNALS[options.fault])
+                shutil.rmtree(node.data_directory)
+                stack.enter_context(start_node(node))
+            else:
+                os.killpg(node.pid, SIGNALS[options.fault])
+
+        timer = threading.Timer(fault_second, inject_fault)
 
         def resume_node() -> None:
             timer.cancel()
