@@ -3,7 +3,6 @@
 import asyncio
 import json
 import os
-import threading
 from pathlib import Path
 
 import pytest
@@ -106,24 +105,46 @@ def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
         assert result in expected[index:]
 
 
-def test_poll_pauses_during_a_short_seal_but_not_during_a_long_one(monkeypatch):
-    monkeypatch.setattr(scheduling, "MAX_POLL_PAUSE_SECONDS", 30)
-    queues, has_started = ReduceQueues(), threading.Event()
+@pytest.mark.parametrize(
+    ("operation", "other", "expects_pause"),
+    [
+        (("poll", "small", "a"), ("seal", "indexed", "b"), True),
+        (("poll", "indexed", "a"), ("seal", "indexed", "a"), True),
+        (("poll", "unindexed", "a"), ("poll", "small", "b"), True),
+        (("seal", "partitioned", "a"), ("seal", "small", "b"), True),
+        (("poll", "unindexed", "a"), ("seal", "indexed", "a"), False),
+        (("poll", "small", "a"), ("seal", "partitioned", "b"), False),
+        (("poll", "small", "a"), ("poll", "small", "b"), False),
+        (("seal", "indexed", "a"), ("seal", "small", "b"), False),
+        (("seal", "unindexed", "a"), ("poll", "small", "b"), False),
+    ],
+)
+def test_operation_pauses_only_for_short_urgent_work(monkeypatch, operation, other, expects_pause):
+    monkeypatch.setattr(scheduling, "MAX_PAUSE_SECONDS", 30)
+    queues = ReduceQueues()
 
-    def ask_nothing():
-        has_started.set()
-        yield []
+    async def compute():
+        async with queues.admit(*operation):
+            await asyncio.to_thread(scheduling.pause_for_urgent_work)
 
     async def run():
-        async with queues.admit("seal", "partitioned"):
-            assert not queues.is_idle
-            async with queues.admit("seal", "indexed"):
-                rounds = queues.yield_to_seals(ask_nothing())
-                poll = asyncio.create_task(asyncio.to_thread(next, rounds))
-                await asyncio.sleep(0.1)
-                assert not has_started.is_set()
-            assert await asyncio.wait_for(poll, 10) == []
+        async with queues.admit(*other):
+            task = asyncio.create_task(compute())
+            await asyncio.wait([task], timeout=0.1 if expects_pause else 10)
+            assert task.done() != expects_pause
+        await asyncio.wait_for(task, 10)
         assert queues.is_idle
+
+    asyncio.run(run())
+
+
+def test_paused_operation_continues_under_a_seal_that_never_ends():
+    async def run():
+        queues = ReduceQueues()
+        async with queues.admit("seal", "small", "a"), queues.admit("poll", "small", "b"):
+            async with asyncio.timeout(10):  # 100 full pauses would take 20 s
+                for _ in range(100):
+                    await asyncio.to_thread(scheduling.pause_for_urgent_work)
 
     asyncio.run(run())
 
@@ -132,12 +153,12 @@ def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():
     async def run():
         queues = ReduceQueues()
         async with (
-            queues.admit("poll", "unindexed"),
-            queues.admit("poll", "unindexed"),
+            queues.admit("poll", "unindexed", "run"),
+            queues.admit("poll", "unindexed", "run"),
             asyncio.timeout(10),
-            queues.admit("poll", "small"),
-            queues.admit("poll", "indexed"),
-            queues.admit("seal", "unindexed"),
+            queues.admit("poll", "small", "run"),
+            queues.admit("poll", "indexed", "run"),
+            queues.admit("seal", "unindexed", "run"),
         ):
             assert not queues.is_idle
 

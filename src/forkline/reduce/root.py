@@ -42,7 +42,7 @@ from forkline.reduce.messages import (
 )
 from forkline.reduce.placement import MIN_PARTITIONED_RECORD_COUNT, choose_partition_count
 from forkline.reduce.query_codec import encode_value
-from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues
+from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
@@ -85,6 +85,7 @@ class Root:
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
+        self._stored_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=256)
         self._queues = queues
         self._polls = PollMerger()
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
@@ -237,8 +238,7 @@ class Root:
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
     ) -> Result:
         def pool(columns: list[RecordColumns]) -> Rounds[Result]:
-            rounds = methods.compute_result(columns[0], options)
-            result = yield from self._queues.yield_to_seals(rounds) if purpose == "poll" else rounds
+            result = yield from methods.compute_result(columns[0], options)
             return _add_sample_ratio(result, columns[0])
 
         key = _compute_key(options, selection)
@@ -310,7 +310,8 @@ class Root:
         stream_ids = tuple(selection.stream.stream_id for selection in selections)
         partition_count, record_count = self._min_partition_counts.get(stream_ids, 1), 0
         for selection in selections:
-            count = await self._reader.count_records(selection)
+            count_stored = functools.partial(self._reader.count_records, selection)
+            count = await self._stored_counts.get(selection.compute_key(), count_stored)
             chosen_count = choose_partition_count(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
             record_count = max(record_count, count)
@@ -319,7 +320,9 @@ class Root:
                 tuple(selections), options.fixed_kinds, partition_count, record_count=record_count
             )
             try:
-                async with self._queues.admit(purpose, self._classify_cost(reduction)):
+                async with self._queues.admit(
+                    purpose, self._classify_cost(reduction), stream_ids[0]
+                ):
                     return await operation(reduction)
             except LimitExceededError as error:
                 indexed_count = error.details.get("indexed_record_count")
@@ -351,7 +354,7 @@ class Root:
                 lambda index, order: (index.build_columns(order), index.take_snapshot(order)),
             )
             snapshot = combine_snapshots([part[1] for part in parts])
-            rounds = method([part[0] for part in parts])
+            rounds = add_pauses(method([part[0] for part in parts]))
             return await asyncio.to_thread(run_rounds, rounds, [snapshot])
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.
@@ -359,7 +362,7 @@ class Root:
                 self._cache.read_indexes(reduction, 0, RunIndex.build_columns),
                 self._run_round(reduction, 0, []),
             )
-            return await self._run_tree_rounds(reduction, method(columns))
+            return await self._run_tree_rounds(reduction, add_pauses(method(columns)))
         finally:
             await self._tree.release_snapshots(reduction)
 

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-import threading
 import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Hashable
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Literal, TypeVar
 
@@ -27,11 +27,45 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
     "seal": {"small": 3, "indexed": 3, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 1, "indexed": 1, "unindexed": 1, "partitioned": 1},
 }
-MAX_POLL_PAUSE_SECONDS = 0.2
+# An operation pauses for at most this multiple of its running time, and this long at a time.
+MAX_PAUSE_RATIO = 2
+MAX_PAUSE_SECONDS = 0.2
+PAUSE_CHECK_INTERVAL_SECONDS = 0.002
+
+
+@dataclass(eq=False)
+class _Operation:
+    purpose: Purpose
+    cost_class: CostClass
+    stream_id: str
+    running: list["_Operation"]  # all operations of the reducer
+    resumed_at: float
+    pause_credit_seconds: float
+
+    @property
+    def is_long(self) -> bool:
+        return self.cost_class in ("unindexed", "partitioned")
+
+    def is_preempted(self) -> bool:
+        """Short seals go before all else, and small polls before all but seals."""
+        if self.purpose == "seal":
+            urgent = [o for o in self.running if self.is_long and o.purpose == "seal"]
+        else:
+            urgent = [
+                other
+                for other in self.running
+                if other.purpose == "seal" or other.cost_class == "small" != self.cost_class
+            ]
+        stream_ids = {other.stream_id for other in urgent if not other.is_long}
+        # A long operation may hold the index lock for which one on the same run waits.
+        return bool(stream_ids) and not (self.is_long and self.stream_id in stream_ids)
+
+
+_OPERATION: ContextVar[_Operation] = ContextVar("operation")
 
 
 class ReduceQueues:
-    """Bounds the operations in progress, and pauses polls while a short seal computes."""
+    """Bounds the operations in progress, and tells their threads when to pause for others."""
 
     def __init__(self) -> None:
         self._queues = {
@@ -39,51 +73,61 @@ class ReduceQueues:
             for purpose, limits in MAX_CONCURRENCY.items()
             for cost_class, limit in limits.items()
         }
-        self._long_operation_count = 0
-        self._short_seal_count = 0
-        self._has_no_short_seal = threading.Event()
-        self._has_no_short_seal.set()
+        self._running: list[_Operation] = []
 
     @property
     def is_idle(self) -> bool:
         """Whether no long operation is in progress, and no queue is full."""
-        return not (self._long_operation_count or any(q.locked() for q in self._queues.values()))
+        has_full_queue = any(queue.locked() for queue in self._queues.values())
+        return not (has_full_queue or any(operation.is_long for operation in self._running))
 
     @contextlib.asynccontextmanager
-    async def admit(self, purpose: Purpose, cost_class: CostClass) -> AsyncIterator[None]:
-        is_long = cost_class in ("unindexed", "partitioned")
-        is_short_seal = purpose == "seal" and not is_long
+    async def admit(
+        self, purpose: Purpose, cost_class: CostClass, stream_id: str
+    ) -> AsyncIterator[None]:
         async with self._queues[purpose, cost_class]:
-            self._count_operations(is_long, is_short_seal)
+            operation = _Operation(
+                purpose, cost_class, stream_id, self._running, time.monotonic(), MAX_PAUSE_SECONDS
+            )
+            self._running.append(operation)
+            token = _OPERATION.set(operation)
             try:
                 yield
             finally:
-                self._count_operations(-is_long, -is_short_seal)
+                self._running.remove(operation)
+                _OPERATION.reset(token)
 
-    def yield_to_seals(self, rounds: Rounds[T]) -> Rounds[T]:
-        """Return `rounds`, which then block before a round while a short seal is in progress.
 
-        Threads share one interpreter lock, so a lower thread priority would delay the seal too.
-        """
-        remaining_seconds, answers = MAX_POLL_PAUSE_SECONDS, None
-        while True:
-            paused_at = time.monotonic()
-            self._has_no_short_seal.wait(max(remaining_seconds, 0))
-            remaining_seconds -= time.monotonic() - paused_at
-            try:
-                queries = next(rounds) if answers is None else rounds.send(answers)
-            except StopIteration as stop:
-                value: T = stop.value
-                return value
-            answers = yield queries
+def pause_for_urgent_work(*, holds_index: bool = False) -> None:
+    """Block the thread of an admitted operation while more urgent ones are in progress.
 
-    def _count_operations(self, long_change: int, short_seal_change: int) -> None:
-        self._long_operation_count += long_change
-        self._short_seal_count += short_seal_change
-        if self._short_seal_count:
-            self._has_no_short_seal.clear()
-        else:
-            self._has_no_short_seal.set()
+    Threads share one interpreter lock, so a lower thread priority would delay the others too.
+    With `holds_index`, only a long operation pauses.
+    """
+    operation = _OPERATION.get(None)
+    if operation is None or (holds_index and not operation.is_long):
+        return
+    now = time.monotonic()
+    earned_seconds = MAX_PAUSE_RATIO * (now - operation.resumed_at)
+    deadline = now + min(operation.pause_credit_seconds + earned_seconds, MAX_PAUSE_SECONDS)
+    while operation.is_preempted() and time.monotonic() < deadline:
+        time.sleep(PAUSE_CHECK_INTERVAL_SECONDS)
+    operation.resumed_at = time.monotonic()
+    operation.pause_credit_seconds = deadline - operation.resumed_at
+
+
+def add_pauses(rounds: Rounds[T]) -> Rounds[T]:
+    """Return `rounds` with a `pause_for_urgent_work` before and after each step of the method."""
+    answers = None
+    while True:
+        pause_for_urgent_work()
+        try:
+            queries = next(rounds) if answers is None else rounds.send(answers)
+        except StopIteration as stop:
+            value: T = stop.value
+            return value
+        pause_for_urgent_work()
+        answers = yield queries
 
 
 @dataclass

@@ -16,6 +16,7 @@ from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.records.archive import iterate_archive_batches
 from forkline.records.encoding import Buffer
 from forkline.reduce.local_storage import StreamFiles
+from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.storage.extents import EXTENT
@@ -104,6 +105,7 @@ class StreamIndex:
         return self.index.sort_records(np.concatenate(part_rows))
 
     def _add_buffer(self, buffer: Buffer) -> Array:
+        pause_for_urgent_work(holds_index=True)
         rows = self.index.add_batches(buffer)
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
         self.size_bytes = self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
