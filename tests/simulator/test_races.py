@@ -381,9 +381,9 @@ async def drain_without_check(service: ClusterService, name: str) -> None:
 
 def test_archives_regain_their_copies_when_a_node_joins():
     async def steps(script):
-        a, b, _ = script.list_replicas()
-        assert await script.client.seal(b) == "ok"
+        assert await script.client.seal(script.cluster.machines[0]) == "ok"
         await asyncio.sleep(3)
+        a, _, _ = script.list_replicas()  # the archive may have moved to a node that joined late
         [spare] = set(script.cluster.nodes) - set(script.checker.stored.streams[0].replicas)
         for name in (a.node_name, spare):
             await progress.run_operation(script.cluster, drain_without_check, name)

@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 
 import msgspec
 
+from forkline.call_batching import CallBatcher
 from forkline.concurrency import retry_while_unavailable
 from forkline.metadata import messages
-from forkline.metadata.batching import CallBatcher
 from forkline.metadata.endpoints import (
     EndpointError,
     Endpoints,
@@ -63,8 +63,8 @@ class EtcdStore:
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
         self._next_quota_compaction_time = 0.0
-        self._gets = CallBatcher(_split_keys, self._read_keys)
-        self._commits = CallBatcher(_split_txns, self._send_txns)
+        self._gets = CallBatcher(self._read_keys, _split_keys)
+        self._commits = CallBatcher(self._send_txns, _split_txns)
 
     async def get(self, key: str) -> Entry | None:
         return await self._gets.call(key)

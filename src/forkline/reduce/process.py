@@ -29,6 +29,7 @@ INDEX_BUDGET_FRACTION = 0.5
 POOL_BUDGET_FRACTION = 0.125
 MAX_POOL_BYTES = 2**29
 EVICTION_INTERVAL_SECONDS = 0.2
+EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
 # More than the queues admit, so that the kernel's time slices keep large runs from blocking others.
 REDUCER_THREAD_COUNT = 40
 ARCHIVER_THREAD_COUNT = 4
@@ -78,7 +79,8 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
             tailer = Tailer(endpoint, storage, cache, dispatcher, Jobs(group))
             group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
             while True:
-                await asyncio.sleep(EVICTION_INTERVAL_SECONDS)
+                index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX
+                await asyncio.sleep(max(EVICTION_INTERVAL_SECONDS, index_seconds))
                 cache.evict_indexes()
 
 

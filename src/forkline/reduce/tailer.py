@@ -33,6 +33,7 @@ MIN_NEW_RECORD_COUNT_BEFORE_SEAL = 128
 NEARLY_COMPLETE_FRACTION = 0.95
 # A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
+MIN_INDEXED_RECORD_COUNT = 32  # a read indexes fewer in little more than the fixed cost
 MAX_CONCURRENT_STREAMS = 2
 REMOTE_INTERVAL_SECONDS = 0.1
 IDLE_REMOTE_INTERVAL_SECONDS = 0.5
@@ -80,7 +81,7 @@ class Tailer:
             if item.others:
                 visit = functools.partial(self._visit_spread_run, item)
                 self._jobs.start(item.stream.stream_id, visit)
-            elif self._is_due(item) or (is_full and self._count_new_records(item)):
+            elif self._is_due(item) or (is_full and self._has_idle_records(item)):
                 self._jobs.start(item.stream.stream_id, functools.partial(self._visit_stream, item))
         interval_seconds = self._interval_seconds * (0.5 if has_work else POLL_BACKOFF_FACTOR)
         self._interval_seconds = min(
@@ -91,6 +92,9 @@ class Tailer:
 
     def _count_new_records(self, item: OpenStream) -> int:
         return item.record_count - self._visited_record_counts.get(item.stream.stream_id, 0)
+
+    def _has_idle_records(self, item: OpenStream) -> bool:
+        return item.record_count >= MIN_INDEXED_RECORD_COUNT and self._count_new_records(item) > 0
 
     def _is_due(self, item: OpenStream) -> bool:
         expected_workers = item.config.expected_workers or math.inf

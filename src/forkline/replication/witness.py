@@ -178,7 +178,7 @@ class Witness:
 
     async def read_copy(self, run_id: str) -> RunCopy | None:
         with self._defer_fatal_errors():
-            return (await self.copies.read_copies([run_id])).get(run_id)
+            return await self.copies.read_copy(run_id)
 
     async def list_runs(self, after: str, limit: int) -> list[Run]:
         with self._defer_fatal_errors():

@@ -11,11 +11,12 @@ Keys of the table:
 
 import functools
 import logging
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Literal, TypeVar
 
 import msgspec
 
+from forkline.call_batching import CallBatcher
 from forkline.errors import CorruptDataError
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import Generation, Node, Run
@@ -93,6 +94,7 @@ class WitnessStore:
         self.nodes: dict[str, Node] = {}
         self._disk = disk
         self._table = table
+        self._reads = CallBatcher(self._read_each)
         # Durable copies by run ID: those that each poll compares, and the last others in use.
         self._active_copies: dict[str, RunCopy] = {}
         self._recent_copies: dict[str, RunCopy] = {}
@@ -134,6 +136,12 @@ class WitnessStore:
             (self._active_copies if is_polled else self._recent_copies)[run_id] = copy
         if len(self._recent_copies) > MAX_RECENT_COPIES:
             del self._recent_copies[next(iter(self._recent_copies))]
+
+    async def read_copy(self, run_id: str) -> RunCopy | None:
+        return self.get_cached_copy(run_id) or await self._reads.call(run_id)
+
+    async def _read_each(self, run_ids: Sequence[str]) -> list[RunCopy | None]:
+        return list(map((await self.read_copies(run_ids)).get, run_ids))
 
     async def read_copies(self, run_ids: Collection[str]) -> dict[str, RunCopy]:
         copies = {run_id: copy for run_id in run_ids if (copy := self.get_cached_copy(run_id))}

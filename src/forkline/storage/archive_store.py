@@ -2,7 +2,9 @@
 
 import functools
 import hashlib
+from collections.abc import Sequence
 
+from forkline.call_batching import CallBatcher
 from forkline.errors import UnavailableError
 from forkline.storage.disk import Disk
 
@@ -18,6 +20,7 @@ class ArchiveStore:
         self.disk = disk
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self._damaged_paths: set[str] = set()
+        self._renames = CallBatcher(self._rename_durably)
         self._unchecked_paths: list[str] = []
         self._unmeasured_paths: list[str] = []
 
@@ -85,12 +88,7 @@ class ArchiveStore:
     async def install(self, stream_id: str, temporary_path: str) -> None:
         path = self.get_path(stream_id)
 
-        def rename_durably() -> int:
-            self.disk.rename(temporary_path, path)
-            self.disk.sync(ARCHIVE_DIRECTORY)
-            return self.disk.get_size(path)
-
-        self.sizes[path] = await self.disk.run(rename_durably)
+        self.sizes[path] = await self._renames.call((temporary_path, path))
         self._damaged_paths.discard(path)
 
     async def remove(self, stream_id: str) -> None:
@@ -101,6 +99,17 @@ class ArchiveStore:
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    async def _rename_durably(self, moves: Sequence[tuple[str, str]]) -> list[int]:
+        """Return the size of each target, after one fsync of the directory."""
+
+        def rename_files() -> list[int]:
+            for source, target in moves:
+                self.disk.rename(source, target)
+            self.disk.sync(ARCHIVE_DIRECTORY)
+            return [self.disk.get_size(target) for _, target in moves]
+
+        return await self.disk.run(rename_files)
 
     def _find_sizes(self, paths: list[str]) -> list[int | None]:
         return list(map(self._find_size, paths))

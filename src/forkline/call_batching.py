@@ -9,7 +9,7 @@ from forkline.concurrency import BackgroundTasks
 Item = TypeVar("Item")
 Outcome = TypeVar("Outcome")
 
-# A request that takes longer, as one to a paused member does, holds back no later call.
+# A request that takes longer, as one to a paused etcd member does, holds back no later call.
 MAX_QUEUE_SECONDS = 0.02
 
 
@@ -19,14 +19,16 @@ class CallBatcher(Generic[Item, Outcome]):
     A request starts after each of its calls, so a read is as recent as a separate one would be.
 
     Args:
-        split: Partitions items into requests, by their indexes.
         send: Returns the outcome of each item of one request. Its error is that of them all.
+        split: Partitions items into requests, by their indexes.
     """
 
     def __init__(
         self,
-        split: Callable[[Sequence[Item]], Iterable[Sequence[int]]],
         send: Callable[[Sequence[Item]], Awaitable[Sequence[Outcome]]],
+        split: Callable[[Sequence[Item]], Iterable[Sequence[int]]] = lambda items: [
+            range(len(items))
+        ],
     ) -> None:
         self._split = split
         self._send = send
