@@ -1,0 +1,150 @@
+"""The control plane's work follows changes, not the number of runs or nodes."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from unittest import mock
+
+from msgspec.structs import replace
+
+from forkline.errors import LimitExceededError
+from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX, RUNS_PREFIX
+from forkline.schema import RunConfig, RunFilter
+from tests.simulator import progress
+from tests.simulator.client import RunClient, start_request
+from tests.simulator.cluster import Cluster, Ingress
+from tests.simulator.cluster_client import ClusterClient
+from tests.simulator.reducers import create_record
+from tests.simulator.script import Script, run_script
+from tests.simulator.store_faults import list_holders
+from tests.simulator.test_homes import build_client, list_groups
+
+
+@contextmanager
+def record_listed_prefixes(cluster: Cluster) -> Iterator[set[str]]:
+    prefixes, list_prefix = set(), cluster.metadata.list_prefix
+
+    def record_prefix(prefix, *arguments):
+        prefixes.add(NOTICES_PREFIX if prefix.startswith(NOTICES_PREFIX) else prefix)
+        return list_prefix(prefix, *arguments)
+
+    with mock.patch.object(cluster.metadata, "list_prefix", record_prefix):
+        yield prefixes
+
+
+async def open_runs(cluster: Cluster, run_count: int) -> list[RunClient]:
+    clients = [RunClient(cluster, f"run-{index}", RunConfig()) for index in range(run_count)]
+    for client in clients:
+        assert await client.create_run(cluster.machines[0]) == "ok"
+        assert await client.submit(cluster.machines[0], [create_record(client.run_id, 0)]) == "ok"
+    return clients
+
+
+async def finish_runs(cluster: Cluster, clients: list[RunClient]) -> None:
+    await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
+
+
+def test_idle_nodes_list_no_runs_and_survey_no_streams():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        clients = await open_runs(cluster, 6)
+        await asyncio.sleep(4)
+        cluster.triggers["send Survey"] = lambda _: surveys.append(True)
+        surveys = []
+        with record_listed_prefixes(cluster) as prefixes:
+            await asyncio.sleep(5)
+        assert (prefixes, surveys) == ({NOTICES_PREFIX}, [])
+        await finish_runs(cluster, clients)
+        assert surveys
+
+    run_script(steps, node_count=6)
+
+
+def test_list_and_restart_do_not_scan_the_store():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        home = list_groups(cluster)[0]
+        home[0].kill_node()
+        client = build_client(cluster, home)
+        assert await client.create_run(home[1]) == "ok"
+        assert await client.delete_run(home[1]) == "ok"
+        with record_listed_prefixes(cluster) as prefixes:
+            home[0].start()
+            await asyncio.sleep(2)
+            run_filter = RunFilter(state="deleted", order="newest")
+            assert await ClusterClient(cluster).list_runs(home[0], run_filter) == "ok"
+        assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX}
+        assert home[0] in list_holders(cluster, client.run_id)
+
+    run_script(steps, node_count=6)
+
+
+def test_disk_from_before_cleared_notices_is_filled_from_the_store():
+    async def steps(script: Script) -> None:
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        snapshot = machine.file_system.take_snapshot()
+        client = RunClient(cluster, "created-later", RunConfig())
+        assert await client.create_run(machine) == "ok"
+        assert await client.delete_run(machine) == "ok"
+        await asyncio.sleep(2)
+        machine.kill_node()
+        machine.file_system.restore_snapshot(snapshot)
+        assert machine not in list_holders(cluster, client.run_id)
+        with record_listed_prefixes(cluster) as prefixes:
+            machine.start()
+            await asyncio.sleep(2)
+        assert RUNS_PREFIX in prefixes
+        assert machine in list_holders(cluster, client.run_id)
+
+    run_script(steps)
+
+
+def test_silent_placer_neither_delays_creations_nor_receives_runs():
+    async def steps(script: Script) -> None:
+        cluster, silent = script.cluster, script.cluster.nodes["n0"]
+        blockage = script.block(None, targets=[silent])
+        await asyncio.sleep(4)
+        clients = [RunClient(cluster, f"run-{index}", RunConfig()) for index in range(8)]
+        for client, machine in zip(clients, cluster.machines[1:], strict=True):
+            started_at = cluster.scheduler.now
+            assert await client.create_run(machine) == "ok"
+            assert cluster.scheduler.now - started_at < 0.1
+        loads = Counter(name for c in clients for name in c.checker.stored.streams[0].replicas)
+        assert "n0" not in loads
+        assert max(loads.values()) <= 5
+        script.unblock(blockage)
+        await finish_runs(cluster, clients)
+
+    run_script(steps, node_count=9)
+
+
+def test_limit_counts_the_open_runs_of_concurrent_creations_on_any_node():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        for machine in cluster.machines:
+            machine.settings = replace(machine.settings, max_open_runs=3)
+            await script.restart(machine)
+        await asyncio.sleep(1)
+
+        def create_run(index: int) -> asyncio.Future[str]:
+            async def send_request(ingress: Ingress) -> str:
+                try:
+                    await ingress.runs.create_run(f"run-{index}", RunConfig())
+                except LimitExceededError as error:
+                    return error.code
+                return "ok"
+
+            return start_request(cluster, cluster.machines[index % 3], send_request, "create_run")
+
+        outcomes = await asyncio.gather(*map(create_run, range(6)))
+        assert Counter(outcomes) == {"ok": 2, "limit_exceeded": 4}
+        script.block("ObtainArchive")  # a sealed run does not count while it awaits its archive
+        assert await script.client.seal(cluster.machines[0]) == "ok"
+        await asyncio.sleep(0.6)
+        assert [await create_run(index) for index in (6, 7)] == ["ok", "limit_exceeded"]
+        await finish_runs(
+            cluster, [RunClient(cluster, i, RunConfig()) for i in cluster.checker.runs]
+        )
+
+    run_script(steps)
