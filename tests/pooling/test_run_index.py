@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
 from forkline.pooling import evidence_snapshot
+from forkline.pooling.arrays import MappingPool
 from forkline.pooling.key_table import KeyTable
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
@@ -45,7 +46,10 @@ def index_subset(stored, fixed_mask, partition, partition_count, chosen_indexes)
 
 @strategies.PROPERTY_SETTINGS
 @given(strategies.record_lists, strategies.fixed_kinds, st.integers(1, 4), st.integers(0, 2**32))
-def test_answers_for_a_subset_match_the_definition(records, fixed_kinds, partition_count, seed):
+def test_answers_for_a_subset_match_the_definition(
+    monkeypatch, records, fixed_kinds, partition_count, seed
+):
+    monkeypatch.setattr(evidence_snapshot, "MIN_TRANSPOSED_ENTRY_COUNT", seed % 2 * 10**9)
     rng, fixed_mask = np.random.default_rng(seed), build_fixed_mask(fixed_kinds)
     stored = [encode_record(record) for record in records + records[:2]]
     chosen_indexes = np.flatnonzero(rng.random(len(stored)) < 0.7)
@@ -121,9 +125,10 @@ def test_columns_of_a_subset_match_the_definition(records, fixed_kinds):
     assert columns.node_names[np.arange(1, len(nodes))].tolist() == [node[-1] for node in nodes[1:]]
 
 
+@pytest.mark.parametrize("min_entry_count", [0, 10**9])
 @pytest.mark.parametrize("group_count", [1, 3, 200])
-def test_threaded_queries_on_dense_overlap_match_the_definition(monkeypatch, group_count):
-    monkeypatch.setattr(evidence_snapshot, "MIN_ENTRIES_PER_THREAD", 100)
+def test_queries_on_dense_overlap_match_the_definition(monkeypatch, group_count, min_entry_count):
+    monkeypatch.setattr(evidence_snapshot, "MIN_TRANSPOSED_ENTRY_COUNT", min_entry_count)
     rng = np.random.default_rng(group_count)
     holdings = rng.random((200, 2000)) < 1 / np.sqrt(np.arange(1, 2001))
     fields = {"worker_id": "w", "precision": 1, "sample_count": 1}
@@ -140,6 +145,24 @@ def test_threaded_queries_on_dense_overlap_match_the_definition(monkeypatch, gro
     assert np.array_equal(answer, weights @ overlaps)
     answer = snapshot.answer_query(OverlapQuery(ALL_KINDS_MASK, weights, groups))
     assert np.array_equal(answer, weights @ (overlaps * np.equal.outer(groups, groups)))
+
+
+def test_freed_mappings_are_reused_only_after_their_last_view():
+    pool = MappingPool(max_idle_bytes=2**21)
+    array, is_reused = pool.allocate_bytes(2**20 - 1)
+    array[:] = 7
+    view = array[8:].view(np.int64)[::2]
+    del array
+    other, is_other_reused = pool.allocate_bytes(2**20)
+    assert (is_reused, is_other_reused, other.any()) == (False, False, False)
+    del view
+    array, is_reused = pool.allocate_bytes(2**20)
+    assert (is_reused, array.min()) == (True, 7)
+
+    arrays = [pool.allocate_bytes(2**20) for _ in range(5)]
+    del arrays
+    arrays = [pool.allocate_bytes(2**20) for _ in range(5)]
+    assert [is_reused for _, is_reused in arrays] == [True, True, False, False, False]
 
 
 def test_key_table_distinguishes_structured_keys_while_it_grows():

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from forkline.pooling import holder_lists
 from forkline.pooling.comparison import compare
 from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
 from forkline.pooling.queries import OverlapQuery
@@ -17,6 +18,7 @@ def load_kernels() -> None:
     # The method for means asks a grouped query only of branches.
     query = OverlapQuery(ALL_KINDS_MASK, np.ones((1, 1), np.int64), np.zeros(1, np.int64))
     LocalReduction(stored_records).snapshots[0].answer_query(query)
+    holder_lists.load_kernels()
     runs = [
         [
             {

@@ -13,9 +13,10 @@ from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.run_index import RunIndex
+from forkline.records.batch import pack_coded_batch, pack_raw_batch
 from forkline.results import SCORE_METHOD_VERSION, Comparison, Explanation
 from forkline.schema import PoolingOptions
-from tests.pooling.per_test.score_builders import draw_run
+from tests.pooling.per_test.score_builders import build_record, draw_run
 
 # A change of any bit needs a new method version.
 EXPECTED_DIGESTS = {
@@ -35,7 +36,10 @@ def explain_subset(stored, others, options, partition_count, rng) -> Explanation
     snapshots, columns = [], []
     for partition in range(partition_count):
         index = RunIndex(build_fixed_mask(options.fixed_kinds), partition, partition_count)
-        rows = np.concatenate([index.add_records(b"".join(arrivals[i::3])) for i in range(3)])
+        batches = [pack_coded_batch(arrivals[1::3]), pack_raw_batch(arrivals[2::3])]
+        rows = np.r_[
+            index.add_records(b"".join(arrivals[::3])), index.add_batches(b"".join(batches))
+        ]
         is_selected = [item in stored for i in range(3) for item in arrivals[i::3]]
         order = index.sort_records(rows[is_selected])
         snapshots.append(index.take_snapshot(order))
@@ -71,6 +75,30 @@ def test_comparison_is_a_function_of_the_record_sets_and_antisymmetric(seed):
     reverse = compare_stored(b, a, options)
     assert reverse.difference == -expected.difference
     assert reverse.interval.lower == pytest.approx(-expected.interval.upper, abs=1e-8)
+
+
+@pytest.mark.parametrize("branch_count", [0, 3])
+@pytest.mark.parametrize("is_graded", [False, True])
+def test_equal_lists_of_known_tests_give_the_bits_of_unequal_ones(branch_count, is_graded):
+    """Records whose known tests are equal are summed in vectors, and any others one by one."""
+    rng = random.Random(branch_count)
+
+    def draw_record(worker: int):
+        tests = [f"shared-{index}" for index in range(37)] + [f"own-{worker}-{rng.randrange(2)}"]
+        scores = {test: rng.random() if is_graded else rng.randrange(2) for test in tests}
+        return build_record(worker, scores, *[f"fork-{worker % 3}"][:branch_count])
+
+    records = [draw_record(worker) for worker in [*range(40), 5, 5, 9]]
+    # In one record that arrives first, every test is known. Each list then has its own test.
+    all_tests = build_record("x", {test: 0 for record in records for test in record["scores"]})
+    stored, index = list(encode_records([all_tests, *records])), RunIndex(0)
+    order = index.sort_records(index.add_records(b"".join(stored))[1:])
+    rounds = compute_explanation(index.build_columns(order), PoolingOptions())
+    expected = run_rounds(rounds, [index.take_snapshot(order)])
+
+    reduction = LocalReduction(stored[1:])
+    actual = reduction.run_rounds(compute_explanation(reduction.columns, PoolingOptions()))
+    assert msgspec.json.encode(actual) == msgspec.json.encode(expected)
 
 
 def test_results_equal_those_of_the_method_version():

@@ -10,6 +10,7 @@ import math
 import numpy as np
 from scipy import special
 
+from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.queries import Floats, Integers
 
 _QUANTILE_BITS = 32
@@ -19,7 +20,15 @@ _MAX_DEGREES_OF_FREEDOM = 1e6
 
 def sum_ordered(values: Floats) -> float:
     """Add `values` from first to last. `np.sum` does not specify its order."""
-    return float(np.add.accumulate(values)[-1]) if len(values) else 0.0
+    return _add_values(np.require(values, np.float64, ["C", "A", "W"])) if len(values) else 0.0
+
+
+@compile_kernel
+def _add_values(values: Floats) -> float:
+    total: float = values[0]
+    for value in values[1:]:
+        total += value
+    return total
 
 
 def sum_by_group(groups: Integers, values: Floats, group_count: int = 0) -> Floats:

@@ -2,6 +2,8 @@
 
 import numpy as np
 
+from forkline.pooling.arrays import Array
+from forkline.pooling.intrinsics import compile_kernel
 from forkline.pooling.method.arithmetic import compute_smoothstep, sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers
 
@@ -36,10 +38,8 @@ def find_branch_nodes(
             trunk_end = child
     for _ in range(branch_depth or 0):
         is_trunk[1:] = is_trunk[parents[1:]]
-    # Pointer jumping: every node ends at its highest ancestor outside the trunk.
-    roots = np.where(is_trunk | is_trunk[parents], np.arange(len(parents)), parents)
-    while not np.array_equal(next_roots := roots[roots], roots):
-        roots = next_roots
+    roots = np.empty(len(parents), np.int64)
+    _find_roots(parents, is_trunk, roots)
     if branch_depth == 0:
         roots[np.bincount(parents[1:], minlength=len(parents))[roots] == 0] = 0
     return roots[nodes]
@@ -67,17 +67,24 @@ def compute_sample_relevance(worker_counts: Floats, sample_counts: Floats) -> fl
     return compute_smoothstep(minor_count / limit)
 
 
+@compile_kernel
+def _find_roots(parents: Integers, is_trunk: Array, roots: Integers) -> None:
+    """Set `roots` to each node's highest ancestor outside the trunk, or to the node if it is in."""
+    for node in range(len(parents)):
+        roots[node] = node if is_trunk[node] or is_trunk[parents[node]] else roots[parents[node]]
+
+
 def _sum_subtrees(nodes: Integers, parents: Integers, values: Floats) -> Floats:
-    """Sum the `values` of `nodes` under every node, doubling the covered depth in each pass."""
-    node_count = len(parents)
-    # Index `node_count` is a sink above the root.
-    sizes = sum_by_group(nodes, values, node_count + 1)
-    ancestors = np.append(np.where(parents < 0, node_count, parents), node_count)
-    while ancestors.min() < node_count:
-        sizes = sizes + sum_by_group(ancestors, sizes, node_count + 1)
-        sizes[node_count] = 0
-        ancestors = ancestors[ancestors]
-    return sizes[:node_count]
+    """Sum the `values` of `nodes` under every node."""
+    sums = sum_by_group(nodes, values, len(parents))
+    _add_to_parents(parents, sums)
+    return sums
+
+
+@compile_kernel
+def _add_to_parents(parents: Integers, sums: Floats) -> None:
+    for node in range(len(parents) - 1, 0, -1):
+        sums[parents[node]] += sums[node]
 
 
 def _find_trunk_child(

@@ -1,9 +1,9 @@
 """One partition's scores for a fixed record set, averaged by group and test."""
 
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import Any, TypeAlias
+from typing import Any
 
 import numpy as np
 
@@ -26,10 +26,47 @@ from forkline.pooling.per_test.score_queries import (
 from forkline.pooling.per_test.tag_table import TagTable
 from forkline.records.limits import MAX_REPEATS
 
-Cells: TypeAlias = tuple[Array, Array, Array]  # see score_kernels.py
-
 # A fit alternates between the table of the branches and that of one other grouping.
 _MAX_CACHED_TABLE_COUNT = 2
+
+
+@dataclass(frozen=True, eq=False)
+class Cells:
+    """The mean score of each group on each test that it holds, in no order within a group.
+
+    The cells of a group that has one segment stay in the log. Those of any other group g are from
+    `bounds[g]` to `bounds[g + 1]` in `keys` and `values`.
+    """
+
+    keys: Array
+    values: Array
+    bounds: Array
+    group_segments: Array  # -1 for the other groups
+    log_arrays: tuple[Any, ...]
+    max_segment_size: int
+
+    def get_arguments(self) -> tuple[Any, ...]:
+        """Return the cells as the kernels take them, with new buffers for one segment."""
+        buffers = np.empty(self.max_segment_size, np.uint32), np.empty(self.max_segment_size)
+        return self.keys, self.values, self.bounds, self.group_segments, self.log_arrays, *buffers
+
+    def count_by_group(self) -> Array:
+        """Return the number of cells of each group."""
+        counts, groups = np.diff(self.bounds), np.flatnonzero(self.group_segments >= 0)
+        counts[groups] = self.log_arrays[0][:, KEY_COUNT][self.group_segments[groups]]
+        return counts
+
+    def allocate_subset(self, max_count: int) -> "Cells":
+        """Return empty cells of the same groups, with room for `max_count` and one more."""
+        keys, values = _allocate_cells(max_count)
+        segments = np.full_like(self.group_segments, -1)
+        bounds = np.zeros_like(self.bounds)
+        return replace(self, keys=keys, values=values, bounds=bounds, group_segments=segments)
+
+
+def _allocate_cells(max_count: int) -> tuple[Array, Array]:
+    """Only the pages that a kernel writes become resident."""
+    return allocate_empty((max_count + 1,), np.uint32), allocate_empty((max_count + 1,), float)
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,7 +76,6 @@ class CellTable:
     cells: Cells
     means: Array
     holders: Array
-    log_arrays: tuple[Any, ...]
     order: tuple[Array, Array, Array]
 
     @cached_property
@@ -52,18 +88,16 @@ class CellTable:
     def attempts(self) -> Array:
         """The number of scores and of passes of each key."""
         attempts = allocate_zeros((len(self.means), 2), np.int64)
-        scratch = np.empty(self.log_arrays[0][:, KEY_COUNT].max(initial=0))
+        scratch = np.empty(self.cells.max_segment_size)
         last_workers = allocate_zeros(self.means.shape, np.int32)
-        kernels.count_attempts(self.log_arrays, self.order, scratch, last_workers, attempts)
+        kernels.count_attempts(self.cells.log_arrays, self.order, scratch, last_workers, attempts)
         return attempts
 
     @cached_property
     def sole_groups(self) -> Array:
         """The group of each key that only one group holds, else -1."""
-        keys, _, group_ends = self.cells
         groups = np.empty(len(self.means), np.int32)
-        group_numbers = np.arange(len(group_ends), dtype=np.int32)
-        groups[keys] = np.repeat(group_numbers, np.diff(group_ends, prepend=0))
+        kernels.label_keys(self.cells.get_arguments(), groups)
         return np.where(self.holders[:, kernels.GROUP_COUNT] == 1, groups, -1)
 
 
@@ -138,13 +172,16 @@ class SelectedScores:
         subject = self.log.find_subject(metric)
         order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
-        # Only the pages that the kernel writes become resident.
-        capacity = int(key_counts.sum()) + 1
-        keys, values = allocate_empty((capacity,), np.uint32), allocate_empty((capacity,), float)
-        group_ends = np.empty(grouping.group_count, np.int64)
+        is_copied = np.bincount(order[1])[order[1]] > 1
+        max_cell_count = min(key_counts[is_copied].sum(), self.key_count * grouping.group_count)
+        cells = (
+            *_allocate_cells(int(max_cell_count)),
+            np.empty(grouping.group_count + 1, np.int64),
+            np.empty(grouping.group_count, np.int64),
+        )
         means = allocate_zeros((self.key_count,), float)
         holders = allocate_zeros((self.key_count, 2), np.int32)
-        max_key_count = key_counts.max(initial=0)
+        max_key_count = int(key_counts.max(initial=0))
         scratch = (
             allocate_zeros((self.key_count, 2), float),
             np.empty(max_key_count),
@@ -152,10 +189,8 @@ class SelectedScores:
             np.empty(self.key_count + 1, np.uint32),
             np.empty((2, max_key_count)),
         )
-        cells = keys, values, group_ends
         min_counts = self.log.summaries[:, MIN_REPEAT_COUNT][order[0]]
         log_arrays = *self._log_arrays, repeat_limit or int(min_counts.min(initial=MAX_REPEATS))
         columns = means, holders, self.log.is_known
-        count = kernels.build_cells(log_arrays, order, cells, columns, scratch)
-        cells = keys[:count], values[:count], group_ends
-        return CellTable(cells, means, holders, log_arrays, order)
+        kernels.build_cells(log_arrays, order, cells, columns, scratch)
+        return CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)

@@ -57,8 +57,10 @@ def build_factor(
 ) -> Factor:
     """Group the records that have equal `record_labels`, which are small and not negative."""
     is_used = np.bincount(record_labels) > 0
-    record_groups, count = (np.cumsum(is_used) - 1)[record_labels], len(workers)
-    positions = np.argsort(record_groups * count + workers, kind="stable")
+    record_groups = (np.cumsum(is_used) - 1)[record_labels]
+    # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
+    narrow_groups = record_groups.astype(np.min_scalar_type(np.count_nonzero(is_used)))
+    positions = np.lexsort((workers, narrow_groups))
     arrays = np.array([positions, record_groups[positions], workers[positions]], np.int32)
     digest = hashlib.sha256(arrays.data).digest()
     labels = np.flatnonzero(is_used)

@@ -1,8 +1,7 @@
 """The passes over a partition's scores that answer `score_queries`.
 
 `log` is (segments, keys, passes, values, repeats) of a `ScoreLog`, and for a metric's scores also
-the number of a test's repeats that count. `cells` is (keys, values, group ends): the mean score of
-each group on each test that it holds, sorted by group.
+the number of a test's repeats that count. `cells` is `Cells.get_arguments()`.
 """
 
 from typing import Any
@@ -36,16 +35,17 @@ GROUP_COUNT, WORKER_COUNT = range(2)
 _ROUNDED_BITS = 16
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
+MANTISSA_COPY_COUNT = 4
 _LABEL_HASH_BITS = 36
 _PREFETCH_DISTANCE = 3  # in segments
 _MAX_PREFETCHED_COUNT = 256
-_CELL_PREFETCH_DISTANCE = np.uint64(128)
+_CELL_PREFETCH_DISTANCE = np.uint64(48)
 _SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 # A record with this many IDs of a kind, and one for every other test, lists them by test.
 _MIN_PER_TEST_ID_COUNT = 4
 
 
-# A compiled function cannot return a slice without reference counting, so these three are inlined
+# A compiled function cannot return a slice without reference counting, so these are inlined
 # before they are typed.
 @intrinsics.compile_inline
 def _get_known_keys(log: Any, segment: Any) -> Any:
@@ -87,8 +87,29 @@ def _load_means(log: Any, segment: Any, scratch: Any) -> Any:
     return scratch[:count]
 
 
+@intrinsics.compile_inline
+def _load_group(cells: Any, group: Any) -> Any:
+    """Return the keys and the values of the cells of `group`. The next call overwrites them."""
+    cell_keys, cell_values, bounds, group_segments, log, key_buffer, value_buffer = cells
+    segment = group_segments[group]
+    if segment < 0:
+        start, end = bounds[group], bounds[group + 1]
+        return cell_keys[start:end], cell_values[start:end]
+    _prefetch_segments(log, group_segments, group)
+    known_keys, new_keys = _get_known_keys(log, segment), _get_new_keys(log, segment)
+    _copy_values(known_keys, key_buffer)
+    _copy_values(new_keys, key_buffer[len(known_keys) :])
+    return key_buffer[: len(known_keys) + len(new_keys)], _load_means(log, segment, value_buffer)
+
+
 @compile_inline_helper
-def _prefetch_segments(log: Any, order: Any, index: Any, sums: Any, holders: Any) -> None:
+def _copy_values(source: Any, target: Any) -> None:
+    for i in range(len(source)):
+        target[i] = source[i]
+
+
+@compile_inline_helper
+def _prefetch_segments(log: Any, order: Any, index: Any) -> None:
     """The segments of a group are scattered over the log, so the hardware cannot predict them."""
     segments, keys, passes, values = log[:4]
     if index + 3 * _PREFETCH_DISTANCE >= len(order):
@@ -108,11 +129,16 @@ def _prefetch_segments(log: Any, order: Any, index: Any, sums: Any, holders: Any
     else:
         for i in range(0, count + 7, 8):
             intrinsics.prefetch(values, segment[VALUES_START] + i)
-    new_keys = _get_new_keys(log, order[index + _PREFETCH_DISTANCE])
-    if len(new_keys):  # they are nearly consecutive
+
+
+@compile_inline_helper
+def _prefetch_new_keys(log: Any, order: Any, index: Any, means: Any, holders: Any) -> None:
+    """Follow `_prefetch_segments` with the rows of a segment's new keys, which are adjacent."""
+    new_keys = _get_new_keys(log, order[min(index + _PREFETCH_DISTANCE, len(order) - 1)])
+    if len(new_keys):
         first = np.int64(new_keys[0])
         for key in range(first, first + min(len(new_keys), _MAX_PREFETCHED_COUNT) + 7, 8):
-            intrinsics.prefetch(sums, key)
+            intrinsics.prefetch(means, key)
             intrinsics.prefetch(holders, key * holders.shape[1])
 
 
@@ -130,58 +156,79 @@ def _find_run_end(values: Any, start: Any, limit: Any) -> Any:
 
 
 @compile_kernel
-def build_cells(log: Any, order: Any, cells: Any, columns: Any, scratch: Any) -> int:
-    """Average a worker's records, then a group's workers. Return the number of cells.
+def build_cells(log: Any, order: Any, cells: Any, columns: Any, scratch: Any) -> None:
+    """Average a worker's records, then a group's workers.
 
-    `order` is (segments, groups, workers), sorted as in a `Grouping`. `columns` is (means, holders,
-    is_known). The first two start as zeros, and receive the mean and the number of a test's cells.
+    `order` is (segments, groups, workers), sorted as in a `Grouping`. `cells` is the first four
+    fields of `Cells`. `columns` is (means, holders, is_known). The first two start as zeros, and
+    receive the mean and the number of each test's cells.
     """
     segments, groups, _ = order
-    cell_keys, cell_values, group_ends = cells
+    cell_keys, cell_values, bounds, group_segments = cells
     sums, holders, _ = columns
-    totals, buffer, _, summed_keys, _ = scratch
-    cell_count = start = 0
-    for group in range(len(group_ends)):
+    totals, summed_keys = scratch[0], scratch[3]
+    cell_count = start = group = 0
+    while group < len(group_segments):
         end = start
         while end < len(groups) and groups[end] == group:
             end += 1
-        output = cell_keys[cell_count:], cell_values[cell_count:]
         if end == start + 1:
-            _prefetch_segments(log, segments, start, sums, holders)
-            known_keys = _get_known_keys(log, segments[start])
-            means = _load_means(log, segments[start], buffer)
-            _add_cells(known_keys, means, output, 0, columns)
-            new_keys = _get_new_keys(log, segments[start])
-            _add_cells(new_keys, means[len(known_keys) :], output, len(known_keys), columns)
-            cell_count += len(means)
-        elif end > start:
-            count, summed_count = _add_workers(log, order, start, end, output, columns, scratch)
-            for key in summed_keys[:summed_count]:
-                output[0][count], output[1][count] = key, totals[key, 0] / totals[key, 1]
-                sums[key] += output[1][count]
-                holders[key, GROUP_COUNT] += 1
-                holders[key, WORKER_COUNT] += int(totals[key, 1] + 0.5)
-                totals[key, 0] = totals[key, 1] = 0.0
-                count += 1
-            cell_count += count
-        group_ends[group], start = cell_count, end
+            run_length = _add_single_segments(log, order, start, columns, scratch)
+            for i in range(run_length):
+                bounds[group + i], group_segments[group + i] = cell_count, segments[start + i]
+            start, group = start + run_length, group + run_length
+            continue
+        bounds[group], group_segments[group] = cell_count, -1
+        output = cell_keys[cell_count:], cell_values[cell_count:]
+        count, summed_count = _add_workers(log, order, start, end, output, columns, scratch)
+        for key in summed_keys[:summed_count]:
+            output[0][count], output[1][count] = key, totals[key, 0] / totals[key, 1]
+            sums[key] += output[1][count]
+            holders[key, GROUP_COUNT] += 1
+            holders[key, WORKER_COUNT] += int(totals[key, 1] + 0.5)
+            totals[key, 0] = totals[key, 1] = 0.0
+            count += 1
+        cell_count, start, group = cell_count + count, end, group + 1
+    bounds[group] = cell_count
     for key in range(len(sums)):
-        sums[key] /= max(1, holders[key, GROUP_COUNT])
-    return cell_count
+        if holders[key, GROUP_COUNT] > 1:
+            sums[key] /= holders[key, GROUP_COUNT]
 
 
 @compile_inline_helper
-def _add_cells(keys: Any, means: Any, output: Any, first_cell: int, columns: Any) -> None:
-    """Add a cell for each of `keys`, which one worker of the group holds."""
-    cell_keys, cell_values = output[0][first_cell:], output[1][first_cell:]
+def _add_single_segments(log: Any, order: Any, start: int, columns: Any, scratch: Any) -> int:
+    """Add consecutive groups of one segment each, with equal known keys. Return their number."""
+    segments, groups, _ = order
+    sums, holders, _ = columns
+    keys, dense_sums, end = _get_known_keys(log, segments[start]), scratch[4][0], start
     for i in range(len(keys)):
-        cell_keys[i] = keys[i]
+        dense_sums[i] = sums[keys[i]]
+    while True:
+        _prefetch_segments(log, segments, end)
+        _prefetch_new_keys(log, segments, end, sums, holders)
+        new_keys, means = (
+            _get_new_keys(log, segments[end]),
+            _load_means(log, segments[end], scratch[1]),
+        )
+        for i in range(len(keys)):
+            dense_sums[i] += means[i]
+        for i in range(len(new_keys)):
+            sums[new_keys[i]] += means[len(keys) + i]
+            holders[new_keys[i], GROUP_COUNT] += 1
+            holders[new_keys[i], WORKER_COUNT] += 1
+        end += 1
+        if (
+            end == len(segments)
+            or groups[end] != groups[end - 1] + 1
+            or (end + 1 < len(segments) and groups[end + 1] == groups[end])
+            or not _have_same_known_keys(log, segments[end], segments[start])
+        ):
+            break
     for i in range(len(keys)):
-        cell_values[i] = means[i]
-    for i in range(len(keys)):
-        columns[0][keys[i]] += means[i]
-        columns[1][keys[i], GROUP_COUNT] += 1
-        columns[1][keys[i], WORKER_COUNT] += 1
+        sums[keys[i]] = dense_sums[i]
+        holders[keys[i], GROUP_COUNT] += end - start
+        holders[keys[i], WORKER_COUNT] += end - start
+    return end - start
 
 
 @compile_inline_helper
@@ -231,7 +278,8 @@ def _add_workers(
     totals, buffer, copy_counts, _, dense = scratch
     cell_count, summed_count, dense_segment = np.uint64(0), np.uint64(0), -1
     while start < end:
-        _prefetch_segments(log, segments, start, sums, holders)
+        _prefetch_segments(log, segments, start)
+        _prefetch_new_keys(log, segments, start, sums, holders)
         worker_segments = segments[start : _find_run_end(workers, start, end)]
         start, segment = start + len(worker_segments), worker_segments[0]
         if len(worker_segments) > 1 or not _have_same_known_keys(log, segment, dense_segment):
@@ -270,8 +318,6 @@ def _add_workers(
         for i in range(len(keys)):
             key = keys[i]
             if is_known[key]:
-                _store_dense_totals(log, dense_segment, scratch)
-                dense_segment = -1
                 summed_count = _add_score(scratch, summed_count, key, means[i], 1.0)
             else:
                 output[0][cell_count] = key
@@ -323,16 +369,42 @@ def mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
 
 
 @compile_kernel
-def select_cells(cells: Any, is_selected: Any, output: Any) -> int:
-    """Copy the cells of the selected tests, and return their number."""
-    keys, values, group_ends = cells
-    start = count = np.uint64(0)
-    for group in range(len(group_ends)):
-        for cell in range(start, np.uint64(group_ends[group])):  # branch-free
-            output[0][count], output[1][count] = keys[cell], values[cell]
-            count += np.uint64(is_selected[keys[cell]])
-        output[2][group], start = count, np.uint64(group_ends[group])
-    return int(count)
+def select_cells(cells: Any, is_selected: Any, output: Any) -> None:
+    """Copy the cells of the selected tests to `output`: (keys, values, bounds)."""
+    count = np.uint64(0)
+    for group in range(len(cells[3])):
+        keys, values = _load_group(cells, group)
+        for i in range(len(keys)):  # branch-free
+            output[0][count], output[1][count] = keys[i], values[i]
+            count += np.uint64(is_selected[keys[i]])
+        output[2][group + 1] = count
+
+
+@compile_kernel
+def label_keys(cells: Any, groups: Any) -> None:
+    """Set `groups` to the last group that holds each key."""
+    for group in range(len(cells[3])):
+        for key in _load_group(cells, group)[0]:
+            groups[key] = group
+
+
+@compile_inline_helper
+def _widen_range(values: Any, limits: Any) -> None:
+    """Widen `limits`, a lowest and a highest value. Floats are compared as integers, in vectors."""
+    bits, limit_bits = values.view(np.int64), limits.view(np.int64)
+    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
+    for i in range(len(bits)):
+        lowest, highest = (
+            min(lowest, _flip_negative(bits[i])),
+            max(highest, _flip_negative(bits[i])),
+        )
+    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
+
+
+@compile_inline_helper
+def _flip_negative(bits: Any) -> Any:
+    """Map the bits of floats to integers in the same order, and back."""
+    return bits ^ ((bits >> 63) & (2**63 - 1))
 
 
 @compile_inline_helper
@@ -341,41 +413,42 @@ def _is_at_mean(value: Any, mean: Any) -> Any:
 
 
 @compile_kernel
-def describe_groups(cells: Any, columns: Any, has_pairs: bool, hashes: Any, counts: Any) -> None:
-    """Fill `Totals.cell_hashes` and `min_holder_counts`.
+def describe_groups(cells: Any, columns: Any, has_pairs: bool, output: Any) -> None:
+    """Fill `output`: `Totals.cell_hashes`, `min_holder_counts` and the range of the cells.
 
     After a private test, only the tests with 2 to MAX_COPY_COUNT holders matter. `has_pairs` says
-    whether there are any.
+    whether there are any. `key_hashes` starts as zeros, and caches the hashes that are needed.
     """
-    keys, values, group_ends = cells
-    means, holders, key_words = columns
-    value_bits, start = values.view(np.int64), np.uint64(0)
-    for group in range(len(group_ends)):
-        total, end, has_private = np.uint64(0), np.uint64(group_ends[group]), False
+    means, holders, key_words, key_hashes = columns
+    hashes, counts, limits = output
+    for group in range(len(hashes)):
+        keys, values = _load_group(cells, group)
+        if cells[3][group] >= 0:
+            _prefetch_new_keys(cells[4], cells[3], group, means, holders)
+        _widen_range(values, limits)
+        value_bits, total = values.view(np.int64), np.uint64(0)
         matching_count = differing_count = np.int64(queries.NO_HOLDER_COUNT)
-        if group + 2 * _PREFETCH_DISTANCE < len(group_ends):  # most scans end within a few cells
-            intrinsics.prefetch(keys, group_ends[group + 2 * _PREFETCH_DISTANCE])
-            intrinsics.prefetch(values, group_ends[group + _PREFETCH_DISTANCE])
-            for key in keys[group_ends[group + 1] :][:16]:
-                intrinsics.prefetch(holders, np.int64(key) * holders.shape[1])
-        for cell in range(start, end):
-            key = keys[cell]
+        # The new keys of a segment come last, and are usually private.
+        has_private = len(keys) > 0 and holders[keys[len(keys) - 1], GROUP_COUNT] == 1
+        for i in range(0 if has_private else len(keys)):
+            key = keys[i]
             holder_count = np.int64(holders[key, GROUP_COUNT])
             if holder_count == 1:
                 has_private = True
                 break
-            is_matching = _is_at_mean(values[cell], means[key])
+            is_matching = _is_at_mean(values[i], means[key])
             matching_count = min(matching_count, holder_count if is_matching else matching_count)
             differing_count = min(differing_count, differing_count if is_matching else holder_count)
-            bits = np.uint64((value_bits[cell] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
-            total += multiply_fold(hash_key(SHARED_SEED, key_words, key), bits ^ SHARED_SEED[0])
-        for cell in range(start, end if has_private and has_pairs else start):
-            intrinsics.prefetch(means, _get_later_key(keys, cell))
-            if not _is_at_mean(values[cell], means[keys[cell]]):
-                differing_count = min(differing_count, np.int64(holders[keys[cell], GROUP_COUNT]))
+            bits = np.uint64((value_bits[i] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
+            if key_hashes[key] == 0:
+                key_hashes[key] = hash_key(SHARED_SEED, key_words, key)
+            total += multiply_fold(key_hashes[key], bits ^ SHARED_SEED[0])
+        for i in range(len(keys) if has_private and has_pairs else 0):
+            if not _is_at_mean(values[i], means[keys[i]]):
+                differing_count = min(differing_count, np.int64(holders[keys[i], GROUP_COUNT]))
                 if differing_count == 2:
                     break
-        hashes[group], start = np.int64(total), end
+        hashes[group] = np.int64(total)
         counts[0, group], counts[1, group] = matching_count, 1 if has_private else differing_count
         counts[2, group] = min(differing_count, queries.MAX_COPY_COUNT + 1)
 
@@ -386,62 +459,87 @@ def drop_copies(cells: Any, columns: Any, ranks: Any, best_ranks: Any, output: A
 
     A cell that may be a copy has the rank of its group, and any other has rank 0.
     """
-    keys, values, group_ends = cells
     means, holders, kept_holders = columns
     count = np.uint64(0)
     for is_ranked in (False, True):
-        start = np.uint64(0)
-        for group in range(len(group_ends)):
-            for cell in range(start, np.uint64(group_ends[group])):
-                key = keys[cell]
+        for group in range(len(cells[3])):
+            keys, values = _load_group(cells, group)
+            for i in range(len(keys)):
+                key = keys[i]
                 is_copy = holders[key, GROUP_COUNT] < ranks[1, group]
-                rank = ranks[0, group] * (is_copy & _is_at_mean(values[cell], means[key]))
+                rank = ranks[0, group] * (is_copy & _is_at_mean(values[i], means[key]))
                 if not is_ranked:
                     best_ranks[key] = min(best_ranks[key], rank)
                 elif rank == best_ranks[key]:
-                    output[0][count], output[1][count] = key, values[cell]
+                    output[0][count], output[1][count] = key, values[i]
                     kept_holders[key, GROUP_COUNT] += 1
                     count += np.uint64(1)
-            output[2][group], start = count, np.uint64(group_ends[group])
+            output[2][group + 1] = count
 
 
 @compile_kernel
-def sum_tests(tests: Any, value_bits: Any, holders: Any, mantissa_sums: Any) -> Any:
-    """Add the values exactly. Return the counts of `Totals`, and `has_pairs` for the groups."""
-    shared_count = worker_sum = max_worker_count = pair_count = 0
-    for test in tests:
-        bits, worker_count = value_bits[test], holders[test, WORKER_COUNT]
-        exponent, sign = (bits >> 52) & 2047, 1 + 2 * (bits >> 63)
-        mantissa = bits & (2**52 - 1) | np.int64(exponent > 0) << 52
-        row = mantissa_sums[max(1, exponent)]
-        row[0] += sign * (mantissa >> queries.MANTISSA_SPLIT_BITS)
-        row[1] += sign * (mantissa & ((1 << queries.MANTISSA_SPLIT_BITS) - 1))
+def sum_tests(
+    is_selected: Any, values: Any, holders: Any, mantissa_sums: Any, limits: Any
+) -> tuple[tuple[int, int, int, int], bool]:
+    """Add the selected values exactly, and widen `limits` to their range.
+
+    Returns the four counts of `Totals`, and `has_pairs` for the groups.
+    `mantissa_sums` has several copies, because additions to one row would wait for each other.
+    """
+    test_count = shared_count = worker_sum = max_worker_count = pair_count = 0
+    value_bits, limit_bits = values.view(np.int64), limits.view(np.int64)
+    lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
+    for test in range(len(values)):
+        is_test, ordered = is_selected[test], _flip_negative(value_bits[test])
+        worker_count = holders[test, WORKER_COUNT] * is_test
+        group_count = holders[test, GROUP_COUNT] * is_test
+        lowest = min(lowest, ordered if is_test else 2**63 - 1)
+        highest = max(highest, ordered if is_test else -(2**63 - 1))
+        test_count += is_test
         shared_count += worker_count > 1
         worker_sum += worker_count
         max_worker_count = max(max_worker_count, worker_count)
-        pair_count += 1 < holders[test, GROUP_COUNT] <= queries.MAX_COPY_COUNT
-    return shared_count, worker_sum, max_worker_count, pair_count > 0
+        pair_count += (group_count > 1) & (group_count <= queries.MAX_COPY_COUNT)
+    limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
+    for test in range(len(values)):
+        bits = value_bits[test] * is_selected[test]
+        exponent, sign = (bits >> 52) & 2047, 1 + 2 * (bits >> 63)
+        mantissa = bits & (2**52 - 1) | np.int64(exponent > 0) << 52
+        row, copy = np.uint64(max(1, exponent)), test & (MANTISSA_COPY_COUNT - 1)
+        mantissa_sums[row, copy, 0] += sign * (mantissa >> queries.MANTISSA_SPLIT_BITS)
+        mantissa_sums[row, copy, 1] += sign * (mantissa & ((1 << queries.MANTISSA_SPLIT_BITS) - 1))
+    return (test_count, shared_count, worker_sum, max_worker_count), pair_count > 0
 
 
 @compile_kernel
-def sum_residuals(tests: Any, columns: Any, scales: Any, sums: Any, cluster_sums: Any) -> None:
+def sum_residuals(
+    is_selected: Any, columns: Any, scales: Any, sums: Any, cluster_sums: Any
+) -> None:
     """Fill `Moments.test_sums` and `cluster_sums`. `clusters` is empty or -1 without a cluster."""
     values, holders, clusters = columns
     mean, inverse_unit, scale, worker_scale = scales
-    for test in tests:
-        residual, worker_count = (values[test] - mean) * inverse_unit, holders[test, WORKER_COUNT]
-        square = residual * residual
+    total = squares = cubes = weighted_total = shared_total = shared_squares = 0
+    for test in range(len(values)):  # the sums stay in vector registers
+        residual = ((values[test] if is_selected[test] else mean) - mean) * inverse_unit
+        square, worker_count = residual * residual, holders[test, WORKER_COUNT]
         fixed_residual, fixed_square = int(residual * scale), int(square * scale)
-        sums[queries.SQUARES] += fixed_square
-        sums[queries.CUBES] += int(square * residual * scale)
-        sums[queries.WORKER_WEIGHTED_SUM] += int(residual * worker_scale) * worker_count
-        sums[queries.SHARED_SUM] += fixed_residual * (worker_count > 1)
-        sums[queries.SHARED_SQUARES] += fixed_square * (worker_count > 1)
-        if len(clusters) and clusters[test] >= 0:
-            cluster_sums[clusters[test]] += fixed_residual
-        else:
-            sums[queries.UNCLUSTERED_SUM] += fixed_residual
-            sums[queries.UNCLUSTERED_SQUARES] += fixed_square
+        total, squares = total + fixed_residual, squares + fixed_square
+        cubes += int(square * residual * scale)
+        weighted_total += int(residual * worker_scale) * worker_count
+        shared_total += fixed_residual if worker_count > 1 else 0
+        shared_squares += fixed_square if worker_count > 1 else 0
+    sums[queries.SQUARES], sums[queries.CUBES] = squares, cubes
+    sums[queries.WORKER_WEIGHTED_SUM] = weighted_total
+    sums[queries.SHARED_SUM], sums[queries.SHARED_SQUARES] = shared_total, shared_squares
+    for test in range(len(clusters)):
+        if is_selected[test] and clusters[test] >= 0:
+            residual = (values[test] - mean) * inverse_unit
+            cluster_sums[clusters[test]] += int(residual * scale)
+            total, squares = (
+                total - int(residual * scale),
+                squares - int(residual * residual * scale),
+            )
+    sums[queries.UNCLUSTERED_SUM], sums[queries.UNCLUSTERED_SQUARES] = total, squares
 
 
 @compile_kernel
@@ -454,17 +552,37 @@ def sum_shifts(
     score that at most `max_copy_counts` groups have alike is private to each, because any of them
     may be its origin. SHIFT_SQUARES has only the tests without a cluster. Returns the block count.
     """
-    keys, cell_values, group_ends = cells
+    group_segments, log = cells[3], cells[4]
     means, values, holders, clusters = columns
     multiplicities, max_copy_counts, group_scales = groups
     mean, inverse_unit, private_square_factor = scales
-    start, block_count = np.uint64(0), 0
-    for group in range(len(group_ends)):
+    last_blocks, dense = scratch
+    block_count, min_holder_count, dense_segment, previous_segment = 0, 0, -1, -1
+    for group in range(len(group_segments)):
         multiplicity, scale, first_block = multiplicities[group], group_scales[group], block_count
-        copy_limit = max_copy_counts[group] + multiplicity
-        shift_sum = square_sum = weight_sum = private_count = 0
-        end = np.uint64(group_ends[group])
-        for cell in range(start, end if multiplicity else start):
+        copy_limit, segment = max_copy_counts[group] + multiplicity, group_segments[group]
+        shift_sum = square_sum = weight_sum = private_count = start = 0
+        keys, cell_values = _load_group(cells, group)
+        if segment >= 0:
+            _prefetch_new_keys(log, group_segments, group, values, holders)
+        # Known keys that many groups list alike are gathered once, and summed in vectors.
+        if segment >= 0 and multiplicity == 1 and len(clusters) == 0:
+            if not _have_same_known_keys(log, segment, dense_segment) and _have_same_known_keys(
+                log, segment, previous_segment
+            ):
+                known_keys, dense_segment = _get_known_keys(log, segment), segment
+                min_holder_count = _gather_shared_tests(known_keys, means, holders, dense)
+            previous_segment = segment
+            if _have_same_known_keys(log, segment, dense_segment) and min_holder_count >= max(
+                2, copy_limit
+            ):
+                start = log[0][segment, KNOWN_COUNT]
+                for i in range(start):
+                    shift = (cell_values[i] - dense[0, i]) * inverse_unit * dense[1, i]
+                    shift_sum += int(shift * scale)
+                    square_sum += int(shift * shift * scale)
+                    weight_sum += int(dense[2, i] * scale)
+        for cell in range(np.uint64(start), np.uint64(len(keys) if multiplicity else 0)):
             intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
             intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
@@ -477,29 +595,47 @@ def sum_shifts(
                 square = shift * shift * private_square_factor
                 private_count += 1
             else:
-                other_count = holder_count - multiplicity
-                ratio = multiplicity / (np.float64(holder_count) * other_count)
-                shift = (cell_values[cell] - means[key]) * inverse_unit * (ratio * holder_count)
+                factor, weight = _compute_shift_factors(holder_count, multiplicity)
+                shift = (cell_values[cell] - means[key]) * inverse_unit * factor
                 square = shift * shift
-                weight_sum += int(ratio * other_count * scale)
+                weight_sum += int(weight * scale)
             shift_sum += int(shift * scale)
             if len(clusters) == 0 or clusters[key] < 0:
                 square_sum += int(square * scale)
                 continue
-            if scratch[clusters[key]] <= first_block:  # one more than the cluster's last block
-                blocks[block_count, 0] = group * len(scratch) + clusters[key]
+            if last_blocks[clusters[key]] <= first_block:  # one more than the cluster's last block
+                blocks[block_count, 0] = group * len(last_blocks) + clusters[key]
                 blocks[block_count, 1] = blocks[block_count, 2] = 0
                 block_count += 1
-                scratch[clusters[key]] = block_count
-            blocks[scratch[clusters[key]] - 1, 1] += int(shift * scale)
-            blocks[scratch[clusters[key]] - 1, 2] += is_private
+                last_blocks[clusters[key]] = block_count
+            blocks[last_blocks[clusters[key]] - 1, 1] += int(shift * scale)
+            blocks[last_blocks[clusters[key]] - 1, 2] += is_private
         sums[queries.SHIFT_SUM, group], sums[queries.SHIFT_SQUARES, group] = shift_sum, square_sum
         sums[queries.SHARED_WEIGHT, group], sums[queries.KEPT_COUNT, group] = (
             weight_sum,
-            end - start,
+            len(keys),
         )
-        sums[queries.PRIVATE_COUNT, group], start = private_count, end
+        sums[queries.PRIVATE_COUNT, group] = private_count
     return block_count
+
+
+@compile_inline_helper
+def _compute_shift_factors(holder_count: Any, multiplicity: int) -> tuple[float, float]:
+    """Return a shared test's shift for each unit of a cell's deviation, and the cell's weight."""
+    other_count = holder_count - multiplicity
+    ratio = multiplicity / (np.float64(holder_count) * other_count)
+    return ratio * holder_count, ratio * other_count
+
+
+@compile_inline_helper
+def _gather_shared_tests(keys: Any, means: Any, holders: Any, dense: Any) -> int:
+    """Fill `dense` with the means and the shift factors of `keys`. Return their fewest holders."""
+    min_holder_count = queries.NO_HOLDER_COUNT
+    for i in range(len(keys)):
+        holder_count, dense[0, i] = holders[keys[i], GROUP_COUNT], means[keys[i]]
+        dense[1, i], dense[2, i] = _compute_shift_factors(holder_count, 1)
+        min_holder_count = min(min_holder_count, holder_count)
+    return min_holder_count
 
 
 @compile_kernel

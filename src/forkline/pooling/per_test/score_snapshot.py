@@ -2,7 +2,7 @@
 
 import math
 import threading
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
 
@@ -21,13 +21,14 @@ from forkline.records.limits import MAX_REPEATS
 
 _EXPONENT_COUNT = 2048
 _NO_CLUSTERS = np.empty(0, np.int32)
+_NO_GROUPS = np.empty(0, np.int64)
 
 
 @dataclass(frozen=True)
 class _Subset:
     """The tests of a `Sample` in this partition, and their cells."""
 
-    tests: Array  # key indexes
+    is_selected: Array  # of each key
     cells: Cells
 
 
@@ -132,10 +133,11 @@ class ScoreSnapshot:
             is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
         return is_selected
 
-    def _get_values(self, sample: Sample, tests: Array) -> Array:
+    def _get_values(self, sample: Sample, is_selected: Array) -> Array:
         if not sample.attempt_count:
             return self._get_base(sample)[1]
         attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
+        tests = np.flatnonzero(is_selected)
         kernels.rate_attempts(
             tests, attempts, sample.attempt_count, sample.needs_all_attempts, values
         )
@@ -143,43 +145,52 @@ class ScoreSnapshot:
 
     def _build_subset(self, sample: Sample) -> _Subset:
         table, is_selected = self._get_table(sample), self._select_tests(sample)
-        tests, cells = np.flatnonzero(is_selected), table.cells
+        cells = table.cells
         if sample.attempt_count:
-            cells = cells[0][:0], cells[1][:0], cells[2][:0]
-        elif len(tests) < np.count_nonzero(table.is_held):
-            count = int(table.holders[:, kernels.GROUP_COUNT][tests].sum())
-            keys, values = np.empty(count + 1, np.uint32), np.empty(count + 1)
-            group_ends = np.empty_like(cells[2])
-            kernels.select_cells(cells, is_selected, (keys, values, group_ends))
-            cells = keys[:count], values[:count], group_ends
-        return _Subset(tests, cells)
+            cells = replace(
+                cells.allocate_subset(0), bounds=np.zeros(1, np.int64), group_segments=_NO_GROUPS
+            )
+        elif np.count_nonzero(is_selected) < np.count_nonzero(table.is_held):
+            holder_counts = table.holders[:, kernels.GROUP_COUNT]
+            cells = cells.allocate_subset(int((holder_counts * is_selected).sum()))
+            output = cells.keys, cells.values, cells.bounds
+            kernels.select_cells(table.cells.get_arguments(), is_selected, output)
+        return _Subset(is_selected, cells)
 
     def _compute_totals(self, sample: Sample) -> queries.Totals:
         subset = self._build_subset(sample)
         self._cache[_get_cache_key(sample)] = subset
-        tests, cells, table = subset.tests, subset.cells, self._get_table(sample)
-        values, bins = self._get_values(sample, tests), np.zeros((_EXPONENT_COUNT, 2), np.int64)
-        shared_count, worker_test_count, max_worker_count, has_pairs = kernels.sum_tests(
-            tests, values.view(np.int64), table.holders, bins
+        is_selected, cells, table = subset.is_selected, subset.cells, self._get_table(sample)
+        values, limits = (
+            self._get_values(sample, is_selected),
+            np.array([[math.inf, -math.inf]] * 2),
         )
-        exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
-        hashes, holder_counts = np.empty_like(cells[2]), np.empty((3, len(cells[2])), np.int32)
-        columns = table.means, table.holders, self.selection.log.key_words
-        kernels.describe_groups(cells, columns, has_pairs, hashes, holder_counts)
-        cluster_sizes = _count_values(tests[:0])
+        bins = np.zeros((_EXPONENT_COUNT, kernels.MANTISSA_COPY_COUNT, 2), np.int64)
+        counts, has_pairs = kernels.sum_tests(is_selected, values, table.holders, bins, limits[0])
+        bins = bins.sum(axis=1)
+        exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
+        hashes, holder_counts = (
+            np.empty_like(cell_counts),
+            np.empty((3, len(cell_counts)), np.int32),
+        )
+        key_hashes = np.zeros(len(values), np.uint64)
+        columns = table.means, table.holders, self.selection.log.key_words, key_hashes
+        output = hashes, holder_counts, limits[1]
+        kernels.describe_groups(cells.get_arguments(), columns, has_pairs, output)
+        cluster_sizes = _count_values(_NO_GROUPS)
         if sample.cluster_by is not None:
             column = self._get_tag(sample, sample.cluster_by)
-            sizes = np.bincount(column.codes[tests], minlength=len(column.values) + 1)[:-1]
+            sizes = np.bincount(column.codes[is_selected], minlength=len(column.values) + 1)[:-1]
             cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
+        lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
         return queries.Totals(
-            len(tests),
-            shared_count,
-            worker_test_count,
-            max_worker_count,
+            *counts,
             KeyedSums(exponents, bins[exponents]),
-            *_find_range(values[tests]),
-            *_find_range(cells[1]),
-            np.diff(cells[2], prepend=0),
+            lowest,
+            highest,
+            lowest_cell,
+            highest_cell,
+            cell_counts,
             hashes,
             holder_counts,
             cluster_sizes,
@@ -188,7 +199,7 @@ class ScoreSnapshot:
     def _compute_moments(self, query: queries.MomentsQuery) -> queries.Moments:
         sample, table = query.sample, self._get_table(query.sample)
         subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
-        values, clusters = self._get_values(sample, subset.tests), _NO_CLUSTERS
+        values, clusters = self._get_values(sample, subset.is_selected), _NO_CLUSTERS
         cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
         if len(cluster_sums):
             assert sample.cluster_by is not None
@@ -200,24 +211,25 @@ class ScoreSnapshot:
         center = float(query.mean), 1 / query.unit
         scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
         columns = values, table.holders, clusters
-        kernels.sum_residuals(subset.tests, columns, scales, test_sums, cluster_sums)
+        kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
 
         cells, holders = subset.cells, table.holders
         if query.copy_ranks.size:
             cells, holders = _drop_copies(cells, table, query.copy_ranks)
         group_sums = np.zeros((queries.KEPT_COUNT + 1, len(query.multiplicities)), np.int64)
-        blocks = np.empty((len(cells[0]) if len(cluster_sums) else 0, 3), np.int64)
+        max_block_count = np.minimum(cells.count_by_group(), len(cluster_sums)).sum()
+        blocks = np.empty((max_block_count, 3), np.int64)
         square_factor = query.test_count / max(1, query.test_count - 1)
         groups = (
             np.array(item, np.int64) for item in (query.multiplicities, query.max_copy_counts)
         )
         block_count = kernels.sum_shifts(
-            cells,
+            cells.get_arguments(),
             (table.means, values, holders, clusters),
             (*groups, get_fixed_point_scale(query.cell_counts)),
             (*center, square_factor),
             group_sums,
-            np.zeros(len(cluster_sums), np.int64),
+            (np.zeros(len(cluster_sums), np.int64), np.empty((3, cells.max_segment_size))),
             blocks,
         )
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
@@ -283,13 +295,13 @@ class ScoreSnapshot:
 
 def _drop_copies(cells: Cells, table: CellTable, copy_ranks: Array) -> tuple[Cells, Array]:
     """Return the cells that a reading takes as original, and their holder counts."""
-    kept = np.empty_like(cells[0]), np.empty_like(cells[1]), np.empty_like(cells[2])
+    kept = cells.allocate_subset(int(cells.count_by_group().sum()))
     kept_holders = np.zeros_like(table.holders)
     best_ranks = np.full(len(kept_holders), 255, np.uint8)
     columns = table.means, table.holders, kept_holders
-    kernels.drop_copies(cells, columns, np.array(copy_ranks, np.int64), best_ranks, kept)
-    count = kept[2][-1]
-    return (kept[0][:count], kept[1][:count], kept[2]), kept_holders
+    ranks, output = np.array(copy_ranks, np.int64), (kept.keys, kept.values, kept.bounds)
+    kernels.drop_copies(cells.get_arguments(), columns, ranks, best_ranks, output)
+    return kept, kept_holders
 
 
 def _get_cache_key(sample: Sample) -> tuple[object, ...]:
@@ -303,10 +315,6 @@ def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> 
     for name, value in sample.where.items():
         is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
     return is_selected
-
-
-def _find_range(values: Array) -> tuple[float, float]:
-    return float(values.min(initial=math.inf)), float(values.max(initial=-math.inf))
 
 
 def _count_values(values: Array) -> KeyedSums:

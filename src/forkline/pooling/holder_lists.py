@@ -1,0 +1,164 @@
+"""The evidence log transposed: the list of the segments that hold each class.
+
+A replay of a long log reads the load of a random class for each entry, from megabytes of loads.
+These lists are read in order, and index only the records' weights, which stay in the CPU's cache.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.arrays import Array, allocate_empty
+from forkline.pooling.evidence_index import CLASS_END, HELD_END, KINDS
+from forkline.pooling.intrinsics import compile_kernel
+from forkline.pooling.replay import get_bounds
+from forkline.records.intrinsics import prefetch
+
+MAX_ENTRY_COUNT = 2**32 - 1
+_MAX_SORTED_HOLDER_COUNT = 255
+_PREFETCH_DISTANCE = np.uint64(24)
+
+
+class HolderLists:
+    """Has the methods of `LogReplay`, with the classes in another order. Thread-safe.
+
+    `holder_counts` has the number of segments with a position that hold each class.
+    """
+
+    def __init__(
+        self, log: Any, class_sizes: Array, positions: Array, holder_counts: Array
+    ) -> None:
+        # Holders of one kind are numbered together, so that a rare kind takes little of the cache.
+        segments = np.flatnonzero(positions >= 0)
+        self._segments = segments[
+            np.argsort(log[0][segments, KINDS].astype(np.uint8), kind="stable")
+        ]
+        numbers = np.full(len(positions), -1, np.int32)
+        numbers[self._segments] = np.arange(len(segments))
+        # Lists of equal length are adjacent, so that the CPU predicts where each loop ends.
+        sort_keys = np.minimum(holder_counts, _MAX_SORTED_HOLDER_COUNT).astype(np.uint8)
+        order = np.argsort(sort_keys, kind="stable")
+        counts, self.class_sizes = holder_counts[order], class_sizes[order]
+        ends, starts = np.cumsum(counts), np.empty(len(order), np.uint32)
+        starts[order] = ends - counts
+        holders = allocate_empty((int(ends[-1]),), np.uint32)
+        _fill_lists(log, numbers, starts, starts.copy(), holders)
+        self._lists = ends.astype(np.uint32), holders
+
+    def scatter_weights(self, positions: Array, weights: Array) -> Array:
+        loads = np.empty(len(self.class_sizes), np.int64)
+        _sum_lists(self._lists, self._get_holder_values(positions, weights, 0), loads)
+        return loads
+
+    def scatter_maxima(self, positions: Array, values: Array) -> Array:
+        maxima = np.empty(len(self.class_sizes), np.int64)
+        _find_maxima(self._lists, self._get_holder_values(positions, values, -1), maxima)
+        return maxima
+
+    def sum_overlaps(self, positions: Array, weights: Array) -> Array:
+        sums = np.zeros(len(self._segments), np.int64)
+        holder_weights = self._get_holder_values(positions, weights, 0)
+        _sum_overlaps(self._lists, self.class_sizes, holder_weights, sums)
+        return self._sum_by_record(positions, sums, len(weights))
+
+    def sum_within_groups(self, positions: Array, weights: Array, groups: Array) -> Array:
+        sums, loads = np.zeros(len(self._segments), np.int64), np.zeros(len(groups), np.int64)
+        holder_weights = self._get_holder_values(positions, weights, 0)
+        holder_groups = self._get_holder_values(positions, groups, 0).astype(np.uint32)
+        _sum_within_groups(
+            self._lists, self.class_sizes, holder_weights, holder_groups, loads, sums
+        )
+        return self._sum_by_record(positions, sums, len(weights))
+
+    def _get_holder_values(self, positions: Array, values: Array, default: int) -> Array:
+        holder_values: Array = np.append(values, default)[positions[self._segments]]
+        return holder_values
+
+    def _sum_by_record(self, positions: Array, holder_sums: Array, record_count: int) -> Array:
+        sums = np.zeros(record_count + 1, np.int64)
+        np.add.at(sums, positions[self._segments], holder_sums)
+        return sums[:-1]
+
+
+def load_kernels() -> None:
+    """Compile or load the kernels, which only a run of a million entries reaches."""
+    segments = np.zeros((1, CLASS_END + 1), np.uint32)
+    classes, positions, values = np.zeros(1, np.uint32), np.full(1, -1), np.zeros(1, np.int64)
+    lists = HolderLists((segments, classes, classes), classes, positions, values)
+    for method in lists.scatter_weights, lists.scatter_maxima, lists.sum_overlaps:
+        method(positions, values)
+    lists.sum_within_groups(positions, values, values)
+
+
+@compile_kernel
+def _fill_lists(log: Any, numbers: Any, starts: Any, cursors: Any, holders: Any) -> None:
+    """Replay the log. A new class starts with the holders that its parent has at that time."""
+    segments, held_classes, parents = log
+    for segment in range(1, len(segments)):
+        number = numbers[segment]
+        for child in range(*get_bounds(segments, segment, CLASS_END)):
+            inherited = holders[starts[parents[child]] : cursors[parents[child]]]
+            own = holders[starts[child] :]
+            for i in range(len(inherited)):
+                own[i] = inherited[i]
+            if number >= 0:
+                own[len(inherited)] = number
+            cursors[child] += len(inherited) + (number >= 0)
+        if number < 0:
+            continue
+        for entry in range(*get_bounds(segments, segment, HELD_END)):
+            later_entry = entry + _PREFETCH_DISTANCE
+            if later_entry + _PREFETCH_DISTANCE < len(held_classes):
+                prefetch(cursors, held_classes[later_entry + _PREFETCH_DISTANCE])
+                prefetch(holders, cursors[held_classes[later_entry]])
+            holders[cursors[held_classes[entry]]] = number
+            cursors[held_classes[entry]] += 1
+
+
+@compile_kernel
+def _sum_lists(lists: Any, weights: Any, loads: Any) -> None:
+    (ends, holders), start = lists, np.uint64(0)
+    for index in range(len(ends)):
+        load, end = 0, np.uint64(ends[index])
+        for entry in range(start, end):
+            load += weights[holders[entry]]
+        loads[index], start = load, end
+
+
+@compile_kernel
+def _find_maxima(lists: Any, values: Any, maxima: Any) -> None:
+    (ends, holders), start = lists, np.uint64(0)
+    for index in range(len(ends)):
+        maximum, end = -1, np.uint64(ends[index])
+        for entry in range(start, end):
+            maximum = max(maximum, values[holders[entry]])
+        maxima[index], start = maximum, end
+
+
+@compile_kernel
+def _sum_overlaps(lists: Any, sizes: Any, weights: Any, sums: Any) -> None:
+    (ends, holders), start = lists, np.uint64(0)
+    for index in range(len(ends)):
+        load, end = 0, np.uint64(ends[index])
+        for entry in range(start, end):
+            load += weights[holders[entry]]
+        load *= sizes[index]
+        for entry in range(start, end):
+            sums[holders[entry]] += load
+        start = end
+
+
+@compile_kernel
+def _sum_within_groups(
+    lists: Any, sizes: Any, weights: Any, groups: Any, loads: Any, sums: Any
+) -> None:
+    (ends, holders), start = lists, np.uint64(0)
+    for index in range(len(ends)):
+        size, end = np.int64(sizes[index]), np.uint64(ends[index])
+        for entry in range(start, end):
+            loads[groups[holders[entry]]] += weights[holders[entry]]
+        for entry in range(start, end):
+            sums[holders[entry]] += loads[groups[holders[entry]]] * size
+        for entry in range(start, end):
+            loads[groups[holders[entry]]] = 0
+        start = end
