@@ -12,7 +12,7 @@ import h11
 import uvloop
 
 from forkline.errors import RunNotFoundError
-from forkline.records.encoding import encode_record
+from forkline.records.encoding import encode_record, split_records
 from forkline.records.score_policy import ScorePolicy
 from forkline.schema import ClusterStatus
 from forkline.server.application import Application
@@ -78,7 +78,9 @@ class ScriptedServices:
 
     moved_urls: ClassVar = {}
 
-    def submit(self, run_id, records):
+    def submit(self, run_id, buffers, record_count=None):
+        records = [record for buffer in buffers for record in split_records(buffer)]
+        assert len(records) == (len(buffers) if record_count is None else record_count)
         self.score_policy.check_records(records)
         self.submissions.append((run_id, records))
         future = asyncio.get_running_loop().create_future()
@@ -196,9 +198,9 @@ class ServerThread:
     def _count_converted_requests(self, application):
         submit_converted = application.submit_converted
 
-        def count_and_submit(request, records, request_count, *arguments):
-            self.converted_count += request_count
-            return submit_converted(request, records, request_count, *arguments)
+        def count_and_submit(request, buffers, *arguments):
+            self.converted_count += len(buffers)
+            return submit_converted(request, buffers, *arguments)
 
         application.submit_converted = count_and_submit
 

@@ -103,14 +103,14 @@ class Application:
     def submit_converted(
         self,
         request: Request,
-        records: list[bytes],
-        request_count: int,
+        buffers: list[bytes],
+        records_each: int,
         body_size: int,
         respond: GroupResponder,
     ) -> bool:
         """See `Submitter.submit_converted`."""
         run_id = request.resource_id
-        return self._submitter.submit_converted(run_id, records, request_count, body_size, respond)
+        return self._submitter.submit_converted(run_id, buffers, records_each, body_size, respond)
 
     async def _run_handler(
         self, request: Request, body: bytes, respond: Callable[[Response], None]

@@ -1,12 +1,13 @@
 """`POST /v1/runs/{run_id}/records`, the hot path."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 import msgspec
 
 from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
+from forkline.records.encoding import split_records
 from forkline.records.ingest import iterate_body, parse_body
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.limits import MAX_BODY_SIZE
@@ -59,43 +60,50 @@ class Submitter:
     def submit_converted(
         self,
         run_id: str,
-        records: list[bytes],
-        request_count: int,
+        buffers: list[bytes],
+        records_each: int,
         body_size: int,
         respond: GroupResponder,
     ) -> bool:
-        """Submit together the records of several requests, each of which has equally many.
+        """Submit together several requests, each a record buffer with `records_each` records.
 
         Each request gets the response that it would get alone. Returns False if all were refused
         at once for overload.
         """
         self._metrics.count_submission(body_size)
-        future = self._submit_range(run_id, records, 0, request_count, respond)
+        future = self._submit_range(run_id, buffers, records_each, 0, respond)
         return not (future.done() and isinstance(_get_error(future), OverloadedError))
 
     def _submit_range(
-        self, run_id: str, records: list[bytes], start: int, end: int, respond: GroupResponder
+        self,
+        run_id: str,
+        buffers: list[bytes],
+        records_each: int,
+        start: int,
+        respond: GroupResponder,
     ) -> "asyncio.Future[None]":
         try:
-            future = self._runs.submit(run_id, records)
+            future = self._runs.submit(run_id, buffers, records_each * len(buffers))
         except Exception as error:
             future = asyncio.get_running_loop().create_future()
             future.set_exception(error)
-        future.add_done_callback(partial(self._respond_range, run_id, records, start, end, respond))
+        future.add_done_callback(
+            partial(self._respond_range, run_id, buffers, records_each, start, respond)
+        )
         return future
 
     def _respond_range(
         self,
         run_id: str,
-        records: list[bytes],
+        buffers: list[bytes],
+        records_each: int,
         start: int,
-        end: int,
         respond: GroupResponder,
         future: "asyncio.Future[None]",
     ) -> None:
-        error = _get_error(future)
+        error, end = _get_error(future), start + len(buffers)
         if error is None:
-            self._metrics.count_acknowledged_records(len(records))
+            self._metrics.count_acknowledged_records(records_each * len(buffers))
             respond(start, end, None)
             return
         # The run's score policy refuses a submission as a whole, before it stores any of it.
@@ -104,13 +112,11 @@ class Submitter:
             respond(start, end, build_problem_response(error))
             return
         late_ids = set(error.late_record_ids if isinstance(error, RunSealedError) else ())
-        size = len(records) // (end - start)
-        for index, offset in enumerate(range(0, len(records), size), start):
-            own_records = records[offset : offset + size]
+        for index, buffer in enumerate(buffers, start):
             if must_split:
-                self._submit_range(run_id, own_records, index, index + 1, respond)
+                self._submit_range(run_id, [buffer], records_each, index, respond)
             else:
-                record_ids = _get_record_ids(own_records)
+                record_ids = _get_record_ids(split_records(buffer))
                 own_late_ids = [item for item in dict.fromkeys(record_ids) if item in late_ids]
                 respond(index, index + 1, self._build_response(run_id, record_ids, own_late_ids))
 
@@ -225,5 +231,5 @@ def _get_error(future: "asyncio.Future[None]") -> BaseException | None:
     return UnavailableError("the node is stopping") if future.cancelled() else future.exception()
 
 
-def _get_record_ids(records: list[bytes]) -> list[str]:
+def _get_record_ids(records: Iterable[bytes]) -> list[str]:
     return [record[:RECORD_ID_SIZE].hex() for record in records]

@@ -53,8 +53,8 @@ class HttpApplication(Protocol):
     def submit_converted(
         self,
         request: Request,
-        records: list[bytes],
-        request_count: int,
+        buffers: list[bytes],
+        records_each: int,
         body_size: int,
         respond: GroupResponder,
     ) -> bool:

@@ -44,7 +44,7 @@ class FastPath:
             OverloadedError("the run's submissions arrive faster than this process can store them")
         )
         state = server.poll_state
-        self._groups, self._record_ranges = state["groups"], state["record_ranges"]
+        self._groups, self._buffer_ranges = state["groups"], state["buffer_ranges"]
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
         other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
@@ -81,22 +81,22 @@ class FastPath:
     def submit_groups(self, group_count: int) -> None:
         """Submit or refuse the groups of the last poll."""
         groups, stored = self._groups[:group_count].tolist(), self._stored
-        ranges = self._record_ranges[: groups[-1][-1]].tolist()
-        all_records = [bytes(stored[start:end]) for start, end in ranges]
+        ranges = self._buffer_ranges[: groups[-1][-1]].tolist()
+        all_buffers = [bytes(stored[start:end]) for start, end in ranges]
         start_ns = perf_counter_ns()
-        tickets_start = records_start = 0
-        for run, is_last, records_each, count, body_size, tickets_end, records_end in groups:
+        tickets_start = buffers_start = 0
+        for run, is_last, records_each, count, body_size, tickets_end, buffers_end in groups:
             request, tickets = self._requests[run], bytes(self._tickets[tickets_start:tickets_end])
             respond = partial(self._respond, request, tickets, records_each, is_last, start_ns)
             if records_each == 0:
                 respond(0, count, self._overload_response)
             else:
-                records = all_records[records_start:records_end]
+                buffers = all_buffers[buffers_start:buffers_end]
                 if not self._server.application.submit_converted(
-                    request, records, count, body_size, respond
+                    request, buffers, records_each, body_size, respond
                 ):
                     self._refusal_deadlines[run] = monotonic_ns() + _REFUSAL_NS
-            tickets_start, records_start = tickets_end, records_end
+            tickets_start, buffers_start = tickets_end, buffers_end
 
     def _respond(
         self,

@@ -43,7 +43,7 @@ HAS_UNKNOWN_HEAD, IS_PAST_LIMIT = 1 << 32, 1 << 33
 TICKET_HEADER_SIZE = 4
 # The columns of `groups`. The requests of a group have the same first three, and share one
 # submission and one response template. A group without records is refused with 429.
-RUN, IS_LAST, RECORDS_EACH, REQUEST_COUNT, BODY_SIZE, TICKETS_END, RECORDS_END = range(7)
+RUN, IS_LAST, RECORDS_EACH, REQUEST_COUNT, BODY_SIZE, TICKETS_END, BUFFERS_END = range(7)
 # The columns of `requests`.
 DESCRIPTOR, GROUP, STORED_OFFSET = range(3)
 
@@ -112,7 +112,7 @@ _ARRAYS = {
     "handoffs": (np.int64, (MAX_POLL_EVENTS + MAX_POLL_ACCEPTS + MAX_POLL_REQUESTS, 2)),
     "requests": (np.int32, (MAX_POLL_REQUESTS, 3)),
     "groups": (np.int64, (MAX_POLL_REQUESTS, 7)),
-    "record_ranges": (np.int64, (_MAX_RECORDS, 2)),  # in `stored`, in the order of the groups
+    "buffer_ranges": (np.int64, (MAX_POLL_REQUESTS, 2)),  # each request's records in `stored`
     "tickets": (np.uint8, MAX_POLL_REQUESTS * TICKET_HEADER_SIZE + _MAX_RECORDS * RECORD_ID_SIZE),
     "response": (np.uint8, 2**17),
     "buckets": (np.int16, 4 * MAX_TEMPLATE_COUNT),  # a row of `templates` + 1, or 0

@@ -38,6 +38,7 @@ from forkline.records.layout import RECORD_ID_SIZE, STORED_SIZE_OFFSET
 from forkline.records.record_ids import write_record_ids
 from forkline.server.http.compiled.poll_state import (
     BODY_SIZE,
+    BUFFERS_END,
     CLOSED,
     DEFERRED,
     DESCRIPTOR,
@@ -56,7 +57,6 @@ from forkline.server.http.compiled.poll_state import (
     MAX_REQUEST_SIZE,
     RECEIVING,
     RECORDS_EACH,
-    RECORDS_END,
     REQUEST_COUNT,
     RUN,
     STORED_OFFSET,
@@ -442,14 +442,14 @@ def _serve_queue(state: PollState, workspace: Workspace, start_ns: int) -> None:
 
 @compile_inline_helper
 def _write_tickets(state: PollState) -> None:
-    """Fill `tickets` and `record_ranges` in the order of the groups."""
-    tickets_end = records_end = 0
+    """Fill `tickets` and `buffer_ranges` in the order of the groups."""
+    tickets_end = buffers_end = 0
     for index in range(state.group_count):
         group = state.groups[index]
-        group[TICKETS_END], group[RECORDS_END] = tickets_end, records_end
-        record_count = group[REQUEST_COUNT] * group[RECORDS_EACH]
-        tickets_end += group[REQUEST_COUNT] * TICKET_HEADER_SIZE + record_count * RECORD_ID_SIZE
-        records_end += record_count
+        group[TICKETS_END], group[BUFFERS_END] = tickets_end, buffers_end
+        ticket_size = TICKET_HEADER_SIZE + group[RECORDS_EACH] * RECORD_ID_SIZE
+        tickets_end += group[REQUEST_COUNT] * ticket_size
+        buffers_end += group[REQUEST_COUNT]
     for index in range(state.request_count):
         request = state.requests[index]
         group, offset = state.groups[request[GROUP]], to_int(request[STORED_OFFSET])
@@ -457,11 +457,11 @@ def _write_tickets(state: PollState) -> None:
         group[TICKETS_END] += TICKET_HEADER_SIZE
         for _ in range(group[RECORDS_EACH]):
             copy_key(state.stored, offset, state.tickets, group[TICKETS_END])
-            state.record_ranges[group[RECORDS_END], 0] = offset
             offset += load_uint32(state.stored, offset + STORED_SIZE_OFFSET)
-            state.record_ranges[group[RECORDS_END], 1] = offset
             group[TICKETS_END] += RECORD_ID_SIZE
-            group[RECORDS_END] += 1
+        state.buffer_ranges[group[BUFFERS_END], 0] = request[STORED_OFFSET]
+        state.buffer_ranges[group[BUFFERS_END], 1] = offset
+        group[BUFFERS_END] += 1
 
 
 @compile_kernel
