@@ -91,3 +91,51 @@ after 20,000 seeds to fix the two bugs that it had found.
 Seed 50608 stalled without losing anything. A drain raced with a removal, and each passed the
 check that enough members would be left, which was not atomic with its commit. Two members remained
 for three replicas, so late records got 503. Such changes now compare-and-swap one shared key.
+
+
+## Recovery of the metadata, lists and membership
+
+100,000 passing seeds had missed six faults around the metadata recovery. The simulator had at most 6
+nodes, set an interval on which safety depended to zero, and never listed runs, gave up nodes, removed
+a majority or combined a lost store with damaged disks. The new checks were written from the promises,
+before the fixes. Each new fault was first run alone on the unfixed source:
+
+| Added | Failing seeds | Violation | Planted as |
+|---|---|---|---|
+| Lists and backups | 7 of 500 | A list lacks a created run | `list_without_audit` |
+| Up to 12 nodes, production's interval, a restore behind a group | 2 of 500 | A second creation | `confirm_on_replicas_only` |
+| `--allow-missing-nodes`, and the return of the disks | 0 of 500, then 2 of 1,000 | A second seal without `lost_disks` | `discard_returning_seal`, `hide_given_up_disks` |
+| A lost store with lost logs | 3 of 500 | A read lacks acknowledged records | `ignore_restored_checkpoints` |
+| A store replaced during a start | 3 of 500 | The start does not end | `start_in_old_generation` |
+| A removed majority | 8 of 500 | The status passes, or the run stays unavailable | `remove_any_node` |
+
+- The third row found nothing at first, because the faults ended before the steps of that one had: only
+  7 of 1,000 seeds gave up nodes. A seed now waits for those steps.
+- The old operator hid the endless start, since it restarted every node that was not serving.
+- After `--allow-missing-nodes`, the checker excuses only the facts that the recovered store lacks. Excusing the
+  whole run would have been simpler, and would have hidden the second seal.
+- The check for only copies searches the files for the records' bytes, so it depends on no format.
+  Content that a fault has taken away still counts as a copy: the nodes cannot know that it is gone.
+
+The extension and its larger clusters diluted the old faults. The unaimed searches for two planted bugs
+took 170 s each. `--fault` and `--nodes` now aim a search, and those two took 10 s and 4 s.
+
+### Bugs found in the fixes
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A store that became stale just after a node's new epoch kept its start waiting | a random seed | The process restarts |
+| A description of an unconfirmed value reopened a sealed run | about 1 in 200 | It needs the home majority |
+| **Lost records.** Empty disks reused epoch 1 after a forced recovery | a random seed | Epochs jump (`reuse_given_up_epochs`) |
+| **Lost records.** A node began an epoch that nobody witnessed, and lost its log along with the store. Its own checkpoint was of a later epoch than the store's, and was ignored | 1 of at most 750 aimed seeds | Its positions count too |
+| A start read its history from a store that was empty for 20 ms, and condemned its own disk | 1 of 750 aimed seeds | The commit compares the history's revision |
+
+One failure was no bug. A disk was rolled back, the store emptied, and the other holder of a pin stayed
+down: the two remaining disks agreed, and neither had any evidence. The guarantees now name that case,
+and the fault model excludes it.
+
+### Speed
+
+The garbage collector took 23% of the time, because each loop kept all its finished tasks. Dropping
+them took 30 seeds from 18.1 s to 14.0 s of CPU time, in one trial on a loaded machine. The rest of the profile is
+flat: tasks, timers and messages. The largest item of the production code, at 7%, is `Layout.list_slots`.

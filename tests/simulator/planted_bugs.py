@@ -525,7 +525,8 @@ def ignore_restored_checkpoints() -> Iterator[None]:
         generation_id = start._context.registry.generation.generation_id
         if stored and stored.generation_id == generation_id:
             return await original(start, previous, stored)
-        return disk_history.derive_history(previous)
+        *_, revision = await original(start, previous, stored)
+        return *disk_history.derive_history(previous), revision
 
     with (
         wrap_method(startup._Start, "_load_history", load_history),

@@ -11,12 +11,14 @@ from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
+from forkline.replication.checkpoints import HISTORIES_PREFIX
 from forkline.replication.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness_store import WITNESS_FILE_NAME
 from forkline.schema import LossAcceptance, RunConfig, RunFilter
 from forkline.service import cluster as cluster_service
 from tests.simulator.cluster import ClusterOptions
-from tests.simulator.metadata import StoreImage
+from tests.simulator.metadata import METADATA_NAME, StoreImage
+from tests.simulator.network import Blockage
 from tests.simulator.progress import wait_until_resolved
 from tests.simulator.reducers import Document, create_record
 from tests.simulator.simulation import run_scenario
@@ -273,6 +275,49 @@ def test_recovery_detects_lost_logs(is_emptied, prefixes):
         volumes = [delete_files(machine, prefixes) for machine in cluster.machines[:2]]
         await recover_store(cluster, image)
         await assert_blocked_until_volumes_return(cluster, volumes)
+
+    run_steps(steps)
+
+
+def test_recovery_detects_logs_lost_after_an_epoch_that_no_node_witnessed():
+    async def steps(cluster):
+        def hide_nodes(machine):
+            names = frozenset([machine.replica_name]), frozenset([METADATA_NAME])
+            cluster.network.blockages.append(Blockage(*names, False, "list"))
+
+        await store_records_without_third_node(cluster)
+        machines, volumes = cluster.machines[:2], []
+        for machine in machines:
+            machine.kill_node()
+        for machine in machines:
+            cluster.triggers["commit"] = hide_nodes
+            machine.start()
+            await asyncio.sleep(0.2)
+            volumes.append(delete_files(machine, "log/"))
+        cluster.network.blockages.clear()
+        await recover_store(cluster, EMPTY_STORE)
+        await assert_blocked_until_volumes_return(cluster, volumes)
+
+    run_steps(steps)
+
+
+def test_store_that_is_briefly_empty_during_a_start_condemns_no_disk(monkeypatch):
+    async def steps(cluster):
+        def read_once_from_empty_store(key):
+            if not key.startswith(HISTORIES_PREFIX) or key in hidden_keys:
+                return cluster.metadata.entries.get(key)
+            hidden_keys.add(key)
+            return None
+
+        hidden_keys = set()
+        await store_records_without_third_node(cluster)
+        monkeypatch.setattr(cluster.metadata, "get_entry", read_once_from_empty_store)
+        for machine in cluster.machines:
+            machine.kill_node()
+        await start_machines(cluster.machines)
+        assert len(hidden_keys) == 3
+        assert await get_problems(cluster.machines[0]) == []
+        assert (await seal_run(cluster.machines[0])).record_count == 10
 
     run_steps(steps)
 

@@ -37,9 +37,10 @@ async def read_checkpoint(store: KeyValueStore, node_name: str) -> StoredDisk:
     return StoredDisk(decode_value(entry.value, Checkpoint), entry.revision)
 
 
-async def read_history(store: KeyValueStore, node_name: str) -> DiskHistory:
+async def read_history(store: KeyValueStore, node_name: str) -> tuple[DiskHistory, int]:
+    """Return the node's history, and the revision of its key."""
     entry = await store.get(HISTORIES_PREFIX + node_name)
-    return decode_value(entry.value, DiskHistory) if entry else DiskHistory()
+    return (decode_value(entry.value, DiskHistory), entry.revision) if entry else (DiskHistory(), 0)
 
 
 def encode_writes(

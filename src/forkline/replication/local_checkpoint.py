@@ -72,6 +72,16 @@ class LocalCheckpoint:
         kept = [p for p in stored.positions if p.salt in salts or p.number > last_number]
         return replace(stored, positions=list(dict.fromkeys([*kept, *own.positions])))
 
+    def add_later_positions(self, last: Checkpoint) -> Checkpoint:
+        """Return the node's `last` checkpoint with the positions of an epoch that the store lost.
+
+        That start may have found the log damaged, so a segment that it omits was not freed.
+        """
+        own = self._slot.checkpoint if self._slot else last
+        if own.epoch <= last.epoch or own.directory_id != last.directory_id:
+            return last
+        return replace(last, positions=list(dict.fromkeys([*last.positions, *own.positions])))
+
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
         sequence = self._slot.sequence + 1 if self._slot else 0
         self._slot = _Slot(sequence, checkpoint, claimed_epoch)

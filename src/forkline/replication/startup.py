@@ -13,6 +13,7 @@ from forkline.metadata.model import Node, NodeRestartError
 from forkline.metadata.registry import set_membership_version
 from forkline.replication.checkpoints import (
     CHECKPOINTS_PREFIX,
+    HISTORIES_PREFIX,
     Checkpointer,
     encode_writes,
     read_checkpoint,
@@ -121,7 +122,7 @@ class _Start:
         previous = previous or Node(name=name, url="")
         self._last_epoch = previous.epoch
         stored, checkpoint_revision = await read_checkpoint(registry.store, name)
-        history, last = await self._load_history(previous, stored)
+        history, last, history_revision = await self._load_history(previous, stored)
         if last.process and last.process.supervisor_id == self._process.supervisor_id:
             exact_positions = self._host.commit_memory.list_positions(last.epoch)
             last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
@@ -150,7 +151,10 @@ class _Start:
             membership="draining" if previous.membership == "draining" else "member",
         )
         node = set_membership_version(node, previous)
-        conditions = {CHECKPOINTS_PREFIX + name: checkpoint_revision}
+        conditions = {
+            CHECKPOINTS_PREFIX + name: checkpoint_revision,
+            HISTORIES_PREFIX + name: history_revision,  # the store can be replaced between reads
+        }
         writes = encode_writes(name, checkpoint, history)
         if not await registry.commit_node(node, node_revision, conditions, writes):
             return None
@@ -163,10 +167,10 @@ class _Start:
 
     async def _load_history(
         self, previous: Node, stored: Checkpoint | None
-    ) -> tuple[DiskHistory, Checkpoint]:
-        """Return the node's history and last checkpoint, with all that the store and disk prove."""
+    ) -> tuple[DiskHistory, Checkpoint, int]:
+        """Return the history and last checkpoint that the store and disk prove, and a revision."""
         registry = self._context.registry
-        history = await read_history(registry.store, previous.name)
+        history, revision = await read_history(registry.store, previous.name)
         if stored and (stored.epoch, stored.directory_id) != (
             previous.epoch,
             previous.directory_id,
@@ -181,7 +185,8 @@ class _Start:
             if stored and stored.last_segment_number is not None:
                 last = replace(last, positions=stored.positions)
         update_positions = self._local_checkpoint.update_positions
-        return history.map_absent_disks(update_positions), update_positions(last)
+        last = self._local_checkpoint.add_later_positions(update_positions(last))
+        return history.map_absent_disks(update_positions), last, revision
 
     def _judge_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
         lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
