@@ -164,13 +164,14 @@ def test_membership_changes_under_load_move_runs_and_archives(start_cluster):
         for index in range(16):
             create_sealed_run(client, f"sealed-{index}", generate_records(3))
         client.create_run("open")
+        client.create_run("empty")
         job = executor.submit(send_records)
         try:
             cluster.add_node()
             # The new node takes a copy of the archives among whose first three it ranks.
             wait_until(lambda: sum(counts := count_archives(cluster)) == 48 and min(counts) >= 8)
             client.drain_node("node-0")
-            wait_until(lambda: count_archives(cluster) == [0, 17, 17, 17], "node-0 is empty")
+            wait_until(lambda: count_archives(cluster) == [0, 18, 18, 18], "node-0 is empty")
             assert client.get_run("open").urls == cluster.urls[1:]
             assert cluster.nodes[0].stop() == 0
             client.remove_node("node-0")
@@ -178,3 +179,8 @@ def test_membership_changes_under_load_move_runs_and_archives(start_cluster):
             is_finished.set()
         job.result()
         assert_pools(client.seal("open"), records)
+        with pytest.raises(forkline.RunIncompleteError, match="no records"):
+            client.seal("empty")
+        client.submit_many("empty", records)
+        assert_pools(client.seal("empty"), list(client.export_records("empty")))
+        assert client.compare("empty", "open").a.record_count == len(records)

@@ -11,7 +11,7 @@ import msgspec
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError
 from forkline.metadata.layout import Names
-from forkline.metadata.model import Node, Stream, get_run_id
+from forkline.metadata.model import Node, Stream, get_replication_factor, get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.rpc.transport import Endpoint, Handlers, Request
@@ -26,6 +26,8 @@ MAX_SILENCE_SECONDS = 1.0
 REPORT_TIMEOUT_SECONDS = 1.0
 # After a change, the run's clients and rates need this long to follow it.
 SETTLING_SECONDS = 0.8
+# A run's rate falls by at most this factor an interval, or a stalled group would look idle.
+RATE_DECAY = 0.9
 EXCLUSION_SECONDS = 5.0  # of a group that could not take a stream
 MIN_REPORTED_SHARE = 1 / 64  # of a node's rate; a quieter stream is not worth moving
 MAX_GROUP_SHARE = 1.6  # times an equal share; more means that the run's clients ignore its URLs
@@ -103,6 +105,7 @@ class Balancer:
         self._reporter_indexes: Counter[Names] = Counter()  # which node of a group is asked
         self._reports: dict[Names, NodeRates] = {}
         self._calls: dict[Names, asyncio.Future[NodeRates]] = {}
+        self._run_rates: dict[str, float] = {}
         self._excluded_until: dict[Names, float] = {}
         # The runs that are being moved or are settling, with their new routed groups.
         self._routes: dict[str, tuple[Names, ...]] = {}
@@ -115,12 +118,9 @@ class Balancer:
         if not self._is_responsible():
             return
         layout = await self._lifecycle.runs.homes.get_layout()
-        node_groups = list_replica_groups(self._members, settings, layout)
-        if len(node_groups) == 1:
-            return
         zone_counts = {
             tuple(sorted(node.name for node in nodes)): len({node.zone for node in nodes})
-            for nodes in node_groups
+            for nodes in list_replica_groups(self._members, settings, layout)
         }
         await self._collect_reports(list(zone_counts))
         now, max_zone_count = self._loop.time(), max(zone_counts.values())
@@ -142,10 +142,11 @@ class Balancer:
         context, name = self._context, self._context.settings.name
         if context.directory.nodes is not self._nodes:
             self._nodes = context.directory.nodes
-            members = (node for node in self._nodes.values() if node.membership == "member")
-            self._members = sorted(members, key=lambda node: node.name, reverse=True)
-        names = [node.name for node in self._members[:CANDIDATE_COUNT]]
-        if name not in names or len(self._members) <= CANDIDATE_COUNT:
+            nodes = sorted(self._nodes.values(), key=lambda node: node.name, reverse=True)
+            self._members = [node for node in nodes if node.membership == "member"]
+        members = self._members
+        names = [node.name for node in members[:CANDIDATE_COUNT]]
+        if name not in names or len(members) <= get_replication_factor(context.settings, members):
             return False
         predecessors = list(map(Endpoint, names[: names.index(name)]))
         for endpoint in predecessors:
@@ -189,7 +190,7 @@ class Balancer:
             is_favored = busiest.rate * len(routed) > MAX_GROUP_SHARE * rate
             run = BusyRun(
                 run_id,
-                rate,
+                max(rate, RATE_DECAY * self._run_rates.get(run_id, 0)),
                 primary_group=streams[0].replicas,
                 routed_groups=self._routes.get(run_id) or tuple(routed.values()),
                 open_groups=tuple(stream.replicas for stream in streams),
@@ -198,6 +199,7 @@ class Balancer:
             )
             runs.append(run)
             versions[run_id] = streams[0].placement_version
+        self._run_rates = {run.run_id: run.rate for run in runs}
         return base_loads, runs, versions
 
     async def _move_run(self, run_id: str, placement_version: int) -> None:
