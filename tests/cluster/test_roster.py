@@ -158,13 +158,13 @@ def test_a_roster_can_move_away_from_its_open_run(start_cluster):
         assert client.get_result("run").missing_worker_count == 2
         cluster.add_node()
         client.drain_node(cluster.nodes[0].name)
-        wait_until(lambda: count_archives(cluster) == [0, 1], "only the new node has the roster")
+        wait_until(lambda: count_archives(cluster) == [0, 2], "the roster and records have moved")
 
         assert client.get_result("run").missing_worker_count == 2
         client.submit_many("run", build_records("b", seed=1))
         assert client.get_missing_workers("run").missing_worker_ids == ["c"]
         client.seal("run", allow_incomplete=True)
-        wait_until(lambda: count_archives(cluster) == [0, 2], "the records have moved too")
+        wait_until(lambda: count_archives(cluster) == [0, 3], "the later records are archived")
         assert client.get_missing_workers("run").missing_worker_ids == ["c"]
         client.delete_run("run")
         wait_until(lambda: count_archives(cluster) == [0, 0], "the roster is deleted")

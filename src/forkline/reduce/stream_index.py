@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -42,6 +43,7 @@ class StreamIndex:
         self.index = self._create_index()
         self.overflow_row_count = 0  # if not 0, the index was emptied when it had this many rows
         self.lock = asyncio.Lock()
+        self._thread_lock = threading.Lock()  # among the parts of one addition
         self.created_at = self.used_at = time.monotonic()
         self.is_stream_open = True
         self.is_archived = False
@@ -55,8 +57,13 @@ class StreamIndex:
             LimitExceededError: The index has exceeded `max_size_bytes`, now or earlier.
         """
         self._require_capacity()
-        for part in selection.parts:
-            await self._add_part(reader, part)
+        if not selection.others:
+            await self._add_part(reader, selection)
+            return
+        # One part is indexed while others are copied. No thread may outlive the caller's lock.
+        additions = (self._add_part(reader, part) for part in selection.parts)
+        for error in filter(None, await asyncio.gather(*additions, return_exceptions=True)):
+            raise error
 
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
@@ -68,8 +75,9 @@ class StreamIndex:
         def add_files(files: StreamFiles) -> None:
             path = files.archive_path
             buffers = iterate_archive_batches(path) if path else files.iterate_batch_buffers()
-            rows = [np.empty(0, np.uint32), *map(self._add_buffer, buffers)]
-            stream_rows.add_rows(missing, files, np.concatenate(rows))
+            with self._thread_lock:
+                rows = [np.empty(0, np.uint32), *map(self._add_buffer, buffers)]
+                stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
             await reader.read_stream(selection, missing, add_files)
