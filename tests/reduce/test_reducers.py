@@ -11,7 +11,7 @@ import sys
 import pytest
 
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.reduce import index_cache, tailer
+from forkline.reduce import dispatch, index_cache, tailer
 from forkline.reduce.messages import PartitionAnswer, PartitionSums, RoundTag
 from forkline.reduce.query_codec import encode_value
 from forkline.reduce.tree import TreeNode, merge_sums
@@ -186,7 +186,8 @@ def test_index_past_the_budget_or_of_a_closed_run_is_dropped_and_rebuilt(
     asyncio.run(run())
 
 
-def test_open_run_is_indexed_before_the_first_read(tmp_path):
+def test_open_run_is_indexed_before_the_first_read(tmp_path, monkeypatch):
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 30)  # a hedge would read again
     cluster = ReduceCluster(tmp_path, generate_records(600))
     selection = cluster.select(partition_count=3)
     item = OpenStream(STREAM, selection.config, selection.batches, record_count=630, version=1)

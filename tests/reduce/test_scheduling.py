@@ -48,6 +48,7 @@ def log_reduces(monkeypatch, path: Path) -> None:
 def test_seal_reuses_the_prepared_result_only_for_the_same_records(
     tmp_path, records, monkeypatch, is_new_record, expected_reduce_count
 ):
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 30)  # a hedge would reduce again
     log_reduces(monkeypatch, log_path := tmp_path / "reduces")
     first, *others = dict.fromkeys(records)
     last = first if is_new_record else others[0]
