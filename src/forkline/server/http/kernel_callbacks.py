@@ -8,6 +8,7 @@ from collections.abc import Callable
 from forkline.records.compiled.json_tokens import DECLINED
 from forkline.server.http.compiled.poll_state import MAX_REQUEST_SIZE, PollState
 from forkline.server.http.decompression import CONTENT_ENCODINGS, WholeBodyDecompressor
+from forkline.server.http.limits import SMALL_BODY_BYTES
 from forkline.server.http.transports import SocketTransport, TlsTransport
 
 logger = logging.getLogger(__name__)
@@ -42,6 +43,8 @@ class KernelCallbacks:
         return self._transport.write_buffers(descriptor, (ctypes.string_at(address, size),))
 
     def _decompress_body(self, encoding_index: int, address: int, size: int) -> int:
+        if size > SMALL_BODY_BYTES:  # Its cost is bounded only if it is decompressed in steps.
+            return DECLINED
         body, encoding = ctypes.string_at(address, size), CONTENT_ENCODINGS[encoding_index]
         content = self._decompressor.decompress_body(body, encoding)
         if content is None:
