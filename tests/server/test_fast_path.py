@@ -180,10 +180,13 @@ def test_submission_holds_budget_until_it_is_durable_even_if_its_client_left(ser
 
 
 def test_responses_that_fill_the_socket_arrive_whole(server):
+    create_template(server)
+    check_unread_responses(server, server.connect())
+
+
+def check_unread_responses(server, client):
     records = [make_record(index, id_count=1) for index in range(1000)]
     request_bytes = encode_submission(records)
-    create_template(server)
-    client = server.connect()
     client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
     sent_count = 0
     while not server.http.unsent_bytes:

@@ -1,7 +1,6 @@
 """TLS sessions on both paths. All sessions of a process share two buffers."""
 
 import contextlib
-import socket
 import ssl
 
 import pytest
@@ -16,7 +15,13 @@ from tests.server.harness import (
     make_record,
     run_server,
 )
-from tests.server.test_fast_path import ACKNOWLEDGEMENT, BODY, SUBMISSION, exchange
+from tests.server.test_fast_path import (
+    ACKNOWLEDGEMENT,
+    BODY,
+    SUBMISSION,
+    check_unread_responses,
+    exchange,
+)
 
 AUTHORITY = trustme.CA()
 SERVER_CONTEXT = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
@@ -120,20 +125,7 @@ def test_close_notify_after_a_request_closes_the_connection(server, request_byte
 
 
 def test_responses_that_fill_the_socket_arrive_whole(server):
-    records = [make_record(index, id_count=1) for index in range(1000)]
-    request_bytes = encode_submission(records)
-    client = connect(server)
-    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
-    sent_count = 0
-    while not server.http.unsent_bytes:
-        client.send(request_bytes)
-        sent_count += 1
-        wait_until(lambda count=sent_count: server.converted_count == count)
-        wait_until(lambda: not server.http.count_buffered_bytes())
-        with server.block_loop():
-            pass
-    expected = (200, {"record_ids": list(map(compute_record_id, records))})
-    assert [client.read_json() for _ in range(sent_count)] == [expected] * sent_count
+    check_unread_responses(server, connect(server))
 
 
 def test_connection_past_the_limit_gets_429_after_its_handshake():
