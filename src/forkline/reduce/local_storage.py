@@ -14,6 +14,7 @@ from forkline.metadata.model import Stream
 from forkline.records.archive import iterate_archive, read_archive_info
 from forkline.records.batch import pack_raw_batch, unpack_batches
 from forkline.records.encoding import Buffer
+from forkline.reduce.extent_kernel import read_ranges
 from forkline.replication.archiver import check_archive_digest
 from forkline.replication.messages import CountRecords, Locate, Location, ReportCorruption
 from forkline.replication.reducers import Selection
@@ -56,25 +57,25 @@ class StreamFiles:
             extents.append(extent)
             size, record_count = size + extent[2], record_count + extent[3]
             if size >= READ_BYTES or record_count >= READ_RECORD_COUNT:
-                yield self.read_extents(extents, size)
+                yield self.read_extents(extents)
                 extents, size, record_count = [], 0, 0
         if extents:
-            yield self.read_extents(extents, size)
+            yield self.read_extents(extents)
 
-    def read_extents(self, extents: list[tuple[int, ...]], total_size: int) -> memoryview:
-        buffer = remainder = memoryview(bytearray(total_size))
+    def read_extents(self, extents: list[tuple[int, ...]]) -> memoryview:
         descriptors: dict[int, int] = {}
         with ExitStack() as stack:
-            for segment, offset, size, _, checksum in extents:
-                if segment not in descriptors:
-                    descriptors[segment] = os.open(self.segment_paths[segment], os.O_RDONLY)
-                    stack.callback(os.close, descriptors[segment])
-                batch, remainder = remainder[:size], remainder[size:]
-                os.preadv(descriptors[segment], [batch], offset)
-                if compute_checksum(batch) != checksum:
-                    raise CorruptDataError(
-                        f"the batch at offset {offset} of segment {segment} fails its checksum"
-                    )
+            for segment in {extent[0] for extent in extents}:
+                descriptors[segment] = os.open(self.segment_paths[segment], os.O_RDONLY)
+                stack.callback(os.close, descriptors[segment])
+            buffer = read_ranges([(descriptors[item[0]], item[1], item[2]) for item in extents])
+        position = 0
+        for segment, offset, size, _, checksum in extents:
+            if compute_checksum(buffer[position : position + size]) != checksum:
+                raise CorruptDataError(
+                    f"the batch at offset {offset} of segment {segment} fails its checksum"
+                )
+            position += size
         return buffer
 
 

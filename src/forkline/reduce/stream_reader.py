@@ -188,7 +188,7 @@ def _read_part(archive_offset: int, files: StreamFiles) -> StreamPart:
         size += extent[2]
         if size >= PART_BYTES:
             break
-    data = bytes(files.read_extents(extents, size))
+    data = bytes(files.read_extents(extents))
     return StreamPart(data, files.extent_table[: len(extents) * EXTENT.size])
 
 

@@ -7,6 +7,7 @@ from forkline.pooling.comparison import compare
 from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
 from forkline.pooling.queries import OverlapQuery
 from forkline.records.layout import ALL_KINDS_MASK
+from forkline.reduce.extent_kernel import read_ranges
 
 
 def load_kernels() -> None:
@@ -19,6 +20,7 @@ def load_kernels() -> None:
     query = OverlapQuery(ALL_KINDS_MASK, np.ones((1, 1), np.int64), np.zeros(1, np.int64))
     LocalReduction(stored_records).snapshots[0].answer_query(query)
     holder_lists.load_kernels()
+    read_ranges([])
     runs = [
         [
             {
