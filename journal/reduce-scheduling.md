@@ -55,3 +55,40 @@ A full listing of the open runs every 5 s now decides.
 | With 500 open runs, listing the changed runs 20 times a second took 15% of the replica and 18% of the reducer | The next poll waits 1 ms for each run in the reply |
 | Adding up the sizes of all indexes took 15% of the reducer | Each index stores its size |
 | Each replica decoded and hashed its copy of an archive: 7.7 us a record | Only the builder does; a copy is verified by checksum in 0.1 us |
+
+## Queues by cost, and pauses
+
+Two positions for all unpartitioned reads let two rebuilds of 2 s block every small run: with 24 full-size runs read at
+once past the budget, a small read or seal took 10 to 15 s. `benchmarks.scenarios.memory_pressure`, one trial each:
+
+| Design | Small reads, p99 | Small seals, slowest | Slowest full-size read |
+|---|---|---|---|
+| A queue for each purpose and cost class; polls pause for seals | 624 ms | 368 ms | 5.5 s |
+| Rebuilds also pause for small reads and seals, and index coded batches | 173 ms | 114 ms | 3.5 s |
+
+In the first, small reduces of 15 ms of CPU took 150 ms. NumPy and the kernels release the interpreter lock thousands of
+times in a reduce, and each time a rebuild took it. We did not measure the two changes of the second row apart.
+A pause is limited to twice the operation's running time, so a stream of small reads cannot starve a large one.
+
+Each ingress process coalesces reads, but nine of them still sent nine different selections of one run. The reducer now
+computes one poll of a run at a time, and answers those that wait with the newest selection that includes theirs. That selection
+was written back to a majority, so no later read can have less. The price is that a read can wait for one earlier reduce of its run.
+
+## A bound for one index
+
+The partition count came from the record count alone, so 90,000 records of 9,000 distinct IDs would have built one index of
+44 GB. Stored bytes bound the index, but archives and runs on other groups do not report them, and the bound is loose for shared
+evidence. So an index measures itself: past the budget it empties itself and reports how many records it held, and the root
+extrapolates a partition count. A snapshot does not keep the key table, so partitions can be built and evicted in turn.
+Builds are admitted by their projected size, which is known after their first buffer.
+
+## Hedging
+
+A reducer on a slow disk answered pings, because a ping asked its replica only for a count in memory. So did a reducer
+whose node had returned empty and was pulling whole runs. A ping now also waits for the reducer's earlier calls to its replica, which
+turns both into silence.
+
+Elapsed time alone cannot tell a slow node from an overloaded cluster, where each hedge adds a rebuild. So a call that is slow
+without silence is hedged once, after the time of a slow rebuild, and only on a reducer that reports itself idle. We rejected
+demoting the slow reducer for all runs: after one short pause, every run of that node would be rebuilt elsewhere. The winner is
+remembered for its stream only, where it is warm.
