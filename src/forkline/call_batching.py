@@ -11,10 +11,13 @@ Outcome = TypeVar("Outcome")
 
 # A request that takes longer, as one to a paused etcd member does, holds back no later call.
 MAX_QUEUE_SECONDS = 0.02
+# Concurrent calls start a few iterations of the event loop apart, one for each level of tasks.
+MAX_LINGER_ITERATIONS = 10
+MAX_LINGER_SECONDS = 0.0005
 
 
 class CallBatcher(Generic[Item, Outcome]):
-    """Sends a call at once if no request is in flight, and otherwise with the next request.
+    """Sends a call almost at once if no request is in flight, and otherwise with the next request.
 
     A request starts after each of its calls, so a read is as recent as a separate one would be.
 
@@ -50,6 +53,11 @@ class CallBatcher(Generic[Item, Outcome]):
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     async def _drain_queue(self) -> None:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + MAX_LINGER_SECONDS
+        for _ in range(MAX_LINGER_ITERATIONS):
+            if loop.time() < deadline:
+                await asyncio.sleep(0)
         while calls := [call for call in self._queue if not call[1].cancelled()]:
             self._queue = []
             requests = [

@@ -63,15 +63,17 @@ class EtcdStore:
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
         self._next_quota_compaction_time = 0.0
-        self._gets = CallBatcher(self._read_keys, _split_keys)
+        self._reads = CallBatcher(self._read_ranges, _split_ranges)
         self._commits = CallBatcher(self._send_txns, _split_txns)
 
     async def get(self, key: str) -> Entry | None:
-        return await self._gets.call(key)
+        entries, _ = await self._reads.call(RangeRequest(key.encode()))
+        return entries[0] if entries else None
 
     async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
         start = max(prefix.encode(), after.encode() + b"\0")
-        return await self._read_range(RangeRequest(start, prefix.encode() + PREFIX_END, limit))
+        request = RangeRequest(start, prefix.encode() + PREFIX_END, limit)
+        return await (self._reads.call(request) if limit else self._read_range(request))
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         """etcd visits every key of a range, so each range is about twice as wide as the last page.
@@ -135,7 +137,7 @@ class EtcdStore:
             await self._compact_history(self._endpoints.preferred_url, revision)
 
     async def close(self) -> None:
-        await self._gets.close()
+        await self._reads.close()
         await self._commits.close()
         await self._endpoints.close()
 
@@ -148,20 +150,19 @@ class EtcdStore:
         )
         return [pair.key for pair in response.kvs]
 
-    async def _read_keys(self, keys: Sequence[str]) -> list[Entry | None]:
+    async def _read_ranges(self, requests: Sequence[RangeRequest]) -> list[Snapshot]:
         """A txn of reads alone is linearizable without a write to etcd's log."""
-        if len(distinct_keys := dict.fromkeys(keys)) == 1:
-            found = (await self._read_range(RangeRequest(keys[0].encode()))).entries
-            return [found[0] if found else None] * len(keys)
-        reads = [Operation(request_range=RangeRequest(key.encode())) for key in distinct_keys]
-        response = await self._endpoints.send_hedged(messages.TXN_PATH, TxnRequest([], reads))
-        entries = {
-            entry.key: entry
-            for item in response.responses
-            if item.response_range
-            for entry in _list_entries(item.response_range)
+        if len(distinct := dict.fromkeys(requests)) == 1:
+            return [await self._read_range(requests[0])] * len(requests)
+        txn = TxnRequest([], [Operation(request_range=request) for request in distinct])
+        response = await self._endpoints.send_hedged(messages.TXN_PATH, txn)
+        snapshots = {
+            request: Snapshot(
+                _list_entries(item.response_range or Response()), response.header.revision
+            )
+            for request, item in zip(distinct, response.responses, strict=True)
         }
-        return [entries.get(key) for key in keys]
+        return [snapshots[request] for request in requests]
 
     async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
         """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
@@ -214,9 +215,9 @@ def _list_entries(response: Response) -> list[Entry]:
     return [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.kvs]
 
 
-def _split_keys(keys: Sequence[str]) -> Iterator[range]:
-    for start in range(0, len(keys), messages.MAX_TXN_OPERATIONS):
-        yield range(start, min(start + messages.MAX_TXN_OPERATIONS, len(keys)))
+def _split_ranges(requests: Sequence[RangeRequest]) -> Iterator[range]:
+    for start in range(0, len(requests), messages.MAX_TXN_OPERATIONS):
+        yield range(start, min(start + messages.MAX_TXN_OPERATIONS, len(requests)))
 
 
 def _split_txns(requests: Sequence[TxnRequest]) -> Iterator[list[int]]:

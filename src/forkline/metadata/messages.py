@@ -22,7 +22,7 @@ MAX_TXN_OPERATIONS = 128  # etcd's default limit, for a txn and one nested in it
 MessageT = TypeVar("MessageT")
 
 
-class RangeRequest(msgspec.Struct, omit_defaults=True):
+class RangeRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     key: bytes
     range_end: bytes = b""  # exclusive; empty selects `key` alone
     limit: int = 0

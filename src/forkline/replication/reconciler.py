@@ -43,6 +43,8 @@ from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
 
 POLL_INTERVAL_SECONDS = 0.5
+# Of all nodes together. A poll only follows up: confirmations bring each urgent change at once.
+MAX_POLLS_PER_SECOND = 50
 REPAIR_INTERVAL_SECONDS = 1.0
 RECOVERY_INTERVAL_SECONDS = 0.1
 ARCHIVE_CHECK_SECONDS = 1.0
@@ -109,7 +111,8 @@ class Reconciler:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for step in (self._poll_nodes, self._poll_runs, self._sweep, self._free_space):
+            group.create_task(self._poll_forever(Jobs(group)))
+            for step in (self._retry_settling, self._sweep, self._free_space):
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
@@ -142,12 +145,19 @@ class Reconciler:
             )
         replica.require_current_epoch()
 
+    async def _poll_forever(self, jobs: Jobs[str]) -> NoReturn:
+        """Start both polls together, so that they share one request to the store."""
+        while True:
+            jobs.start("poll of nodes", self._poll_nodes)
+            jobs.start("poll of runs", self.poller.poll_notices)
+            shared_seconds = len(self._member_names) / MAX_POLLS_PER_SECOND
+            await asyncio.sleep(max(POLL_INTERVAL_SECONDS, shared_seconds))
+
     async def _poll_nodes(self) -> None:
         await self._load_nodes()
         await self._report_repaired_disk()
 
-    async def _poll_runs(self) -> None:
-        await self.poller.poll_notices()
+    async def _retry_settling(self) -> None:
         for run_id in list(itertools.islice(self._unsettled, MAX_JOB_COUNT)):
             self._start_settling(run_id)
 
