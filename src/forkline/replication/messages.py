@@ -184,7 +184,7 @@ class NodeLoad(msgspec.Struct, frozen=True):
 class PlaceStream(Request, frozen=True):
     """Reply: the names of the replicas of a new stream."""
 
-    is_new_run: bool  # it then counts as load, and toward `max_open_runs`
+    new_run_id: str | None  # a new run counts as load, and toward `max_open_runs`
 
 
 class StartScrub(Request, frozen=True):

@@ -327,7 +327,7 @@ class Lifecycle:
         raise UnavailableError(f"the metadata store has lost run {run_id!r}")
 
     async def _plan_stream(self, run_id: str, index: int, nodes: dict[str, Node]) -> Stream:
-        replicas = await request_replicas(self.context, is_new_run=index == 0)
+        replicas = await request_replicas(self.context, run_id if index == 0 else None)
         if not nodes.keys() >= set(replicas):
             raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")
         return Stream(

@@ -10,13 +10,13 @@ import functools
 import math
 from collections import Counter
 
-from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
-from forkline.errors import LimitExceededError, UnavailableError
+from forkline.errors import UnavailableError
 from forkline.metadata.layout import Names
 from forkline.replication.homes import HomeGroups
 from forkline.replication.messages import GetLoad, NodeLoad, PlaceStream
 from forkline.rpc.transport import Endpoint, Handlers
+from forkline.service.open_run_limit import OpenRunLimit
 from forkline.service.placement import choose_replicas, list_replica_groups
 
 CANDIDATE_COUNT = 3  # replicas that a caller asks before its own node's
@@ -25,16 +25,13 @@ MAX_SILENCE_SECONDS = 0.2
 LOAD_TIMEOUT_SECONDS = 0.5
 REFRESH_INTERVAL_SECONDS = 1.0
 MAX_LOAD_AGE_SECONDS = 3.0  # a creation waits for newer loads
-# While the cluster is at its limit, listing the open runs takes at most this share of the time.
-MAX_LISTING_SHARE = 0.1
-MIN_LISTING_DELAY_SECONDS = 0.1  # a shorter delay is dropped
 
 
-async def request_replicas(context: NodeContext, *, is_new_run: bool) -> Names:
+async def request_replicas(context: NodeContext, new_run_id: str | None) -> Names:
     """Return the replicas of a new stream.
 
     Raises:
-        LimitExceededError: `is_new_run`, and the cluster has `max_open_runs`.
+        LimitExceededError: the run is new, and the cluster has `max_open_runs`.
     """
     liveness, settings = context.liveness, context.settings
     members = sorted(n.name for n in context.directory.nodes.values() if n.membership == "member")
@@ -44,7 +41,7 @@ async def request_replicas(context: NodeContext, *, is_new_run: bool) -> Names:
         if liveness.get_silence_seconds(Endpoint(name)) < MAX_SILENCE_SECONDS
     ]
     names = list(dict.fromkeys((*names, settings.name)))
-    request = PlaceStream(is_new_run)
+    request = PlaceStream(new_run_id)
     pending: set[asyncio.Future[Names]] = set()
     while True:
         if names:
@@ -71,9 +68,7 @@ class Placer:
         self._healthy_names: set[str] = set()
         self._calls: list[asyncio.Future[NodeLoad]] = []  # of the last round, to prompt nodes
         self._asked_at = self._awaited_until = -math.inf
-        self._open_count = 0  # at least the open runs, unless another replica places too
-        self._counted_at = self._listed_until = -math.inf
-        self._counts = Coalescer(self._count_open_runs)
+        self._limit = OpenRunLimit(context)
 
     def get_handlers(self) -> Handlers:
         return {PlaceStream: self.place_stream}
@@ -85,33 +80,11 @@ class Placer:
         groups = list_replica_groups(members, context.settings, await self._homes.get_layout())
         if len(groups) > 1 or any(node.damaged_before_epoch for node in members):
             await self._refresh_loads([node.name for node in members])
-        if request.is_new_run:
-            await self._admit_run()
+        if request.new_run_id:
+            await self._limit.admit_run(request.new_run_id)
         replicas = choose_replicas(groups, self._healthy_names, self._loads, context.rng)
-        self._loads.update(replicas if request.is_new_run else ())
+        self._loads.update(replicas if request.new_run_id else ())
         return replicas
-
-    async def _admit_run(self) -> None:
-        limit, now = self._context.settings.max_open_runs, self._loop.time()
-        is_due = self._open_count >= limit or now > self._counted_at + REFRESH_INTERVAL_SECONDS
-        if is_due and now >= self._listed_until:
-            await self._counts.get(None)
-        if self._open_count >= limit:
-            raise LimitExceededError(
-                f"the cluster has {self._open_count} open runs, and max_open_runs is {limit}; "
-                "seal or delete some"
-            )
-        self._open_count += 1
-
-    async def _count_open_runs(self, _: None) -> None:
-        registry, started_at = self._context.registry, self._loop.time()
-        count = await registry.count_active_runs()
-        if count >= self._context.settings.max_open_runs:
-            runs, _revision = await registry.list_active_runs()
-            count = sum(not run.primary_stream.is_final for run in runs)
-            delay_seconds = (self._loop.time() - started_at) / MAX_LISTING_SHARE
-            self._listed_until = self._loop.time() + delay_seconds - MIN_LISTING_DELAY_SECONDS
-        self._open_count, self._counted_at = count, started_at
 
     async def _refresh_loads(self, names: list[str]) -> None:
         now = self._loop.time()

@@ -1,0 +1,61 @@
+"""Enforcing `max_open_runs` without listing the runs at each creation."""
+
+import asyncio
+import itertools
+import math
+
+from forkline.concurrency import Coalescer
+from forkline.context import NodeContext
+from forkline.errors import LimitExceededError
+
+COUNT_INTERVAL_SECONDS = 1.0
+COMMIT_SECONDS = 1.0  # an admitted run counts for this long even if the store lacks it
+# While the cluster is at its limit, listing the open runs takes at most this share of the time.
+MAX_LISTING_SHARE = 0.1
+MIN_LISTING_DELAY_SECONDS = 0.1  # a shorter delay is dropped
+
+
+class OpenRunLimit:
+    """Keeps an upper bound of the open runs, and lists them only when that reaches the limit.
+
+    Runs that another replica has admitted since the last count can exceed the limit.
+    """
+
+    def __init__(self, context: NodeContext) -> None:
+        self._registry = context.registry
+        self._limit = context.settings.max_open_runs
+        self._loop = asyncio.get_running_loop()
+        self._open_count = 0
+        self._admitted_at: dict[str, float] = {}  # by run ID, ascending
+        self._counted_at = self._listed_until = -math.inf
+        self._counts = Coalescer(self._count_open_runs)
+
+    async def admit_run(self, run_id: str) -> None:
+        now = self._loop.time()
+        is_due = self._open_count >= self._limit or now > self._counted_at + COUNT_INTERVAL_SECONDS
+        if is_due and now >= self._listed_until:
+            await self._counts.get(None)
+        if run_id in self._admitted_at:
+            return
+        if self._open_count >= self._limit:
+            raise LimitExceededError(
+                f"the cluster has {self._open_count} open runs, and max_open_runs is "
+                f"{self._limit}; seal or delete some"
+            )
+        self._open_count += 1
+        self._admitted_at[run_id] = self._loop.time()
+
+    async def _count_open_runs(self, _: None) -> None:
+        started_at, admitted_at = self._loop.time(), self._admitted_at
+        cutoff = started_at - COMMIT_SECONDS
+        for run_id in list(itertools.takewhile(lambda i: admitted_at[i] < cutoff, admitted_at)):
+            del admitted_at[run_id]
+        count = await self._registry.count_active_runs() + len(admitted_at)
+        if count >= self._limit:
+            runs = await self._registry.find_runs(list(admitted_at))
+            runs += (await self._registry.list_active_runs())[0]
+            states = dict.fromkeys(admitted_at, "open") | {run.run_id: run.state for run in runs}
+            count = sum(state in ("open", "sealing") for state in states.values())
+            delay_seconds = (self._loop.time() - started_at) / MAX_LISTING_SHARE
+            self._listed_until = self._loop.time() + delay_seconds - MIN_LISTING_DELAY_SECONDS
+        self._open_count, self._counted_at = count, started_at
