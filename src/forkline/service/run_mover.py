@@ -67,7 +67,7 @@ class RunMover:
         if run.state == "open" and (stream := run.get_stream(stream_id)).state == "open":
             groups = [s.replicas for s in run.routed_streams if s is not stream]
             if stream.is_routed:
-                groups.append(await request_replicas(self._context, is_new_run=False))
+                groups.append(await request_replicas(self._context, None))
             run = await self.route_run(run, dict.fromkeys(groups), [stream_id])
         if run.get_stream(stream_id).state == "fenced":
             await self._lifecycle.close_stream(run_id, stream_id)
