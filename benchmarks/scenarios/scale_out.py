@@ -38,7 +38,7 @@ def split_options(options: argparse.Namespace, cluster_count: int) -> list[argpa
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--independent", action="store_true", help="the control: 3-node clusters")
-    parser.set_defaults(nodes=12, connections=128, rate=60_000)
+    parser.set_defaults(nodes=12, connections=512, rate=60_000)
     options = parser.parse_args()
     prepare_process(options)
     group_count = options.nodes // GROUP_SIZE
