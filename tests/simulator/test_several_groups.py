@@ -12,11 +12,12 @@ import pytest
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import decode_value
 from forkline.metadata.registry import LAYOUT_KEY
+from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.service.cluster import ClusterService
 from tests.simulator import progress
 from tests.simulator.checker import require
-from tests.simulator.client import RunClient
+from tests.simulator.client import RunClient, start_request
 from tests.simulator.cluster import Machine
 from tests.simulator.reducers import create_record
 from tests.simulator.script import (
@@ -154,6 +155,20 @@ def test_lost_group_blocks_reads_until_its_loss_is_accepted():
         assert script.checker.sealed_records == {FIRST_RECORD}
 
     check_race(steps, "report_primary_losses_only", NODE_COUNT)
+
+
+def test_hedge_delay_follows_the_size_of_the_whole_run():
+    async def steps(script):
+        first, _ = await spread_run(script)
+        dispatcher = first[0].ingress.runs._reducers._dispatcher
+        stream, endpoints = script.checker.stored.primary_stream, [Endpoint(first[1].node_name)]
+
+        async def count_records(_):
+            return str(await dispatcher._count_records(stream, endpoints))
+
+        assert await start_request(script.cluster, first[0], count_records, "count") == "2"
+
+    run_script(steps, NODE_COUNT)
 
 
 def test_no_stream_is_added_on_a_group_with_a_node_down():

@@ -10,7 +10,7 @@ from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestErr
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.messages import CheckIdle
 from forkline.reduce.placement import choose_slot, list_candidate_nodes
-from forkline.replication.messages import CountRecords
+from forkline.replication.messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, R, Request
 
@@ -204,5 +204,8 @@ class Dispatcher:
             request, call = CountRecords([stream.stream_id]), self._context.transport.call
             with contextlib.suppress(ForklineError):
                 replica = Endpoint(endpoint.node)
+                if stream.placement_version:
+                    run_request = CountReducedRecords(stream.stream_id)
+                    return await call(replica, run_request, int, MIN_HEDGE_DELAY_SECONDS)
                 return sum(await call(replica, request, list[int], MIN_HEDGE_DELAY_SECONDS))
         return 0

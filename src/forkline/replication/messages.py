@@ -151,6 +151,12 @@ class CountRecords(Request, frozen=True):
     stream_ids: list[str]
 
 
+class CountReducedRecords(Request, frozen=True):
+    """Reply: about how many records the stream's reducers index: for a primary one, its run's."""
+
+    stream_id: str
+
+
 class PeekStream(Request, frozen=True):
     """Reply: `StreamContent`. It need not be durable, so it serves only to index ahead."""
 

@@ -10,12 +10,12 @@ from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.archiver import get_turn
-from forkline.replication.messages import CountRecords
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
-from forkline.service.cluster import broadcast
+from forkline.service.cluster import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.run_mover import RunMover
+from forkline.service.run_size import count_stored_records
 
 INTERVAL_SECONDS = 0.25
 TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
@@ -132,21 +132,12 @@ class Maintenance:
             self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
 
     async def _may_be_complete(self, run: Run) -> bool:
-        """Add up the stored records of a run on several groups, which costs less than a read."""
-
-        async def count_records(stream: Stream) -> int:
-            if stream.is_final:
-                return stream.record_count
-            request = CountRecords([stream.stream_id])
-            replies = await broadcast(self._context, list(stream.replicas), request, list[int])
-            if len(replies) < stream.majority:
-                raise UnavailableError(f"no majority has counted {stream.stream_id!r}")
-            return max(count for [count] in replies.values())
-
         if not run.placement_version:
             return True
-        counts = await asyncio.gather(*map(count_records, run.record_streams))
-        return sum(counts) >= (run.config.expected_workers or 0)
+        counts = await count_stored_records(self._context, run, STATUS_TIMEOUT_SECONDS)
+        if None in counts:
+            raise UnavailableError(f"no majority has counted a stream of run {run.run_id!r}")
+        return sum(filter(None, counts)) >= (run.config.expected_workers or 0)
 
     async def _compact_metadata(self) -> None:
         """The nodes take turns, since each compaction reads the whole store."""

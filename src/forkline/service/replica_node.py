@@ -29,6 +29,7 @@ from forkline.service.lifecycle import Lifecycle
 from forkline.service.maintenance import Maintenance
 from forkline.service.placer import Placer
 from forkline.service.retention import Retention
+from forkline.service.run_size import RunSizeService
 from forkline.storage.log import Log
 from forkline.storage.sorted_table import SortedTable
 
@@ -115,8 +116,8 @@ async def _serve_and_maintain(
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
-        meter = RateMeter(replica, reconciler.poller)
-        parts = (replica, reconciler, retention, handoffs, meter, *services)
+        meters = RateMeter(replica, reconciler.poller), RunSizeService(replica, reconciler.poller)
+        parts = (replica, reconciler, retention, handoffs, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(handoffs.run())
             group.create_task(retention.run())
