@@ -51,7 +51,7 @@ class IndexCache:
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
-        self._builds: dict[StreamIndex, int] = {}  # the row count that each is expected to reach
+        self._builds: dict[StreamIndex, int] = {}  # the `copy_count` that each is expected to reach
         self._build_queue = asyncio.Lock()
 
     @property
@@ -105,7 +105,7 @@ class IndexCache:
         ):
             return
         entry = self._get_entry(key)
-        if not entry.overflow_row_count:
+        if not entry.has_overflowed:
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
 
@@ -194,13 +194,13 @@ def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:
 
 
 def _needs_build(entry: StreamIndex | None, record_count: int) -> bool:
-    return entry is None or 2 * entry.index.row_count < record_count
+    return entry is None or 2 * entry.copy_count < record_count
 
 
-def _project_size(entry: StreamIndex, final_row_count: int) -> float:
+def _project_size(entry: StreamIndex, final_copy_count: int) -> float:
     """Return the size that a build will reach. Before its first records, that is unknown."""
-    if entry.size_bytes and (row_count := entry.index.row_count):
-        return entry.size_bytes * max(1, final_row_count / row_count)
+    if entry.size_bytes and entry.copy_count:
+        return entry.size_bytes * max(1, final_copy_count / entry.copy_count)
     return math.inf
 
 

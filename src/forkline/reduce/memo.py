@@ -17,6 +17,9 @@ class Memo(Generic[T]):
         self._tasks: dict[Hashable, asyncio.Task[T]] = {}
         self._timers: dict[Hashable, asyncio.TimerHandle] = {}  # least recently used first
 
+    def __len__(self) -> int:
+        return len(self._tasks)
+
     async def get(self, key: Hashable, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Return the value of `key`, calling `compute` only if no other caller has."""
         if key not in self._tasks:

@@ -53,7 +53,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
 
     async def check_idle(request: messages.CheckIdle) -> bool:
         await storage.answer_ping(request)
-        return queues.is_idle
+        return queues.is_idle and tree.is_idle
 
     handlers: Handlers = {
         Ping: storage.answer_ping,

@@ -41,7 +41,8 @@ class StreamIndex:
         self._max_size_bytes = max_size_bytes
         self._last_order: tuple[object, RecordOrder] | None = None
         self.index = self._create_index()
-        self.overflow_row_count = 0  # if not 0, the index was emptied when it had this many rows
+        self.copy_count = 0  # of the records that were added, as a replica counts them
+        self.has_overflowed = False  # then the index is empty, and `copy_count` filled it
         self.lock = asyncio.Lock()
         self._thread_lock = threading.Lock()  # among the parts of one addition
         self.created_at = self.used_at = time.monotonic()
@@ -115,21 +116,22 @@ class StreamIndex:
     def _add_buffer(self, buffer: Buffer) -> Array:
         pause_for_urgent_work(holds_index=True)
         rows = self.index.add_batches(buffer)
+        self.copy_count += len(rows)
         copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
         self.size_bytes = self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
         if self.size_bytes > self._max_size_bytes:
-            self.overflow_row_count, self.size_bytes = self.index.row_count, 0
+            self.has_overflowed, self.size_bytes = True, 0
             self.index, self._last_order = self._create_index(), None
             self._streams.clear()
             self._require_capacity()
         return rows
 
     def _require_capacity(self) -> None:
-        if self.overflow_row_count:
+        if self.has_overflowed:
             raise LimitExceededError(
-                f"{self.overflow_row_count} records fill the {self._max_size_bytes} bytes that one "
+                f"{self.copy_count} records fill the {self._max_size_bytes} bytes that one "
                 "partition's index may take; restart the nodes with a higher --memory-budget-gib",
-                indexed_record_count=self.overflow_row_count,
+                indexed_record_count=self.copy_count,
             )
 
 

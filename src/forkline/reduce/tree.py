@@ -45,6 +45,11 @@ class TreeNode:
         self._dispatcher = dispatcher
         self._snapshots: Memo[tuple[str, Any]] = Memo(SNAPSHOT_EXPIRY_SECONDS, MAX_PARTITION_COUNT)
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether this reducer holds no partition of a reduce in progress."""
+        return not self._snapshots
+
     async def answer_round(self, request: AnswerRound) -> PartitionSums:
         """Return the sums of every partition in `request.partitions`."""
         calls = [
