@@ -38,7 +38,7 @@ from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
 from forkline.replication.witness_service import WitnessService
 from forkline.replication.witness_store import ClockReading, WitnessStore
-from forkline.service import lifecycle, replica_node, submissions
+from forkline.service import lifecycle, replica_node, run_listing, submissions
 from forkline.service.maintenance import Maintenance
 from forkline.service.retention import Retention
 from forkline.service.run_mover import RunMover
@@ -484,7 +484,11 @@ def expire_pinned_run() -> Patch:
 
 @register_bug
 def list_without_audit() -> Patch:
-    return mock.patch.object(HomeGroups, "audit_homes", do_nothing)
+    async def find_runs(homes, registry, run_filter, limit, cursor):
+        runs = [run async for run in registry.iterate_runs()]
+        return [run for run in runs if run_listing._is_match(run, run_filter)], None
+
+    return mock.patch("forkline.service.runs.find_runs", find_runs)
 
 
 @register_bug

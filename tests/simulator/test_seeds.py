@@ -24,7 +24,7 @@ SEARCHED_BUGS = {
     "compact_without_copying": ("kill_process", 3, ""),
     "recover_from_damaged_majority": ("damage_majority", 3, "lacks"),
     "list_without_audit": ("empty_store", 3, "a list with"),
-    "confirm_on_replicas_only": ("restore_after_creation", 6, "creat"),
+    "confirm_on_replicas_only": ("restore_after_creation", 9, "201 for a run that existed"),
     "discard_returning_seal": ("replace_store_without_majority", 3, "the only copy"),
     "hide_given_up_disks": ("replace_store_without_majority", 3, "no lost_disks"),
     "ignore_restored_checkpoints": ("replace_store_and_damage_majority", 3, "lacks"),
