@@ -129,6 +129,8 @@ took 170 s each. `--fault` and `--nodes` now aim a search, and those two took 10
 | **Lost records.** Empty disks reused epoch 1 after a forced recovery | a random seed | Epochs jump (`reuse_given_up_epochs`) |
 | **Lost records.** A node began an epoch that nobody witnessed, and lost its log along with the store. Its own checkpoint was of a later epoch than the store's, and was ignored | 1 of at most 750 aimed seeds | Its positions count too |
 | A start read its history from a store that was empty for 20 ms, and condemned its own disk | 1 of 750 aimed seeds | The commit compares the history's revision |
+| A node freed segments in an epoch that a restored store lacked, whose older checkpoint then condemned the disk | a script, after a change of timing | The disk remembers the processes whose logs it has verified |
+| A backup that overlapped a deletion had neither the run nor its tombstone: the list read the store, and the list of deleted runs the home group's index | 1 of 300 default seeds | A list confirms each tombstone that it reads |
 
 One failure was no bug. A disk was rolled back, the store emptied, and the other holder of a pin stayed
 down: the two remaining disks agreed, and neither had any evidence. The guarantees now name that case,

@@ -484,7 +484,7 @@ def expire_pinned_run() -> Patch:
 
 @register_bug
 def list_without_audit() -> Patch:
-    async def find_runs(homes, registry, run_filter, limit, cursor):
+    async def find_runs(confirmed_runs, registry, run_filter, limit, cursor):
         runs = [run async for run in registry.iterate_runs()]
         return [run for run in runs if run_listing._is_match(run, run_filter)], None
 

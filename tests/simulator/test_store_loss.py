@@ -16,6 +16,7 @@ from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Machine
+from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.disk import File
 from tests.simulator.metadata import METADATA_NAME, StoreImage
 from tests.simulator.network import Blockage
@@ -223,6 +224,18 @@ def test_outage_serves_a_sealed_result_but_not_a_deleted_one():
         await script.client.get_result(c)
 
     check_race(steps, "recall_from_own_disk", node_count=4)
+
+
+def test_backup_has_a_run_whose_deletion_is_unconfirmed():
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        script.block("reply commit", targets=[a])
+        script.client.delete_run(a)
+        await asyncio.sleep(0.02)
+        assert script.checker.stored.is_deleted
+        assert await ClusterClient(script.cluster).write_backup(b) == "ok"
+
+    run_script(steps)
 
 
 def test_intact_archive_of_other_records_is_not_served():

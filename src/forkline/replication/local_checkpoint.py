@@ -11,10 +11,12 @@ from xxhash import xxh3_64_intdigest
 
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.disk_history import Checkpoint
+from forkline.replication.hosts import ProcessIdentity
 from forkline.storage.disk import Disk
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 BLOCK_BYTES = 4096
+MAX_VERIFIED_PROCESSES = 8
 _HEADER = struct.Struct("<QI")  # the checksum and the size of the value
 
 logger = logging.getLogger(__name__)
@@ -25,6 +27,8 @@ class _Slot(msgspec.Struct, frozen=True):
     checkpoint: Checkpoint
     # The disk may have begun the epochs up to this one, but has not served in any of them.
     claimed_epoch: int
+    # The last processes whose logs a later start on this disk has found complete.
+    verified_processes: list[ProcessIdentity] = []
 
 
 class LocalCheckpoint:
@@ -37,6 +41,7 @@ class LocalCheckpoint:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._slot: _Slot | None = None
+        self._verified_processes: list[ProcessIdentity] = []
 
     async def load(self) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
@@ -48,6 +53,23 @@ class LocalCheckpoint:
     async def claim_epoch(self, epoch: int) -> None:
         if self._slot and self._slot.claimed_epoch < epoch:
             await self._write_slot(self._slot.checkpoint, epoch)
+
+    def record_verdict(self, *, is_damaged: bool) -> None:
+        """Note whether this start has found the log complete. The next write stores that."""
+        slot = self._slot
+        self._verified_processes = []
+        if slot and slot.checkpoint.process and not is_damaged:
+            processes = dict.fromkeys([*slot.verified_processes, slot.checkpoint.process])
+            self._verified_processes = list(processes)[-MAX_VERIFIED_PROCESSES:]
+
+    def drop_verified_positions(self, stored: Checkpoint) -> Checkpoint:
+        """Return `stored` without positions if a later process, which may free them, had them."""
+        slot = self._slot
+        if slot is None or stored.process == slot.checkpoint.process:
+            return stored
+        return (
+            replace(stored, positions=[]) if stored.process in slot.verified_processes else stored
+        )
 
     def has_missed_epoch(self, epoch: int, last_epoch: int) -> bool:
         """Whether the disk provably did not run `epoch`, or has run another since.
@@ -84,7 +106,7 @@ class LocalCheckpoint:
 
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
         sequence = self._slot.sequence + 1 if self._slot else 0
-        self._slot = _Slot(sequence, checkpoint, claimed_epoch)
+        self._slot = _Slot(sequence, checkpoint, claimed_epoch, self._verified_processes)
         value = encode_value(self._slot)
         content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
         content += bytes(-len(content) % BLOCK_BYTES)

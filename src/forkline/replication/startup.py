@@ -132,6 +132,7 @@ class _Start:
         epoch = max(last.epoch, forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._judge_disk)
         trust, _ = self._judge_disk(last)
+        self._local_checkpoint.record_verdict(is_damaged=trust == Trust.DAMAGED)
         if trust > Trust.DAMAGED:
             await self._local_checkpoint.claim_epoch(epoch)
         checkpoint = Checkpoint(
@@ -176,6 +177,7 @@ class _Start:
             previous.directory_id,
         ):
             stored = None
+        stored = stored and self._local_checkpoint.drop_verified_positions(stored)
         if stored and stored.generation_id == registry.generation.generation_id:
             last = stored
         else:

@@ -4,12 +4,13 @@ Every confirmed run is in the index of a member of each majority of its home gro
 name the candidates, and the store supplies their current values.
 """
 
+import asyncio
 import functools
 
 from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
-from forkline.replication.homes import HomeGroups
+from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.listing_index import (
     decode_position,
     encode_position,
@@ -21,10 +22,14 @@ from forkline.schema import RunFilter, RunOrder
 
 
 async def find_runs(
-    homes: HomeGroups, registry: Registry, run_filter: RunFilter, limit: int, cursor: str | None
+    confirmed_runs: ConfirmedRuns,
+    registry: Registry,
+    run_filter: RunFilter,
+    limit: int,
+    cursor: str | None,
 ) -> tuple[list[Run], str | None]:
     """Return up to `limit` runs after `cursor`, and the cursor of the next page if there is one."""
-    order = run_filter.order
+    homes, order = confirmed_runs.homes, run_filter.order
     runs: dict[str, Run] = {}
     after: str | None = _parse_cursor(order, cursor) if cursor else ""
     while after is not None and len(runs) <= limit:
@@ -35,6 +40,9 @@ async def find_runs(
         candidates = await registry.find_runs(run_ids)
         if len(candidates) < len(run_ids):
             raise UnavailableError("the metadata store lacks runs that the nodes have stored")
+        # A list of deleted runs must have each that this one omits, so the indexes need them first.
+        deleted_runs = [run for run in candidates if run.is_deleted and run.is_unconfirmed]
+        await asyncio.gather(*map(confirmed_runs.confirm_run, deleted_runs))
         # A copy can be outdated, even in its creation time.
         positions = set(page.positions)
         runs |= {

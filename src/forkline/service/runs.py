@@ -87,9 +87,9 @@ class RunService:
         return info
 
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
-        homes, registry = self._lifecycle.runs.homes, self._context.registry
+        confirmed_runs, registry = self._lifecycle.runs, self._context.registry
         runs, next_cursor = await self._retry(
-            lambda: find_runs(homes, registry, run_filter, limit, cursor)
+            lambda: find_runs(confirmed_runs, registry, run_filter, limit, cursor)
         )
         descriptions = await describe_runs(self._context, self._reducers, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
