@@ -35,3 +35,16 @@ def load_kernels() -> None:
     ]
     explain(runs[0], cluster_by="tag")
     compare(runs[0], runs[1])
+    # Only runs whose branches differ are asked which branches share their tests.
+    runs = [
+        [
+            {
+                "worker_id": str(worker),
+                "lineage": [str(worker % 4)],
+                "scores": {f"{worker} {test}": worker % 2 * gap + test / 10 for test in range(4)},
+            }
+            for worker in range(8)
+        ]
+        for gap in (1, 2)
+    ]
+    compare(runs[0], runs[1])
