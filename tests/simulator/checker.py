@@ -305,6 +305,9 @@ class RunChecker:
         [first, *others] = run.record_streams
         require(others or first.record_set_digest == digest, "the digest differs from the result's")
         require(all(stream.is_final for stream in others), "the seal has left a stream open")
+        for stream in run.record_streams:
+            is_counted = stream.record_count or not (stream.is_evacuated and stream.manifest)
+            require(is_counted, "an evacuated stream looks empty once it is archived")
 
 
 class Checker:

@@ -47,6 +47,7 @@ def _close_part(run: Run, part: Selection, counts: RecordCounts) -> Run:
         part.stream.stream_id,
         state="closed",
         manifest=part.batches,
+        record_count=counts.record_count if part.stream.is_evacuated else 0,
         record_set_digest=counts.record_set_digest,
         accepted_losses=part.stream.accepted_losses,
     )
@@ -280,7 +281,6 @@ class Lifecycle:
                 return _close_part(run, selection, counts)
             if not stream.is_evacuated:
                 raise UnavailableError(f"the metadata store has lost a fence of {run.run_id!r}")
-            run = run.replace_stream(stream.stream_id, record_count=counts.record_count)
             return _close_part(run, selection, counts).advance_placement()
 
         return require_live(await self.runs.modify_run(selection.run_id, close))
