@@ -46,6 +46,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True):
     batch_size: int = 1
     read_interval_seconds: float = 0.0  # 0: no provisional reads
     max_run_count: int = 0  # 0: no limit
+    retry_count: int = 0  # duplicates that follow each run's last worker, under the label "retry"
     index: int = 0  # among the streams of the plan; `split_plan` sets it
 
 

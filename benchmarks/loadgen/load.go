@@ -184,6 +184,16 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 			complete.pendingRequests.Wait()
 			l.target.sealRun(complete, "seal")
 		})
+		retried := &run{RunSpec: complete.RunSpec, label: "retry"}
+		retried.route.Store(complete.route.Load())
+		for range stream.RetryCount {
+			scheduled = scheduled.Add(drawInterval(1 / stream.RecordsPerSecond))
+			time.Sleep(time.Until(scheduled))
+			s := &submission{run: retried, workers: []int{random.IntN(retried.WorkerCount)}, scheduled: scheduled}
+			retried.pendingRequests.Add(1)
+			l.startSender(func() { l.submit(s, retries) })
+		}
+		l.pendingTasks.Go(retried.pendingRequests.Wait)
 		if isLastRun {
 			flushRetries()
 			return nil

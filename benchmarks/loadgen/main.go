@@ -52,6 +52,7 @@ type Stream struct {
 	Shape               Shape    `json:"shape"`
 	ReadIntervalSeconds float64  `json:"read_interval_seconds"`
 	MaxRunCount         int      `json:"max_run_count"` // 0: no limit
+	RetryCount          int      `json:"retry_count"`   // duplicates sent to each run while it is sealed
 }
 
 var outputMutex sync.Mutex
