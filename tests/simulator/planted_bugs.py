@@ -370,6 +370,15 @@ def report_fenced_as_late() -> Patch:
 
 
 @register_bug
+def trust_batches_after_fence() -> Patch:
+    async def list_before_fence(original, replica, request):
+        batches = replica.store.list_batches(request.stream.stream_id)
+        return replace(await original(replica, request), batches=batches)
+
+    return wrap_method(Replica, "list_before_fence", list_before_fence)
+
+
+@register_bug
 def archive_on_one_replica() -> Patch:
     async def confirm_archived(original, archiver, run, stream):
         await original(archiver, run, replace(stream, replicas=(archiver._replica.name,)))

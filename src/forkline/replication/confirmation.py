@@ -18,6 +18,7 @@ from forkline.replication.witness_messages import (
     CheckStore,
     CopyReply,
     ReadCopy,
+    RecallOpenRun,
     RecallRun,
     Recollection,
     StaleMetadataError,
@@ -29,6 +30,7 @@ from forkline.rpc.transport import Endpoint
 # How long a caller waits for further replies when it could also proceed without them.
 OPTIONAL_REPLY_SECONDS = 0.5
 RECALL_DELAY_SECONDS = 0.5  # a store that takes longer may be down
+OPEN_RECALL_DELAY_SECONDS = 0.05  # a submission waits no longer for the store alone
 RECALL_TIMEOUT_SECONDS = 2.0
 
 
@@ -135,10 +137,26 @@ class ConfirmedRuns:
             await asyncio.wait([inspection], timeout=RECALL_DELAY_SECONDS)
             if not inspection.done() or isinstance(inspection.exception(), UnavailableError):
                 with suppress(UnavailableError):
-                    return await self._recall_run(run_id), True
+                    return await self._recall_run(RecallRun(run_id)), True
             return await inspection
         finally:
             inspection.cancel()
+
+    async def read_or_recall_open_run(self, run_id: str) -> Run:
+        """Like `read_run`, but find an open run on the disks if the store fails or is slow."""
+        reading = asyncio.create_task(self.read_run(run_id))
+        recall = asyncio.create_task(self._recall_open_run(run_id))
+        for task in (reading, recall):
+            task.add_done_callback(discard_outcome)
+        try:
+            await asyncio.wait([reading, recall], return_when=asyncio.FIRST_COMPLETED)
+            if not reading.done() or isinstance(reading.exception(), UnavailableError):
+                with suppress(UnavailableError, StorageFullError):
+                    return await recall
+            return await reading
+        finally:
+            reading.cancel()
+            recall.cancel()
 
     async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
@@ -212,10 +230,19 @@ class ConfirmedRuns:
             self._tasks.start(self._publish_confirmation(run))
         return True
 
-    async def _recall_run(self, run_id: str) -> Run:
+    async def _recall_open_run(self, run_id: str) -> Run:
+        await asyncio.sleep(OPEN_RECALL_DELAY_SECONDS)
+        run = await self._recall_run(RecallOpenRun(run_id))
+        for stream in _list_logged_streams(run).values():
+            replies = await self._send_to_replicas(stream, run, RECALL_TIMEOUT_SECONDS)
+            if any(reply.outdated_run_ids for reply in replies):
+                raise UnavailableError(f"run {run_id!r} is changing")
+        return run
+
+    async def _recall_run(self, request: RecallRun | RecallOpenRun) -> Run:
         context = self._context
         recollection = await context.transport.call(
-            Endpoint(context.settings.name), RecallRun(run_id), Recollection, RECALL_TIMEOUT_SECONDS
+            Endpoint(context.settings.name), request, Recollection, RECALL_TIMEOUT_SECONDS
         )
         context.directory.remember_nodes(recollection.nodes)
         return recollection.run

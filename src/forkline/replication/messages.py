@@ -76,6 +76,16 @@ class Listing(QuorumReply, frozen=True):
     placement_version: int = 0  # likewise
 
 
+class ListBeforeFence(Request, frozen=True):
+    """Fence `stream`, whose fence is confirmed. Reply: `ListingBeforeFence`."""
+
+    stream: Stream
+
+
+class ListingBeforeFence(QuorumReply, frozen=True):
+    batches: BatchSet  # some of those that the replica could have confirmed before its fence
+
+
 class Survey(Request, frozen=True):
     """List streams for a peer that repairs itself, after adopting the peer's `epochs`."""
 

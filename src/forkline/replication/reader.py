@@ -7,7 +7,13 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
-from forkline.replication.messages import ListBatches, Listing, StoreBatches
+from forkline.replication.messages import (
+    ListBatches,
+    ListBeforeFence,
+    Listing,
+    ListingBeforeFence,
+    StoreBatches,
+)
 from forkline.replication.quorum import Epochs, Quorums
 from forkline.replication.reducers import Selection, get_roster
 
@@ -63,6 +69,23 @@ async def select_by_quorum(
     stream = replace(stream, accepted_losses=dict(losses))
     holder_names = tuple(_get_batch_sets(stream, holders))
     return Selection(run.run_id, run.config, stream, union, holder_names, get_roster(run))
+
+
+async def select_before_fence(
+    quorums: Quorums, run: Run, stream: Stream, timeout_seconds: float
+) -> Selection:
+    """Return batches of a stream that is no longer open which every sealer will select.
+
+    A majority held each of them before its fence, as it holds an acknowledged batch.
+    """
+    if stream.is_final:
+        return select_final(run, stream)
+    request = ListBeforeFence(stream)
+    listings = await quorums.gather(stream, request, ListingBeforeFence, timeout_seconds)
+    common, *others = (listing.batches for listing in listings.values())
+    for batches in others:
+        common = subtract_batches(common, subtract_batches(common, batches))
+    return Selection(run.run_id, run.config, stream, common, tuple(listings), get_roster(run))
 
 
 def _get_batch_sets(stream: Stream, listings: dict[str, Listing]) -> dict[str, BatchSet]:

@@ -28,7 +28,9 @@ from forkline.replication.messages import (
     CountRecords,
     FetchBatches,
     ListBatches,
+    ListBeforeFence,
     Listing,
+    ListingBeforeFence,
     Locate,
     Location,
     Obstacle,
@@ -85,6 +87,7 @@ class Replica:
             Ping: self.answer_ping,
             Append: self.append,
             ListBatches: self.list_batches,
+            ListBeforeFence: self.list_before_fence,
             StoreBatches: self.store_batches,
             Survey: self.answer_survey,
             FetchBatches: self.fetch_batches,
@@ -129,6 +132,12 @@ class Replica:
         if self.streams.observe(stream) and not self.streams.is_caught_up(stream):
             raise build_recovery_error(self._describe_recovery(stream.stream_id))
         return await self._build_listing(stream)
+
+    async def list_before_fence(self, request: ListBeforeFence) -> ListingBeforeFence:
+        state = self.streams.observe(request.stream)
+        batches = state.batches_before_fence if state else {}
+        await self.store.log.flush()
+        return ListingBeforeFence(self.get_epochs(request.stream.replicas), batches)
 
     async def store_batches(self, request: StoreBatches) -> Listing:
         stream = request.stream

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Stream
 from forkline.replication.disk_history import DiskHistory, Trust, hash_stream_id
 from forkline.storage.batch_store import BatchStore
@@ -20,6 +21,8 @@ class StreamState:
     is_fenced: bool = False
     is_retired: bool = False  # archived here, or deleted
     may_confirm: bool = False  # caches `StreamTable.may_confirm`, which stays true in a process
+    # What this process held when it was fenced, if it could have confirmed that. Otherwise empty.
+    batches_before_fence: BatchSet = field(default_factory=dict)
     accepted_losses: dict[str, int] = field(default_factory=dict)  # as in `Stream`
     placement_version: int = 0  # likewise
     is_evacuated: bool = False  # likewise
@@ -58,6 +61,8 @@ class StreamTable:
             state.revision = max(state.revision, stream.revision)
             if stream.state != "open" and not state.is_fenced:
                 state.is_fenced = True
+                if state.may_confirm:
+                    state.batches_before_fence = self._store.list_batches(stream.stream_id)
                 self._fenced_ids.append(stream.stream_id)
             state.is_evacuated |= stream.is_evacuated
             state.placement_version = max(state.placement_version, stream.placement_version)

@@ -64,6 +64,7 @@ class ReadCopy(Request, frozen=True):
     needs_sweep: bool  # fail unless this process has compared every run with its disk
     replicas: tuple[str, ...]
     layout_id: LayoutId
+    needs_copy: bool = False  # fail without one, so that the quorum is of other nodes
 
 
 class CopyReply(HomeReply, frozen=True):
@@ -86,6 +87,12 @@ class SearchReply(HomeReply, frozen=True):
 
 class RecallRun(Request, frozen=True):
     """Find a sealed or deleted run on the nodes' disks. Reply: `Recollection`."""
+
+    run_id: str
+
+
+class RecallOpenRun(Request, frozen=True):
+    """Find an open run that a majority of its home group has stored. Reply: `Recollection`."""
 
     run_id: str
 

@@ -17,6 +17,7 @@ from forkline.replication.witness_messages import (
     CopyReply,
     HomeReply,
     ReadCopy,
+    RecallOpenRun,
     RecallRun,
     Recollection,
     SearchCopies,
@@ -44,6 +45,7 @@ class WitnessService:
             ReadCopy: self.read_copy,
             SearchCopies: self.search_copies,
             RecallRun: self.recall_run,
+            RecallOpenRun: self.recall_open_run,
         }
 
     async def witness_runs(self, request: WitnessRuns) -> WitnessReply:
@@ -73,6 +75,8 @@ class WitnessService:
             await witness.check_store()
         await self._prepare_vote(request.layout_id)
         copy = await witness.read_copy(request.run_id)
+        if request.needs_copy and copy is None:
+            raise UnavailableError(f"{self._replica.name} has no copy of run {request.run_id!r}")
         epochs = self._replica.get_epochs(request.replicas)
         has_layout = request.layout_id == witness.layout.layout_id
         return CopyReply(epochs, has_layout, copy.run if copy else None)
@@ -86,7 +90,15 @@ class WitnessService:
         return SearchReply(self._replica.get_epochs(request.replicas), has_layout, page)
 
     async def recall_run(self, request: RecallRun) -> Recollection:
-        run = await self._recalls.get(request.run_id)
+        return self._add_nodes(await self._recalls.get(request.run_id))
+
+    async def recall_open_run(self, request: RecallOpenRun) -> Recollection:
+        run, *others = await self._read_copies(request.run_id, needs_copy=True)
+        if run is None or run.state != "open" or any(other != run for other in others):
+            raise UnavailableError(f"run {request.run_id!r} is not open, or is changing")
+        return self._add_nodes(run)
+
+    def _add_nodes(self, run: Run) -> Recollection:
         nodes = self._replica.context.directory.nodes
         return Recollection(run, [node for name, node in nodes.items() if run.has_replica(name)])
 
@@ -108,14 +120,17 @@ class WitnessService:
             if (stream.state == "fenced" or is_rerouted) and self._replica.name in stream.replicas:
                 self._replica.streams.observe(stream)
 
-    async def _recall_run(self, run_id: str) -> Run:
-        """Return a seal or a tombstone that is confirmed, and that no confirmed value follows."""
+    async def _read_copies(self, run_id: str, *, needs_copy: bool) -> list[Run | None]:
         layout = self._witness.layout
-        build_request = functools.partial(ReadCopy, run_id, True)
+        build_request = functools.partial(ReadCopy, run_id, True, needs_copy=needs_copy)
         replies = await self._homes.gather_groups(
             layout, layout.list_homes(run_id), build_request, CopyReply, COPY_TIMEOUT_SECONDS
         )
-        copies = [reply.run for reply in replies]
+        return [reply.run for reply in replies] or [None]
+
+    async def _recall_run(self, run_id: str) -> Run:
+        """Return a seal or a tombstone that is confirmed, and that no confirmed value follows."""
+        copies = await self._read_copies(run_id, needs_copy=False)
         run = max(filter(None, copies), key=lambda copy: copy.version, default=None)
         if run is not None and run.state in ("sealed", "deleted"):
             is_on_majority = all(copy and _has_same_outcome(copy, run) for copy in copies)

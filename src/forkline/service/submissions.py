@@ -3,15 +3,18 @@
 import asyncio
 import functools
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import takewhile
+from typing import NamedTuple
 
-from forkline.concurrency import MAX_RETRY_DELAY_SECONDS, retry_while_unavailable
+from forkline.concurrency import MAX_RETRY_DELAY_SECONDS, limit_duration, retry_while_unavailable
 from forkline.errors import (
     ForklineError,
     InvalidRecordError,
     LimitExceededError,
     OverloadedError,
     RunSealedError,
+    StorageFullError,
     UnavailableError,
 )
 from forkline.metadata.model import Run, Stream, get_run_id
@@ -20,8 +23,13 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.reader import select_final, select_sealed
-from forkline.service.lifecycle import Lifecycle
+from forkline.replication.reader import (
+    select_before_fence,
+    select_final,
+    select_sealed,
+    unite_parts,
+)
+from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.roster import require_stored_roster
 
 # Of the node's memory budget, for all ingress processes together.
@@ -32,6 +40,12 @@ MAX_BACKLOG_SECONDS = 0.1
 # Submissions that arrived together fail with their group's error, which names the cause. Only one
 # that is older than its group by this fraction of the timeout expires alone.
 EXPIRY_DELAY_FRACTION = 0.02
+MAX_RETRY_LOOKUP_SECONDS = 0.5  # after which the submissions wait for the seal
+
+
+class _RouterKey(NamedTuple):
+    run_id: str
+    awaits_seal: bool  # those that do have their own router, so that they delay no retry
 
 
 class Submissions:
@@ -70,8 +84,8 @@ class Submissions:
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
         self._policies: dict[str, ScorePolicy] = {}  # likewise
         self._late_writers: dict[str, StreamWriter] = {}  # by stream ID
-        self._unrouted: dict[str, list[Submission]] = {}
-        self._routers: dict[str, asyncio.Task[None]] = {}
+        self._unrouted: dict[_RouterKey, list[Submission]] = {}
+        self._routers: dict[_RouterKey, asyncio.Task[None]] = {}
         self._refreshes: dict[str, asyncio.Task[None]] = {}
         self._node_name = settings.name
 
@@ -199,41 +213,69 @@ class Submissions:
         finally:
             del self._refreshes[run_id]
 
-    def _route_later(self, run_id: str, submissions: list[Submission]) -> None:
-        self._unrouted.setdefault(run_id, []).extend(submissions)
-        if run_id not in self._routers:
-            self._routers[run_id] = self._loop.create_task(self._route_all(run_id))
+    def _route_later(
+        self, run_id: str, submissions: list[Submission], *, awaits_seal: bool = False
+    ) -> None:
+        key = _RouterKey(run_id, awaits_seal)
+        self._unrouted.setdefault(key, []).extend(submissions)
+        if key not in self._routers:
+            self._routers[key] = self._loop.create_task(self._route_all(key))
 
-    async def _route_all(self, run_id: str) -> None:
+    async def _route_all(self, key: _RouterKey) -> None:
         """Route in groups, so that a storm of submissions makes few metadata reads."""
-        while submissions := self._unrouted.pop(run_id, None):
+        while submissions := self._unrouted.pop(key, None):
             timeout_seconds = max(s.deadline for s in submissions) - self._loop.time()
             try:
                 await retry_while_unavailable(
-                    functools.partial(self._route, run_id, submissions),
+                    functools.partial(self._route, key, submissions),
                     timeout_seconds,
                     timeout_seconds=timeout_seconds,
                     final_errors=(DamagedMajorityError,),
                 )
             except Exception as error:
                 self._finish(submissions, error)
-        del self._routers[run_id]
+        del self._routers[key]
 
-    async def _route(self, run_id: str, submissions: list[Submission]) -> None:
+    async def _route(self, key: _RouterKey, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
-        # Only a submission that reaches the replicas would meet the fence of a stale cache entry.
-        writer = self._writers.get(run_id)
-        may_use_cache = writer and not writer.is_full and all(s.buffers for s in submissions)
-        run = self.open_runs.get(run_id) if may_use_cache else None
-        run = run or await self._lifecycle.read_run(run_id)
+        run = await self._find_run(key.run_id, submissions)
         self.remember_run(require_stored_roster(run))
         policy = build_score_policy(run)
         submissions[:] = [item for item in submissions if self._admit_submission(policy, item)]
-        if run.state != "open":
+        if run.state == "open":
+            for submission in submissions:
+                self._append_within_quota(self._writers[run.run_id], submission, "records")
+        elif run.state == "sealing" and not key.awaits_seal:
+            await self._answer_retries(run, submissions)
+        else:
             await self._route_late(run, submissions)
-            return
+
+    async def _find_run(self, run_id: str, submissions: list[Submission]) -> Run:
+        # Only a submission that reaches the replicas would meet the fence of a stale value.
+        writer = self._writers.get(run_id)
+        if (writer and writer.is_full) or not all(s.buffers for s in submissions):
+            return await self._lifecycle.read_run(run_id)
+        run = self.open_runs.get(run_id)
+        return run or require_live(await self._lifecycle.runs.read_or_recall_open_run(run_id))
+
+    async def _answer_retries(self, run: Run, submissions: list[Submission]) -> None:
+        """Acknowledge what is sure to be in the sealed set. The rest waits for the seal."""
+        record_ids = _split_buffers(submissions)
+        missing_ids = set(record_ids)
+        quorums, reducers = self._lifecycle.quorums, self._lifecycle.reducers
+        with suppress(UnavailableError, StorageFullError):
+            async with limit_duration(MAX_RETRY_LOOKUP_SECONDS, "the lookup of retries"):
+                parts = [
+                    await select_before_fence(quorums, run, stream, MAX_RETRY_LOOKUP_SECONDS)
+                    for stream in run.record_streams
+                ]
+                if (selection := unite_parts(run, parts)).has_records:
+                    missing_ids = set(await reducers.find_missing(selection, record_ids))
         for submission in submissions:
-            self._append_within_quota(self._writers[run_id], submission, "records")
+            if missing_ids.isdisjoint(map(_get_id, submission.buffers)):
+                self._finish([submission], None)
+            else:
+                self._route_later(run.run_id, [submission], awaits_seal=True)
 
     def _append_within_quota(self, writer: StreamWriter, submission: Submission, kind: str) -> None:
         if not submission.buffers:
@@ -248,10 +290,7 @@ class Submissions:
             self._appender.append(writer, submission)
 
     async def _route_late(self, run: Run, submissions: list[Submission]) -> None:
-        for submission in submissions:
-            if len(submission.buffers) < submission.record_count:
-                submission.buffers = list(split_records(b"".join(submission.buffers)))
-        missing_ids = [_get_id(record) for s in submissions for record in s.buffers]
+        missing_ids = _split_buffers(submissions)
         if missing_ids:
             if run.state == "sealing":
                 run = await self._lifecycle.close_records(run.run_id)
@@ -301,6 +340,14 @@ def _has_backlog(writer: StreamWriter, deadline: float) -> bool:
         writer.queued_bytes > MAX_BACKLOG_BYTES
         and deadline - writer.submissions[0].deadline > MAX_BACKLOG_SECONDS
     )
+
+
+def _split_buffers(submissions: list[Submission]) -> list[bytes]:
+    """Give each record a buffer of its own, and return the record IDs."""
+    for submission in submissions:
+        if len(submission.buffers) < submission.record_count:
+            submission.buffers = list(split_records(b"".join(submission.buffers)))
+    return [_get_id(record) for submission in submissions for record in submission.buffers]
 
 
 def _get_id(record: bytes) -> bytes:
