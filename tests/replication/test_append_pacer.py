@@ -59,4 +59,5 @@ def test_independent_clients_are_sent_at_the_ticks(rate):
     phases = [(time + UNIX_OFFSET_SECONDS + STEP_SECONDS) % TICK_SECONDS for time in send_times]
     assert mean(phase < 3 * STEP_SECONDS for phase in phases) > 0.9
     assert len(send_times) < 1.1 * DURATION_SECONDS / TICK_SECONDS
-    assert max(waits) <= TICK_SECONDS + STEP_SECONDS
+    assert max(waits) <= 1.5 * TICK_SECONDS + STEP_SECONDS
+    assert mean(waits) < 0.6 * TICK_SECONDS

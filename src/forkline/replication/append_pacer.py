@@ -33,7 +33,7 @@ class AppendPacer:
         self._first_arrival_time: float | None = None  # of the waiting submissions
         self._last_arrival_time = 0.0
         self._tick_time: float | None = None  # chosen for the waiting submissions
-        self._previous_tick_time = -math.inf
+        self._send_time = -math.inf
         self._paced_until = -math.inf
         self._is_shared = False  # the waiting or the previous submissions overlapped with others
         self._has_overlap = False
@@ -55,18 +55,16 @@ class AppendPacer:
         """Return whether the waiting submissions leave at their tick."""
         tick_time, self._tick_time, self._first_arrival_time = self._tick_time, None, None
         self._is_shared, self._has_overlap = self._has_overlap, False
-        if tick_time is None or now < tick_time - GATHER_SECONDS:
-            return False
-        self._previous_tick_time = tick_time
-        return now < tick_time + GATHER_SECONDS
+        self._send_time = now
+        return tick_time is not None and abs(now - tick_time) < GATHER_SECONDS
 
     def compute_delay(self, now: float, unix_time: float) -> float:
         """Return for how many more seconds the waiting submissions should wait."""
         if self._first_arrival_time is None:  # they did not fit into the previous request
             return 0.0
         if self._tick_time is None and now < self._paced_until:
-            # A timer can fire early, and its tick must not be used twice.
-            start = max(self._first_arrival_time, self._previous_tick_time + TICK_SECONDS / 2)
+            # A tick that closely follows a request would send a small one.
+            start = max(self._first_arrival_time, self._send_time + TICK_SECONDS / 2)
             self._tick_time = start + (now - start - unix_time) % TICK_SECONDS
         if self._tick_time is not None:
             return self._tick_time - now

@@ -22,7 +22,8 @@ ORIGIN_SIZE = 16
 # These three count records before coding.
 MAX_REQUEST_BYTES = 4 * 2**20
 MAX_BATCH_BYTES = 2 * 2**20
-FULL_BYTES = 2**20  # a submission of this size is sent without waiting for others
+# This much is sent without waiting: clients whose connections are all in use would add nothing.
+FULL_BYTES = 2**20
 MAX_REQUESTS_IN_FLIGHT = 4
 # A writer with this many coded bytes in flight waits, which bounds what it puts ahead of others.
 WRITER_WINDOW_BYTES = 2**20
@@ -68,6 +69,7 @@ class _GroupQueue:
     ready_writers: dict[StreamWriter, None] = field(default_factory=dict)
     pacer: AppendPacer = field(default_factory=AppendPacer)
     in_flight_count: int = 0
+    arrived_bytes: int = 0  # of ready writers, since the last request
     is_full: bool = False  # waiting would not make the next request cheaper
     wakeup: asyncio.Handle | None = None
 
@@ -120,9 +122,9 @@ class Appender:
         writer.queued_bytes += submission.size
         if writer.in_flight_bytes < WRITER_WINDOW_BYTES:
             queue.ready_writers[writer] = None
-            is_large = submission.size >= FULL_BYTES or writer.queued_bytes >= MAX_BATCH_BYTES
-            if is_large or queue.wakeup is None:
-                self._schedule_send(queue, is_full=is_large)
+            queue.arrived_bytes += submission.size
+            if (is_full := queue.arrived_bytes >= FULL_BYTES) or queue.wakeup is None:
+                self._schedule_send(queue, is_full=is_full)
 
     def _schedule_send(self, queue: _GroupQueue, *, is_full: bool) -> None:
         if is_full and not queue.is_full:
@@ -142,7 +144,7 @@ class Appender:
             return
         is_paced = queue.pacer.record_send(now)
         batches = self._take_batches(queue)
-        queue.wakeup, queue.is_full = None, False
+        queue.wakeup, queue.is_full, queue.arrived_bytes = None, False, 0
         if batches:
             queue.in_flight_count += 1
             self._tasks.start(self._send_request(queue, batches, is_paced))
