@@ -142,6 +142,7 @@ def run_scenario(
     with (
         _patch_constants(REDUCED_CONSTANTS | CODEC_STUBS),
         _patch_constants(SHORT_DELAYS if options.has_short_delays else {}),
+        _observe_recovery_log(cluster),
         _defer_garbage_collection(),
         contextlib.nullcontext() if is_verbose else _disable_logging(),
     ):
@@ -206,6 +207,18 @@ def _patch_constants(values: dict[tuple[object, str], object]) -> Iterator[None]
         for (module, name), value in values.items():
             stack.enter_context(mock.patch.object(module, name, value))
         yield
+
+
+def _observe_recovery_log(cluster: Cluster) -> contextlib.AbstractContextManager[object]:
+    """A recovery that waits for a node to decide a conflict says so only in its log."""
+    logger = metadata_recovery.logger
+
+    def log_warning(message: str, *arguments: object) -> None:
+        if "disagree" in message % arguments:
+            cluster.record_event("undecidable_recovery")
+        logger.log(logging.WARNING, message, *arguments)
+
+    return mock.patch.object(logger, "warning", log_warning)
 
 
 @contextlib.contextmanager

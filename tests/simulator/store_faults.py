@@ -238,10 +238,11 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     missing_names = {*damaged_names, *list_unfilled_names(cluster)}
     missing_names.update(machine.node_name for machine in cluster.machines if machine.is_offline)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
+    earlier_conflict_count = cluster.event_counts["undecidable_recovery"]
     deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
 
     def is_refused() -> bool:
-        if missing_names and cluster.event_counts["undecidable_recovery"]:
+        if missing_names and cluster.event_counts["undecidable_recovery"] > earlier_conflict_count:
             return True
         return may_lack_majority and cluster.scheduler.now > deadline
 
