@@ -157,6 +157,9 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 		for current.sentCount < current.WorkerCount {
 			scheduled = scheduled.Add(drawInterval(float64(stream.BatchSize) / stream.RecordsPerSecond))
 			if scheduled.After(l.deadline) || l.isOverloaded.Load() {
+				if l.plan.IsSingleAttempt && !l.isOverloaded.Load() {
+					time.Sleep(time.Until(l.deadline)) // The retries are outside the timed part.
+				}
 				flushRetries()
 				current.pendingRequests.Wait()
 				return current
