@@ -29,7 +29,9 @@ always has about 6,760 bytes a record and packs in about 0.5 us.
 Neither wins everywhere, so `pack_batch` chooses for each batch. Keys are sorted hashes, so a record's
 first key is a MinHash sample, and the share of repeated first keys estimates the saving for about
 0.3 us a record. Coding starts at 20%: about 4 KB fewer over three replicas, for 3 to 5 us. The sample
-is one key a record, and it missed the tree's saving of 27% at 125 records.
+was one key a record, and it missed the tree's saving of 27% at 125 records. It is now a record's first four
+keys, read by a kernel from whole buffers: one key leaves about a fifth of the pairs of records with 90% shared
+evidence uncoded (computed, not measured).
 
 A token codes the distance from the entry that followed the previous entry last time. Records of one
 group list their shared keys in the same order, so a shared key costs one byte and one 32-byte

@@ -8,7 +8,8 @@ records saves CPU and spends part of a 50 ms latency budget.
 ## Commit policies
 
 An idle 32-core machine, 3 nodes x 4 cores, 12 s, one unverified run each, at commit `69444b7`, which
-wrote the log in a thread. `experiments/group_commit` reproduces the policies. Each row changes only
+wrote the log in a thread. `experiments/group_commit` reproduces the policies, but for the linger, which
+[pacing](append-pacing.md) replaced. Each row changes only
 what it names.
 
 | Offered | Policy | p50, p99 ms | CPU us a record: total, ingress, replicas |

@@ -1,9 +1,11 @@
-"""Alternative group-commit policies; journal/ingest.md has their figures.
+"""Alternative group-commit policies; journal/ingest.md and append-pacing.md have their figures.
 
     PYTHONPATH=experiments/group_commit POLICY=thread,gap=0.004 python -m benchmarks.main_job
 
-linger=S  the longest wait at the ingress (0: send at once)
-quiet=S   the pause in arrivals that ends that wait
+tick=S    the interval of paced requests
+gather=S  a replica's wait for the other requests of a tick
+quiet=S   the pause in arrivals that ends the wait of an unpaced request
+full=KIB  the records that are sent without waiting (0: never wait)
 gap=S     the shortest time between two fsyncs of a replica
 thread    always write and fsync in a thread, never on the replica's event loop
 """
@@ -12,13 +14,16 @@ import asyncio
 import os
 import time
 
-from forkline.replication import appender
+from forkline.replication import append_pacer, appender, replica
 from forkline.storage import log
 from forkline.storage.disk import LocalDisk
 
 policy = dict(item.partition("=")[::2] for item in os.environ.get("POLICY", "").split(","))
-appender.MAX_LINGER_SECONDS = float(policy.get("linger", appender.MAX_LINGER_SECONDS))
-appender.QUIET_SECONDS = float(policy.get("quiet", appender.QUIET_SECONDS))
+append_pacer.TICK_SECONDS = float(policy.get("tick", append_pacer.TICK_SECONDS))
+append_pacer.QUIET_SECONDS = float(policy.get("quiet", append_pacer.QUIET_SECONDS))
+append_pacer.GATHER_SECONDS = float(policy.get("gather", append_pacer.GATHER_SECONDS))
+replica.GATHER_SECONDS = append_pacer.GATHER_SECONDS
+appender.FULL_BYTES = 1024 * int(policy.get("full", appender.FULL_BYTES // 1024))
 gap_seconds = float(policy.get("gap", 0))
 initialize_log = log.Log.__init__
 
