@@ -206,7 +206,8 @@ def _fill_slots(slots: Any, hashes: Any, first_index: int) -> None:
 
 
 @compile_inline_helper
-def _hash_text(seed: Any, prefix: int, source: Any, start: int, end: int) -> Any:
+def hash_text(seed: Any, prefix: int, source: Any, start: int, end: int) -> Any:
+    """Return a 64-bit hash of `prefix` and `source[start:end]`."""
     state = multiply_fold(seed[0] ^ np.uint64(prefix), seed[1] ^ np.uint64(end - start))
     first = last = np.uint64(0)
     if end - start < 8:
@@ -224,7 +225,7 @@ def _hash_text(seed: Any, prefix: int, source: Any, start: int, end: int) -> Any
 def intern_text_inline(table: Any, prefix: int, source: Any, start: int, end: int) -> int:
     """Return the index of `prefix` and `source[start:end]` in a `TextTable`, adding it if new."""
     slots, data, bounds, prefixes, hashes, counts, seed = table
-    text_hash, size = _hash_text(seed, prefix, source, start, end), end - start
+    text_hash, size = hash_text(seed, prefix, source, start, end), end - start
     position, tag, mask = _split_hash(slots, text_hash)
     while slots[position] != 0:
         index = (slots[position] ^ tag) - _ONE

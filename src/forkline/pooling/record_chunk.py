@@ -1,8 +1,8 @@
 """Reads batches and record buffers into the one form that the indexes take.
 
 Coded batches are not expanded. Their dictionary entries become the chunk's, so the indexes look up
-a key, a name or a set of tags once for each batch. Each key of a raw record is an entry of its own.
-The reader checks every size that the indexes' kernels rely on.
+a key once for each batch, and a test's name and tags about once for each chunk. Each key of a raw
+record is an entry of its own. The reader checks every size that the indexes rely on.
 """
 
 from collections.abc import Iterator
@@ -14,12 +14,19 @@ import numpy as np
 from forkline.errors import CorruptDataError
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.key_table import KEY_WORDS
+from forkline.pooling.key_table import KEY_WORDS, TABLE_SEED, hash_text
 from forkline.records.batch import BATCH_HEADER_SIZE, read_batch_header, unpack_batches
-from forkline.records.block_decoder import read_block_header, read_entries, read_entry, read_token
-from forkline.records.block_format import BLOCK_VERSION, allocate_dictionary
+from forkline.records.block_decoder import (
+    hash_names,
+    read_block_header,
+    read_entries,
+    read_entry,
+    read_token,
+)
+from forkline.records.block_format import BLOCK_VERSION, HAS_NAME, allocate_dictionary
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
+    are_texts_equal,
     copy_bytes,
     copy_key,
     copy_text,
@@ -52,6 +59,7 @@ HEADER_OFFSET, PATH_OFFSET, PATH_END, PATH_DEPTH, SCORES_OFFSET, SCORES_END = ra
 # A record's keys are a range of `references`. Bit m of PRESENT_MASKS is set if a key has mask m.
 REFERENCES_START, REFERENCES_END, PRESENT_MASKS, TAGS_SIZE = range(6, 10)
 _COLUMN_COUNT = TAGS_SIZE + 1
+_NAME_SLOT_COUNT = 2**13
 _MALFORMED = -1
 
 
@@ -109,6 +117,10 @@ def _build_chunk(
     if count == _MALFORMED:
         raise CorruptDataError(f"a batch or a record after offset {cursor[0]} is malformed")
     keys, descriptors, _, bounds, texts, _ = dictionary
+    if text_size:
+        used_references = references[: records[count - 1, REFERENCES_END] if count else 0]
+        slots, sources = np.zeros(_NAME_SLOT_COUNT, np.uint32), np.empty(entry_count, np.uint32)
+        _hash_distinct_names(dictionary, used_references, TABLE_SEED, slots, sources)
     id_words, keys = (item.view(np.uint64).reshape(-1, KEY_WORDS) for item in (record_ids, keys))
     return RecordChunk(
         data,
@@ -196,6 +208,34 @@ def _read_chunk(data: Any, cursor: Any, chunk_end: int, dictionary: Any, output:
         entry_count += read_block_header(data[start:end], BLOCK_VERSION)[2]
         offset = next_offset
     return record_count
+
+
+@compile_kernel
+def _hash_distinct_names(
+    dictionary: Any, references: Any, seed: Any, slots: Any, sources: Any
+) -> None:
+    """Compute the keys of the named entries. A copy of a recent one is replaced by it instead."""
+    _, descriptors, _, bounds, texts, _ = dictionary
+    has_copies = False
+    for entry in range(len(descriptors)):
+        sources[entry] = entry
+        if not descriptors[entry] & HAS_NAME:
+            continue
+        start, size = bounds[2 * entry], bounds[2 * entry + 2] - bounds[2 * entry]
+        slot = hash_text(seed, 0, texts, start, start + size) & np.uint64(len(slots) - 1)
+        other = np.int64(slots[slot])
+        if (
+            other < entry
+            and descriptors[other] == descriptors[entry]
+            and bounds[2 * other + 2] - bounds[2 * other] == size
+            and are_texts_equal(texts, start, texts, bounds[2 * other], size)
+        ):
+            sources[entry], descriptors[entry], has_copies = other, 0, True
+        else:
+            slots[slot] = entry
+    for i in range(len(references) if has_copies else 0):
+        references[i] = sources[references[i]]
+    hash_names(dictionary, 0, len(descriptors))
 
 
 @compile_inline_helper

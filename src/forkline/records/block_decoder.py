@@ -69,8 +69,11 @@ def read_block_header(block: Bytes, version: int) -> tuple[int, int, int, int]:
 
 @compile_inline_helper
 def read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
-    """Append the block's new entries to `dictionary`, and return whether they are valid."""
-    keys, descriptors, _, boundaries, texts, jobs = dictionary
+    """Append the block's new entries to `dictionary`, and return whether they are valid.
+
+    An entry with a name has no key until `hash_names` is called.
+    """
+    keys, descriptors, _, boundaries, texts, _ = dictionary
     _, first_index, final_count, text_size = read_block_header(block, version)
     key_offset = HEADER_SIZES[version]
     keys_end = key_offset + load_uint32(block, 8) * KEY_SIZE
@@ -88,16 +91,11 @@ def read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
         boundaries[2 * final_count] = position
         return True
     end = copy_text(block, keys_end + final_count - first_index, texts, position, text_size)
-    job_count = 0
     for index in range(first_index, final_count):
         descriptor = load_byte(block, keys_end + index - first_index)
         store_byte(descriptors, index, descriptor)
         if descriptor & HAS_NAME:
-            start, position = read_string(texts, position, end)
-            job = jobs[job_count]
-            job[MESSAGE_OFFSET], job[MESSAGE_SIZE] = start, position - start
-            job[DIGEST_OFFSET] = index * KEY_SIZE
-            job_count += 1
+            position = read_string(texts, position, end)[1]
         elif descriptor & ALL_KINDS_MASK:
             if key_offset == keys_end:
                 return False
@@ -109,10 +107,24 @@ def read_entries(block: Bytes, version: int, dictionary: Dictionary) -> bool:
         boundaries[np.uint64(2 * index + 2)] = position
         if position > end:
             return False
+    return position == end and key_offset == keys_end
+
+
+@compile_inline_helper
+def hash_names(dictionary: Dictionary, first_index: int, final_count: int) -> None:
+    """Compute the key of each entry in this range that has a name."""
+    keys, descriptors, _, boundaries, texts, jobs = dictionary
+    job_count = 0
+    for index in range(first_index, final_count):
+        if load_byte(descriptors, index) & HAS_NAME:
+            start, end = read_string(texts, boundaries[2 * index], boundaries[2 * index + 1])
+            job = jobs[job_count]
+            job[MESSAGE_OFFSET], job[MESSAGE_SIZE] = start, end - start
+            job[DIGEST_OFFSET] = index * KEY_SIZE
+            job_count += 1
         if job_count == len(jobs) or (job_count and index == final_count - 1):
             hash_messages(texts, jobs[:job_count], keys, True)
             job_count = 0
-    return position == end and key_offset == keys_end
 
 
 @compile_inline_helper
@@ -252,6 +264,8 @@ def decode_block(block: Bytes, version: int, dictionary: Dictionary, output: Byt
     decoded_size, count, final_count, _ = read_block_header(block, version)
     if decoded_size != len(output) or not read_entries(block, version, dictionary):
         return False
+    if version > 1:
+        hash_names(dictionary, count, final_count)
     if count == 0:
         dictionary[2][0] = 0
     position, offset = len(block) - load_uint32(block, 12), 0
