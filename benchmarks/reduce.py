@@ -96,7 +96,7 @@ def measure_workload(workload: Workload, batch_size: int, repeat_count: int) -> 
         path = str(Path(directory) / "archive")
         write_archive(path, [pack_raw_batch(stored)])
         files = StreamFiles(path, b"", {})
-        figures["export_ms"] = measure_ms(lambda: all(iterate_pages(files, b"")), repeat_count)
+        figures["export_ms"] = measure_ms(lambda: all(iterate_pages([files], b"")), repeat_count)
     return figures
 
 

@@ -167,7 +167,9 @@ def describe_index(data: bytes, has_batches: bool) -> list[bytes] | None:
     except CorruptDataError:
         return None
     order = index.sort_records()
-    columns, log = index.build_columns(order), index.take_snapshot(order).scores.selection.log
+    # Without the metrics, whose names only the parsers check for valid UTF-8.
+    columns = index.table.build_columns(order.rows, order.record_ids, None)
+    log = index.take_snapshot(order).scores.selection.log
     arrays = rows, order.record_ids, columns.estimates, columns.node_parents, log.passes, log.values
     return [item.tobytes() for item in (*arrays, index.evidence.segments.values[:, :4])]
 

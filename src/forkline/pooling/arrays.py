@@ -34,11 +34,12 @@ class MappingPool:
         size = 1 << (min_size - 1).bit_length()
         reused = self._take_mapping(size)
         mapping = reused or mmap.mmap(-1, size, access=mmap.ACCESS_COPY)
-        if not reused and size >= _HUGE_PAGE_BYTES:
+        if not reused and size > _HUGE_PAGE_BYTES:  # small pages first, for mostly unused arrays
             with contextlib.suppress(AttributeError, OSError):  # an option of Linux
-                mapping.madvise(mmap.MADV_HUGEPAGE)
+                mapping.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
         array = np.frombuffer(mapping, np.uint8)
-        weakref.finalize(array, self._release_mapping, mapping)  # every view keeps `array` alive
+        # Every view keeps `array` alive. At exit, a daemon thread may still be using it.
+        weakref.finalize(array, self._release_mapping, mapping).atexit = False
         return array, reused is not None
 
     def _take_mapping(self, size: int) -> mmap.mmap | None:
