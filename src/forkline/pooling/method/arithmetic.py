@@ -20,7 +20,9 @@ _MAX_DEGREES_OF_FREEDOM = 1e6
 
 def sum_ordered(values: Floats) -> float:
     """Add `values` from first to last. `np.sum` does not specify its order."""
-    return _add_values(np.require(values, np.float64, ["C", "A", "W"])) if len(values) else 0.0
+    if not (values.flags.carray and values.dtype == np.float64):  # the kernel's one signature
+        values = np.array(values, np.float64)
+    return _add_values(values) if len(values) else 0.0
 
 
 @compile_kernel

@@ -28,8 +28,13 @@ _NO_GROUPS = np.empty(0, np.int64)
 class _Subset:
     """The tests of a `Sample` in this partition, and their cells."""
 
-    is_selected: Array  # of each key
+    tests: Array | None  # key indexes; None for all keys, which is faster if most are selected
+    is_selected: Array  # of each of `tests`
     cells: Cells
+
+    def take_rows(self, column: Array) -> Array:
+        """Return the rows of `tests` from an array with a row for each key."""
+        return column if self.tests is None else np.take(column, self.tests, axis=0)
 
 
 class ScoreSnapshot:
@@ -78,6 +83,11 @@ class ScoreSnapshot:
         assert self._other
         log = self._other.log
         return find_keys(log.key_slots, log.key_words, self.selection.log.key_words)
+
+    @cached_property
+    def _key_hashes(self) -> Array:
+        """The cache of `describe_groups`."""
+        return np.zeros(self.selection.key_count, np.uint64)
 
     def _join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
@@ -133,11 +143,11 @@ class ScoreSnapshot:
             is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
         return is_selected
 
-    def _get_values(self, sample: Sample, is_selected: Array) -> Array:
+    def _get_values(self, sample: Sample, subset: _Subset) -> Array:
         if not sample.attempt_count:
             return self._get_base(sample)[1]
         attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
-        tests = np.flatnonzero(is_selected)
+        tests = np.flatnonzero(subset.is_selected) if subset.tests is None else subset.tests
         kernels.rate_attempts(
             tests, attempts, sample.attempt_count, sample.needs_all_attempts, values
         )
@@ -145,42 +155,47 @@ class ScoreSnapshot:
 
     def _build_subset(self, sample: Sample) -> _Subset:
         table, is_selected = self._get_table(sample), self._select_tests(sample)
-        cells = table.cells
+        test_count, cells = np.count_nonzero(is_selected), table.cells
+        subset = _Subset(None, is_selected, cells)
+        if 2 * test_count < len(is_selected):
+            subset = _Subset(np.flatnonzero(is_selected), np.ones(test_count, np.bool_), cells)
         if sample.attempt_count:
             cells = replace(
                 cells.allocate_subset(0), bounds=np.zeros(1, np.int64), group_segments=_NO_GROUPS
             )
-        elif np.count_nonzero(is_selected) < np.count_nonzero(table.is_held):
-            holder_counts = table.holders[:, kernels.GROUP_COUNT]
-            cells = cells.allocate_subset(int((holder_counts * is_selected).sum()))
+        elif test_count < np.count_nonzero(table.is_held):
+            holder_counts = subset.take_rows(table.holders)[:, kernels.GROUP_COUNT]
+            cells = cells.allocate_subset(int((holder_counts * subset.is_selected).sum()))
             output = cells.keys, cells.values, cells.bounds
             kernels.select_cells(table.cells.get_arguments(), is_selected, output)
-        return _Subset(is_selected, cells)
+        return replace(subset, cells=cells)
 
     def _compute_totals(self, sample: Sample) -> queries.Totals:
         subset = self._build_subset(sample)
         self._cache[_get_cache_key(sample)] = subset
         is_selected, cells, table = subset.is_selected, subset.cells, self._get_table(sample)
         values, limits = (
-            self._get_values(sample, is_selected),
+            self._get_values(sample, subset),
             np.array([[math.inf, -math.inf]] * 2),
         )
         bins = np.zeros((_EXPONENT_COUNT, kernels.MANTISSA_COPY_COUNT, 2), np.int64)
-        counts, has_pairs = kernels.sum_tests(is_selected, values, table.holders, bins, limits[0])
+        test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
+        counts, has_pairs = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
         bins = bins.sum(axis=1)
         exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
         hashes, holder_counts = (
             np.empty_like(cell_counts),
             np.empty((3, len(cell_counts)), np.int32),
         )
-        key_hashes = np.zeros(len(values), np.uint64)
-        columns = table.means, table.holders, self.selection.log.key_words, key_hashes
+        columns = table.means, table.holders, self.selection.log.key_words, self._key_hashes
         output = hashes, holder_counts, limits[1]
         kernels.describe_groups(cells.get_arguments(), columns, has_pairs, output)
         cluster_sizes = _count_values(_NO_GROUPS)
         if sample.cluster_by is not None:
             column = self._get_tag(sample, sample.cluster_by)
-            sizes = np.bincount(column.codes[is_selected], minlength=len(column.values) + 1)[:-1]
+            sizes = np.bincount(
+                subset.take_rows(column.codes)[is_selected], minlength=len(column.values) + 1
+            )[:-1]
             cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
         lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
         return queries.Totals(
@@ -199,7 +214,7 @@ class ScoreSnapshot:
     def _compute_moments(self, query: queries.MomentsQuery) -> queries.Moments:
         sample, table = query.sample, self._get_table(query.sample)
         subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
-        values, clusters = self._get_values(sample, subset.is_selected), _NO_CLUSTERS
+        values, clusters = self._get_values(sample, subset), _NO_CLUSTERS
         cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
         if len(cluster_sums):
             assert sample.cluster_by is not None
@@ -210,7 +225,8 @@ class ScoreSnapshot:
         term_counts = query.test_count, query.worker_test_count
         center = float(query.mean), 1 / query.unit
         scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
-        columns = values, table.holders, clusters
+        test_clusters = subset.take_rows(clusters) if len(clusters) else clusters
+        columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
         kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
 
         cells, holders = subset.cells, table.holders
