@@ -13,6 +13,7 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.rpc.connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
+from forkline.rpc.dialing import dial_repeatedly
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, R, RefusedConnectionError, Request
 
 # A replica that is this far behind is skipped, and repaired later.
@@ -182,7 +183,10 @@ class Peers:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 host, port = await self._resolve_address(endpoint)
                 await asyncio.get_running_loop().create_connection(
-                    lambda: connection, host, port, ssl=self._tls_context
+                    lambda: connection,
+                    sock=await dial_repeatedly(host, port),
+                    ssl=self._tls_context,
+                    server_hostname=host if self._tls_context else None,
                 )
         except (OSError, ForklineError) as error:
             connection.is_refused = isinstance(error, ConnectionRefusedError)
