@@ -22,6 +22,10 @@ RELAPSE_WINDOW_SECONDS = 30.0
 # A node is suspected once hedges have overtaken it this often within about 50 of its replies.
 MAX_LOST_RACES = 2.5
 LOST_RACE_DECAY = 0.98
+# A node that is no longer suspected gets this fraction of its requests, and more with each reply.
+# Until it has them all, one lost race suspects it again, so a relapse delays only a few requests.
+INITIAL_TRAFFIC_FRACTION = 1 / 16
+TRAFFIC_GROWTH_FACTOR = 1.05
 VERIFICATION_INTERVAL_SECONDS = 60.0
 PROBE_TIMEOUT_SECONDS = 2.0
 
@@ -33,6 +37,8 @@ class _NodeHealth:
     cleared_at: float = -math.inf
     relapse_count: int = 0
     lost_races: float = 0.0
+    traffic_fraction: float = 1.0
+    traffic_credit: float = 0.0
     replied_at: float = -math.inf
     next_probe_at: float = -math.inf
     liveness_probe: asyncio.Task[None] | None = None
@@ -65,14 +71,18 @@ class NodeSelector:
     def order_urls(self, run_id: str | None) -> list[str]:
         """Return all URLs: responsive nodes of the run in rotation, other nodes, then suspects."""
         run_urls = self._urls_by_run.get(run_id or "", frozenset())
-        tiers: list[list[str]] = [[], [], []]
+        tiers: list[list[str]] = [[], [], [], []]
         for url in self._urls:
-            if self._health[url].suspected_at is not None:
-                tiers[2].append(url)
+            health = self._health[url]
+            if health.suspected_at is not None:
+                tiers[3].append(url)
                 if self._claim_probe(url, RECOVERY_PROBE_INTERVAL_SECONDS):
                     self._tasks.start(self._probe_recovery(url))
             else:
-                tiers[url not in run_urls].append(url)
+                is_due, health.traffic_credit = divmod(
+                    health.traffic_credit + health.traffic_fraction, 1
+                )
+                tiers[url not in run_urls if is_due else 2].append(url)
         self._rotation += 1
         return [url for tier in tiers for url in _rotate(tier, self._rotation)]
 
@@ -87,15 +97,17 @@ class NodeSelector:
         health = self._health[url]
         health.replied_at = health.served_at = time.monotonic()
         health.lost_races *= LOST_RACE_DECAY
+        health.traffic_fraction = min(health.traffic_fraction * TRAFFIC_GROWTH_FACTOR, 1.0)
         # A slow node's reply to an earlier request is no sign of recovery.
         if health.suspected_at is not None and sent_at >= health.suspected_at:
             health.suspected_at, health.cleared_at, health.lost_races = None, health.replied_at, 0
+            health.traffic_fraction = INITIAL_TRAFFIC_FRACTION
 
     def record_lost_race(self, url: str) -> None:
         """Note that another node answered first, although it received the request later."""
         health = self._health[url]
         health.lost_races += 1
-        if health.lost_races > MAX_LOST_RACES:
+        if health.lost_races > MAX_LOST_RACES or health.traffic_fraction < 1:
             self.suspect(url)
 
     def suspect(self, url: str) -> None:
