@@ -75,6 +75,7 @@ Copies at growth are 4 to 6% of a loaded reducer. We did not time the pool alone
 | Rows of one cache line, and node names decoded on demand (columns, means) | 7.2 ms | 1.2 to 1.9 ms |
 | `sum_ordered` as a kernel, not `np.add.accumulate` | 6.2 ms | 0.9 ms |
 | Equal known lists summed in vectors, and private tests written directly (`build_cells`) | 24 ms | 10 to 18 ms |
+| Worker IDs ranked as bytes, not as Python strings (only some runs of means need it) | 79 ms | 5 ms |
 | The cells of a group with one record stay in the log (flat lineage, whole reduce) | 121 ms | 47 ms |
 | Lists of holders by class, for logs of a million entries (Zipf, whole reduce) | 428 ms on 4 threads | 135 ms on one |
 

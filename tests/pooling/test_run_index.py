@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 from forkline.errors import CorruptDataError
 from forkline.pooling import evidence_snapshot
 from forkline.pooling.arrays import MappingPool
+from forkline.pooling.fork_tree import NodeNames
 from forkline.pooling.key_table import KeyTable
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
@@ -145,6 +146,17 @@ def test_queries_on_dense_overlap_match_the_definition(monkeypatch, group_count,
     assert np.array_equal(answer, weights @ overlaps)
     answer = snapshot.answer_query(OverlapQuery(ALL_KINDS_MASK, weights, groups))
     assert np.array_equal(answer, weights @ (overlaps * np.equal.outer(groups, groups)))
+
+
+@strategies.PROPERTY_SETTINGS
+@given(st.lists(st.text("a\0é\U0001f600", max_size=16), min_size=1), st.integers(0, 9))
+def test_node_names_rank_as_strings_do(suffixes, prefix_size):
+    names = ["a" * prefix_size + suffix for suffix in [*suffixes, suffixes[0] + "\0", suffixes[0]]]
+    encoded = [name.encode() for name in names]
+    data, bounds = np.frombuffer(b"".join(encoded), np.uint8), np.cumsum([0, *map(len, encoded)])
+    nodes = np.arange(len(names))
+    ranks = NodeNames(data, bounds, nodes).rank_nodes(nodes)
+    assert ranks.tolist() == list(map(sorted(set(names)).index, names))
 
 
 def test_freed_mappings_are_reused_only_after_their_last_view():

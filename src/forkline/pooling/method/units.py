@@ -69,4 +69,5 @@ def find_first_rows(indexes: Integers) -> Integers:
 def rank_names(columns: RecordColumns, nodes: Integers) -> Integers:
     """Rank tree `nodes` to break ties. Unlike record IDs, names survive a shift or scale."""
     nodes, indexes = np.unique(nodes, return_inverse=True)
-    return np.unique(columns.node_names[nodes], return_inverse=True)[1][indexes]
+    ranks: Integers = columns.node_names.rank_nodes(nodes)[indexes]
+    return ranks
