@@ -81,7 +81,7 @@ def plan_routes(
         if not changes:
             del runs_by_group[group]
             continue
-        best = min(changes, key=lambda change: change.cost)
+        best = min(changes, key=lambda change: (change.adds_group, change.cost))
         for target in best.route:
             if target not in routes[best.run.run_id]:
                 runs_by_group.setdefault(target, []).append(best.run)
@@ -95,6 +95,7 @@ class _Change(NamedTuple):
     route: tuple[Names, ...]
     differences: Counter[str]  # of the nodes' loads
     highest_load: float  # afterwards, among the nodes whose load changes
+    adds_group: bool  # which splits the run's batches, so it is the last resort
     cost: float  # the change of the sum of the squared loads
 
 
@@ -125,4 +126,8 @@ def _evaluate_route(
         name: loads[name] + value for name, value in differences.items() if abs(value) > 1e-6
     }
     cost = sum(load**2 - loads[name] ** 2 for name, load in changed.items())
-    return _Change(run, route, differences, max(changed.values()), cost) if cost < 0 else None
+    return (
+        _Change(run, route, differences, max(changed.values()), len(route) > len(previous), cost)
+        if cost < 0
+        else None
+    )
