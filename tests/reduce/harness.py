@@ -73,6 +73,7 @@ class FixedReplica:
         self.handlers = {
             messages.Locate: self._locate,
             messages.CountRecords: self._count_records,
+            messages.AwaitBacklog: lambda _: self._count_records(messages.CountRecords([])),
             messages.ListOpenStreamIds: self._list_open_stream_ids,
             messages.ListOpenStreams: self._list_open_streams,
             messages.ReportCorruption: self._report_corruption,

@@ -16,7 +16,13 @@ from forkline.records.batch import pack_raw_batch, unpack_batches
 from forkline.records.encoding import Buffer
 from forkline.reduce.extent_kernel import read_ranges
 from forkline.replication.archiver import check_archive_digest
-from forkline.replication.messages import CountRecords, Locate, Location, ReportCorruption
+from forkline.replication.messages import (
+    AwaitBacklog,
+    CountRecords,
+    Locate,
+    Location,
+    ReportCorruption,
+)
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint, R, Request
 from forkline.storage.extents import EXTENT
@@ -111,9 +117,9 @@ class LocalStorage:
         """Answer only once the replica has answered a new call and all earlier ones.
 
         A reducer cannot read new batches while its replica is paused, waits for a slow disk or
-        pulls a whole stream from its peers, so it counts as silent then.
+        pulls a backlog from its peers, so it counts as silent then, and its standby keeps the runs.
         """
-        await self.call_replica(CountRecords([]), object)
+        await self.call_replica(AwaitBacklog(), object)
         if self._pending_calls:
             await asyncio.wait(self._pending_calls)
 

@@ -31,6 +31,10 @@ class Append(Request, frozen=True):
     is_paced: bool  # sent at a tick, so the requests of other processes are about to arrive
 
 
+class AwaitBacklog(Request, frozen=True):
+    """Reply: None, once the replica is not pulling a backlog from its peers."""
+
+
 class Refusal(msgspec.Struct, frozen=True):
     """Why a running replica cannot serve a stream yet."""
 

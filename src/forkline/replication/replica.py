@@ -24,6 +24,7 @@ from forkline.replication.append_pacer import GATHER_SECONDS
 from forkline.replication.messages import (
     Append,
     AppendReply,
+    AwaitBacklog,
     CheckArchive,
     CountRecords,
     FetchBatches,
@@ -54,6 +55,9 @@ from forkline.storage.segment import Batch, compute_checksum
 MAX_UNSYNCED_BYTES = 256 * 2**20
 FETCH_TIMEOUT_SECONDS = 3.0
 MAX_SOURCE_SILENCE_SECONDS = 0.3
+# A fetch of this size is part of a backlog. The replica counts as behind for this long after it.
+BACKLOG_FETCH_BYTES = 2**21
+BACKLOG_SECONDS = 1.0
 # Repair and archiving may use most of the disk reserve: reads, seals and freeing space need them.
 REPAIR_RESERVE_FRACTION = 0.125
 
@@ -81,10 +85,12 @@ class Replica:
         self._loop = asyncio.get_running_loop()
         self._tick_waiters: list[asyncio.Future[None]] = []
         self._free_bytes, self._free_bytes_read_at = 0, -1.0
+        self._behind_until = 0.0  # event loop time
 
     def get_handlers(self) -> Handlers:
         return {
             Ping: self.answer_ping,
+            AwaitBacklog: self.wait_for_backlog,
             Append: self.append,
             ListBatches: self.list_batches,
             ListBeforeFence: self.list_before_fence,
@@ -99,6 +105,10 @@ class Replica:
 
     async def answer_ping(self, request: Ping) -> None:
         pass
+
+    async def wait_for_backlog(self, request: AwaitBacklog) -> None:
+        while (remaining_seconds := self._behind_until - self._loop.time()) > 0:
+            await asyncio.sleep(max(remaining_seconds, PING_INTERVAL_SECONDS))
 
     async def append(self, request: Append) -> AppendReply:
         if request.is_paced:
@@ -254,7 +264,11 @@ class Replica:
             self.context.liveness.probe_endpoint(endpoint)
             if self._is_silent(source):
                 raise UnavailableError(f"{source} answers no ping")
-        return call.result()
+        batches = call.result()
+        self.context.liveness.record_reply(endpoint)  # pings queue behind the other fetches
+        if sum(len(batch.data) for batch in batches) >= BACKLOG_FETCH_BYTES:
+            self._behind_until = self._loop.time() + BACKLOG_SECONDS
+        return batches
 
     def _is_silent(self, node: str) -> bool:
         silence_seconds = self.context.liveness.get_silence_seconds(Endpoint(node))
