@@ -54,3 +54,9 @@ floods another run.
 
 In the second case the flood writes about 1 GB a second to each replica, and all three share one disk. A pass over the
 ingress's queue should take only a few milliseconds then, so we suspect the disk, but did not trace it.
+
+## Three nodes of four cores
+
+At 100,000 a second offered, nothing was refused and the worst second served 97,690. One trial at 130,000 served
+95,000 on average, but only 4,307 in one second, with a p99 of 5 s and no refusal. The generator needed more than its
+six cores at that rate, and the disk was shared; we did not find out which caused the stall.

@@ -97,3 +97,13 @@ At 10,000 handshakes a second offered, three nodes served 9,340 on 9.1 cores. Th
 At about 70,000 records of means a second, an ingress took 46 us a record: 44% in Linux, 25% in kernels, 20% in
 Python and 5% in libc. The call that sends the responses is a quarter of its busy time. A request's records now
 pass to the service as one buffer; an object for each record had taken 8% of the time in batch mode.
+
+With all changes, on three nodes of four cores:
+
+| Load | Served | p99 | CPU a record: ingress, all |
+|---|---|---|---|
+| Means at 100,000/s on 18,000 connections | 100,456 | 44 ms | 43, 77 us |
+| `--sandboxes --tokens worker` at 70,000/s | 70,034 | 66 ms | 77, 135 us |
+| Batches of 100 at 200,000/s | 171,795 | 1.3 s | 20, 59 us |
+
+At 59 us, 200,000 records a second need 11.8 of the 12 cores.
