@@ -33,7 +33,9 @@ def build_result(records: list[dict[str, Any]]) -> dict[str, Any]:
 
 
 def test_verification_detects_one_bit_and_a_lost_record(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(verification, "generate_records", lambda _: iter(RECORDS))
+    lines = list(map(msgspec.json.encode, RECORDS))
+    monkeypatch.setattr(verification, "generate_record_lines", lambda _: iter(lines))
+    monkeypatch.setattr(verification, "DECODED_RECORD_COUNT", 2)  # Both parsers get records.
     result = build_result(RECORDS)
     verification.verify_result(Sealed(SPEC, result))
 
