@@ -7,7 +7,7 @@ import pytest
 
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import decode_value
-from forkline.metadata.registry import LAYOUT_KEY
+from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX
 from forkline.schema import RunConfig
 from forkline.service.cluster import ClusterService
 from tests.simulator import progress
@@ -105,6 +105,28 @@ def test_process_that_knows_no_node_lists_nothing_from_an_emptied_store():
         assert await ClusterClient(cluster).list_runs(machine) == "unavailable"
         assert await script.client.get_run(machine) == "unavailable"
         require(await recover_store(cluster), "the recovery failed")
+
+    run_script(steps)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_request_for_a_lost_run_that_no_anchor_covers_marks_the_store_stale(is_listed):
+    async def steps(script: Script) -> None:
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        client = RunClient(cluster, "lost", RunConfig())
+        assert await client.create_run(machine) == "ok"
+        await asyncio.sleep(1)
+        assert await script.client.pin_run(machine) == "ok"
+        image = cluster.metadata.take_image()
+        del image.entries[RUNS_PREFIX + "lost"], image.entries[ACTIVE_PREFIX + "lost"]
+        cluster.replace_store(image)
+        await asyncio.sleep(1)
+        assert cluster.metadata.is_in_order()
+        request = ClusterClient(cluster).list_runs if is_listed else client.get_run
+        assert await request(machine) == "unavailable"
+        assert not cluster.metadata.is_in_order()
+        require(await recover_store(cluster), "the recovery failed")
+        await progress.finish_run(cluster, client)
 
     run_script(steps)
 

@@ -138,6 +138,13 @@ class Witness:
         with suppress(StorageFullError):
             await self._commits.get(None)
 
+    async def require_stored(self, copy: Run) -> None:
+        """Mark the store as stale if it lacks `copy`. The anchors can miss that."""
+        current = await self._registry.find_run(copy.run_id)
+        if not includes_run(current, copy):
+            with self._defer_fatal_errors():
+                await self._refuse_run(current, copy)
+
     async def require_healthy(self) -> None:
         """Like `check_store`, and raise any error after which the process must exit."""
         try:
@@ -268,7 +275,7 @@ class Witness:
         if changed := sorted(
             (r for r in runs if r.run_id in changed_ids), key=lambda r: r.revision
         ):
-            is_late = anchor is not None and changed[0].revision <= anchor.revision
+            is_late = len(changed) > 1 or (anchor and changed[0].revision <= anchor.revision)
             late_anchor = changed[0] if is_late else None
             anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
         header = replace(

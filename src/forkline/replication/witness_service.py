@@ -75,6 +75,8 @@ class WitnessService:
             await witness.check_store()
         await self._prepare_vote(request.layout_id)
         copy = await witness.read_copy(request.run_id)
+        if copy and not request.needs_sweep:  # the caller has missed the run in the store
+            await witness.require_stored(copy.run)
         if request.needs_copy and copy is None:
             raise UnavailableError(f"{self._replica.name} has no copy of run {request.run_id!r}")
         epochs = self._replica.get_epochs(request.replicas)

@@ -70,8 +70,8 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     layout: Layout = Layout()
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
-    # The oldest copy of the last write, if it arrived after a newer one: it could be from another
-    # history, such as a snapshot that was in use for a while.
+    # The oldest copy of the last write, if it arrived with or after a newer one: it could be from
+    # another history, such as a snapshot that was in use for a while.
     late_anchor: Run | None = None
     completeness: Completeness = "partial"
     # This disk's newest own epoch when its last start began. While it has no later one, that start

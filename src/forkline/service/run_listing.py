@@ -17,7 +17,7 @@ from forkline.replication.listing_index import (
     is_in_range,
     merge_pages,
 )
-from forkline.replication.witness_messages import SearchCopies, SearchReply
+from forkline.replication.witness_messages import CopyReply, ReadCopy, SearchCopies, SearchReply
 from forkline.schema import RunFilter, RunOrder
 
 
@@ -38,8 +38,11 @@ async def find_runs(
         page = merge_pages([reply.page for reply in replies], limit + 1)
         run_ids = dict.fromkeys(decode_position(order, position)[1] for position in page.positions)
         candidates = await registry.find_runs(run_ids)
-        if len(candidates) < len(run_ids):
-            raise UnavailableError("the metadata store lacks runs that the nodes have stored")
+        if lost_ids := run_ids.keys() - {run.run_id for run in candidates}:
+            # A node that has the run then marks the store as stale.
+            build_read = functools.partial(ReadCopy, min(lost_ids), False)
+            await homes.gather(min(lost_ids), build_read, CopyReply, None)
+            raise UnavailableError(f"the metadata store has lost run {min(lost_ids)!r}")
         # A list of deleted runs must have each that this one omits, so the indexes need them first.
         deleted_runs = [run for run in candidates if run.is_deleted and run.is_unconfirmed]
         await asyncio.gather(*map(confirmed_runs.confirm_run, deleted_runs))
