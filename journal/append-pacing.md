@@ -57,6 +57,8 @@ retry burst was verified. `experiments/group_commit` sets the tick and the size.
 | 100,000/s | **16 ms, 1 MiB** | 77.5 | 16.8 | 15 | 46 |
 | | 10 ms, 1 MiB | 84.1 | 18.7 | 15 | 44 |
 | | 16 ms, 512 KiB | 86.5 | 20.0 | 14 | 45 |
+| 1,000/s | | 1,209 | 474 | 13 | 25 |
+| 9,300/s, `scenarios.open_runs` | 500 runs of only 186 records each | 798 | 302 | 18 | 36 |
 | 50,000/s, 5 nodes x 3 cores | Replication factor 5 | 118.7 | 36.6 | 20 | 36 |
 | 60,000/s, `scenarios.node_failure --fault pause --avoid-node` | Before the pause | | | 12 | 31 |
 | | During it | | | 12 | 31 |
