@@ -28,7 +28,7 @@ These are estimates. The whole change, with both versions running at the same ti
 | Graded scores | 17.2 to 22.2 | 6.3 to 10.7 | 62 to 92 | 34 to 44 |
 
 In the cluster, one profiled trial each, whole reducers took 14.7 us for means at 60,000 records/s and 24.1 us for
-pass/fail scores at 50,000/s. Indexing was about half of the samples, and the event loop a quarter. The scheduler
+pass/fail scores at 50,000/s (20.4 us and a median seal of 147 ms in a later trial with verified results). Indexing was about half of the samples, and the event loop a quarter. The scheduler
 changed in the same period, so not all of that gain is due to this work.
 
 Two scored runs are indexed from their archives, on two threads, and compared in 0.6 to 1.1 s, against 1.6 to 2.4 s.
@@ -90,8 +90,15 @@ The lists of holders cost 45 to 55 ms to build, and then 7 ms for a query instea
 the log: a class that splits late repeats all its holders in each part, which can take gigabytes where the log
 takes megabytes.
 
+The load generator's Zipf records have two kinds of evidence. In the cluster, at 45,000 records/s, their median seal
+took 630 ms. A local imitation of them needs 27 queries, not 9, and 6 or more are about the rare kind. Giving a
+view with under a quarter of the IDs its own lists took that reduce from 385 to 299 ms. Many of the other queries come in pairs, so
+answering two vectors in one pass is the next thing to try.
+
 ## What failed
 
+- Dividing the lists among four threads showed no gain on busy cores: 147 ms against 145 ms of wall time for Zipf
+  evidence, and half as much CPU time again. It was not timed on idle cores.
 - Listing a segment's new keys last made a flat run slower, 49 to 71 ms in the first round. The search for a group's
   first private test now passed 180 shared ones. It starts with the last key.
 - Branch-free, vectorizable `sum_tests` and `sum_residuals` gained little (3.1 to 3.0 and 2.8 to 2.0 ms). They are

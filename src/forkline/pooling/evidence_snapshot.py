@@ -1,12 +1,11 @@
 """Answers queries about a chosen set of records from the log that evidence_index.py builds."""
 
-from functools import cached_property
 from typing import TypeAlias
 
 import numpy as np
 
 from forkline.pooling.arrays import Array
-from forkline.pooling.evidence_index import KINDS, RECORD_KINDS, ROW, SIZE, EvidenceIndex
+from forkline.pooling.evidence_index import ID_COUNT, KINDS, RECORD_KINDS, ROW, SIZE, EvidenceIndex
 from forkline.pooling.holder_lists import MAX_ENTRY_COUNT, HolderLists
 from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, OwnerQuery, Query
 from forkline.pooling.replay import LogReplay
@@ -18,6 +17,8 @@ _Layout: TypeAlias = LogReplay | HolderLists
 MIN_TRANSPOSED_ENTRY_COUNT = 1_000_000
 # A class that splits late repeats its many holders in the lists, but not in the log.
 MAX_TRANSPOSED_GROWTH = 3
+# A view with a smaller fraction of the IDs gets lists of its own, so its queries skip the rest.
+_MAX_SEPARATE_VIEW_FRACTION = 0.25
 
 
 class EvidenceSnapshot:
@@ -34,16 +35,16 @@ class EvidenceSnapshot:
         self._positions = np.full(len(self._segments), -1, np.int32)
         self._positions[1:] = row_positions[self._segments[1:, ROW]]
         self._positions_by_view = {ALL_KINDS_MASK: self._positions}
-        self._layout: _Layout = self._replay
+        self._layouts: dict[int, _Layout] = {}  # by view
 
     def answer_query(self, query: Query) -> Integers:
         """Return this partition's part of the answer to `query`. Thread-safe."""
         if isinstance(query, DistinctQuery):  # the method for scores asks no other
-            return self._count_distinct_ids(self._layout, query)
-        layout = self._layout = self._fastest_layout
+            return self._count_distinct_ids(self._layouts.get(query.view, self._replay), query)
         if isinstance(query, OwnerQuery):
-            return self._count_owned_ids(layout, query)
+            return self._count_owned_ids(self._get_layout(ALL_KINDS_MASK), query)
         assert isinstance(query, OverlapQuery)
+        layout = self._get_layout(query.view)
         positions, groups = self._get_view_positions(query.view), query.groups
         answer = np.zeros((len(query.weights), self._record_count), np.int64)
         for weights, sums in zip(map(self._check_column, query.weights), answer, strict=True):
@@ -64,15 +65,23 @@ class EvidenceSnapshot:
         positions = np.where(self._segments[:, KINDS] & kind_mask, self._positions, -1)
         return self._replay.scatter_maxima(positions, np.zeros(self._record_count, np.int64)) >= 0
 
-    @cached_property
-    def _fastest_layout(self) -> _Layout:
-        log = self._replay.log
+    def _get_layout(self, view: int) -> _Layout:
+        if view not in self._layouts:
+            self._layouts[view] = self._build_layout(view)
+        return self._layouts[view]
+
+    def _build_layout(self, view: int) -> _Layout:
+        log, id_counts = self._replay.log, self._segments[:, ID_COUNT]
         if len(log[1]) < MIN_TRANSPOSED_ENTRY_COUNT:
             return self._replay
-        counts = self.count_holders()
+        positions = self._get_view_positions(view)
+        max_id_count = _MAX_SEPARATE_VIEW_FRACTION * id_counts[self._positions >= 0].sum()
+        if view != ALL_KINDS_MASK and id_counts[positions >= 0].sum() >= max_id_count:
+            return self._get_layout(ALL_KINDS_MASK)
+        counts = self._replay.scatter_weights(positions, np.ones(self._record_count, np.int64))
         if counts.sum() > min(MAX_TRANSPOSED_GROWTH * len(log[1]), MAX_ENTRY_COUNT):
             return self._replay
-        return HolderLists(log, self._replay.class_sizes, self._positions, counts)
+        return HolderLists(log, self._replay.class_sizes, positions, counts)
 
     def _count_distinct_ids(self, layout: _Layout, query: DistinctQuery) -> Integers:
         positions = self._get_view_positions(query.view)
