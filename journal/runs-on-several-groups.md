@@ -92,7 +92,8 @@ From 33 groups on, some group has always just received a busy run, whatever the 
 The model was wrong to favor spreading: it has no cost for smaller batches. An earlier trial on 12 nodes gave 81 ms with
 spreading, 299 ms with moves only and 1,057 ms without either, but its 128 connections favored spreading (see below).
 Only spreading lets one run exceed a group, so the planner now moves first, and adds a group to a run only if no move
-relieves the busy group. `--max-run-groups 1` is the simpler design.
+relieves the busy group. That planner was measured only in the model: the same balance with a tenth fewer changes.
+`--max-run-groups 1` is the simpler design.
 
 On 12 nodes of a busy machine, the earlier planner gave 71 ms at 72,000/s, and four independent clusters 65 ms at 84,000/s.
 
