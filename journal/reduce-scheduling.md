@@ -92,3 +92,6 @@ Elapsed time alone cannot tell a slow node from an overloaded cluster, where eac
 without silence is hedged once, after the time of a slow rebuild, and only on a reducer that reports itself idle. We rejected
 demoting the slow reducer for all runs: after one short pause, every run of that node would be rebuilt elsewhere. The winner is
 remembered for its stream only, where it is warm.
+
+On one machine at 5,200 records a second, one trial each: with a node restarted on an empty disk (`benchmarks.scenarios.node_failure --fault wipe`),
+the slowest read took 305 ms. With every fsync of one node delayed by 0.45 s for 10 s, reads had a p99 of 521 ms, and the slowest took 1.14 s.

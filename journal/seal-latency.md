@@ -54,11 +54,27 @@ batches of 4 KB, three trials each:
 
 **Plan partitions by `expected_workers`.** A large run was indexed again when it passed 100,000 records.
 
+## Result
+
+3 nodes of 4 cores at 45,000 records a second, with every sealed result verified. One trial each; the machine's other cores
+and its disk were busy. These include the faster kernels of reduce-speed.md.
+
+| Evidence | Seals | Median | p99 |
+|---|---|---|---|
+| 90% shared | 103 | 82 ms | 180 ms |
+| Zipf | 12 | 630 ms | 1,264 ms |
+
+The slowest seals of earlier traces had a confirmation or a listing of 25 to 130 ms, each of which waits for an fsync on the shared disk.
+For Zipf evidence the limit is the method and not the backlog: a trace had 8 ms of missing batches and 420 ms of CPU in the rounds. A
+complete run of the load generator is asked 23 overlap queries of 11 to 24 ms each, after a transposition of up to 190 ms. Reaching 300 ms
+needs one pass for all the queries of a round, or lists that are kept up to date while records arrive.
+
 ## Not adopted
 
 | Idea | Why |
 |---|---|
 | Reduce as soon as the tailer sees the last worker | It gains the 10 ms before the first listing, and each late re-execution would waste a reduce. Not built |
 | One partition up to any size | With the kernels of that time, a fresh read of 570,000 records took 2.3 s against 1.6 s for 560,000 in three partitions, for 21 against 52 us of reducer CPU a record. One trial each |
+| Answer a round's queries on several threads (`experiments/parallel_queries.py`) | Median seal of Zipf runs at 45,000 records a second: 841 against 769 ms, and on shared cores 769 and 649 against 576 ms. We had expected half. The nodes probably have no idle core then |
 | One malloc arena for all threads | Peak proportional set size of the reducer: 1,385 against 1,387 MiB |
 | Merge neighbouring extents into one read | A stream's batches are ordered by writer, so neighbours in a buffer are far apart in the log. Not built |
