@@ -1,17 +1,17 @@
 """Latency through the Python client, beside the main job, while something else injects faults.
 
-The --phases follow one another from --start-at, and each gets one row of figures.
+The --phases follow one another from --start-at, and each gets one row of figures. Run each
+--role on its own machine: a generator that fills its machine's link would delay the client.
 """
 
 import argparse
 import asyncio
+import functools
 import gc
-import itertools
 import math
-import multiprocessing
+import secrets
 import threading
-import time
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
@@ -20,7 +20,7 @@ from benchmarks.generator import Event, Plan, Sealed
 from benchmarks.main_job import open_system
 from benchmarks.measurement import Measurement, measure_load
 from benchmarks.options import build_plan, create_parser, prepare_process
-from benchmarks.report import Figures, summarize_latencies
+from benchmarks.report import Figures, print_figures
 from benchmarks.scenarios.client_load import ClientLoad, LatencySample
 from benchmarks.system import System
 from benchmarks.verification import verify_sealed_runs
@@ -28,7 +28,8 @@ from forkline import Client
 
 CLIENT_METRICS = ("ack", "first_ack", "read", "large_read", "seal", "create")
 DELETION_DELAY_SECONDS = 15  # long enough for the run to be archived
-GENERATOR_FAILOVER_SECONDS = 0.25
+GENERATOR_RUN_PREFIX = "background-"
+GENERATOR_FAILOVER_SECONDS = 0.5
 GENERATOR_BACKLOG_SECONDS = 60
 
 
@@ -57,9 +58,7 @@ def measure_background(system: System, plan: Plan) -> Measurement:
     return measurement
 
 
-def summarize_phase(
-    samples: list[LatencySample], background: Measurement, seconds: range
-) -> Figures:
+def summarize_client(samples: list[LatencySample], seconds: range) -> Figures:
     """Return the latencies of the calls that were scheduled in `seconds`."""
     figures: Figures = {}
     samples = [s for s in samples if seconds.start <= s.scheduled_seconds < seconds.stop]
@@ -69,10 +68,14 @@ def summarize_phase(
         for name, probability in quantiles.items():
             index = math.ceil(probability * len(latencies)) - 1
             figures[f"{metric}_{name}_ms"] = round(1000 * latencies[index]) if latencies else None
-    large_seals = summarize_latencies("large_seal", background.select_latencies("seal", seconds))
-    return figures | {
-        "large_seal_max_ms": large_seals["large_seal_max_ms"],
-        "generator_per_second": background.count_acknowledgements(seconds) // len(seconds),
+    return figures
+
+
+def summarize_generator(measurement: Measurement, seconds: range) -> Figures:
+    """Return the generator's rate, and the longest seal of its runs."""
+    return {
+        "records_per_second": measurement.count_acknowledgements(seconds) // len(seconds),
+        "large_seal_max_ms": measurement.select_latencies("seal", seconds).get_quantile_ms(1),
     }
 
 
@@ -81,41 +84,51 @@ def parse_options() -> argparse.Namespace:
     add = parser.add_argument_group("faults").add_argument
     add("--urls", required=True, help="comma-separated; a token is read from FORKLINE_TOKEN")
     add("--ca-file", default="", help="PEM file that verifies https URLs")
-    add("--start-at", type=float, help="Unix time of the first phase; None: in 5 s")
+    add("--start-at", type=float, required=True, help="Unix time of the first phase")
     add("--phases", type=parse_phases, required=True, help="NAME:SECONDS,NAME:SECONDS,...")
-    add("--client-rate", type=float, default=1000, help="records a second, in addition to --rate")
+    add("--role", choices=("client", "generator"), required=True, help="the source of --rate")
     parser.set_defaults(node_cpus=[])
     return parser.parse_args()
+
+
+def print_phases(options: argparse.Namespace, summarize: Callable[[range], Figures]) -> None:
+    """Print a table, and then the same rows as one line of JSON."""
+    rows, end = [], 0
+    for name, seconds in options.phases:
+        end += seconds
+        rows.append({"phase": name, **summarize(range(end - seconds, end))})
+    for values in (rows[0].keys(), *(row.values() for row in rows)):
+        print("\t".join(map(str, values)))
+    print(msgspec.json.encode({"phases": rows}).decode(), flush=True)
 
 
 def main() -> None:
     options = parse_options()
     prepare_process(options)
-    bounds = [0, *itertools.accumulate(seconds for _, seconds in options.phases)]
-    context = multiprocessing.get_context("spawn")
-    with open_system(options) as system, ProcessPoolExecutor(1, context) as executor:
-        plan = replace(
-            build_plan(options, system, options.rate),
-            start_at=options.start_at or time.time() + 5,
-            duration_seconds=bounds[-1],
-            attempt_timeout_seconds=GENERATOR_FAILOVER_SECONDS,
-            max_backlog_seconds=GENERATOR_BACKLOG_SECONDS,
-        )
-        generation = executor.submit(measure_background, system, plan)
-        load = ClientLoad(system, plan.start_at, plan.duration_seconds)
-        gc.freeze()  # a full collection would count as latency
-        asyncio.run(load.run(options.client_rate, plan.run_prefix))
-        background = generation.result()
-    rows = [
-        {"phase": name, **summarize_phase(load.samples, background, range(start, end))}
-        for (name, _), start, end in zip(options.phases, bounds, bounds[1:], strict=False)
-    ]
-    for values in (rows[0].keys(), *(row.values() for row in rows)):
-        print("\t".join(map(str, values)), flush=True)
+    duration_seconds = sum(seconds for _, seconds in options.phases)
+    with open_system(options) as system:
+        if options.role == "client":
+            load = ClientLoad(system, options.start_at, duration_seconds)
+            gc.freeze()  # a full collection would count as latency
+            asyncio.run(load.run(options.rate, GENERATOR_RUN_PREFIX))
+            output: object = load.samples
+            summarize = functools.partial(summarize_client, load.samples)
+        else:
+            plan = replace(
+                build_plan(options, system, options.rate),
+                run_prefix=GENERATOR_RUN_PREFIX + secrets.token_hex(4),
+                start_at=options.start_at,
+                duration_seconds=duration_seconds,
+                attempt_timeout_seconds=GENERATOR_FAILOVER_SECONDS,
+                max_backlog_seconds=GENERATOR_BACKLOG_SECONDS,
+            )
+            measurement = measure_background(system, plan)
+            output, summarize = measurement, functools.partial(summarize_generator, measurement)
+    print_phases(options, summarize)
     if options.output:
-        options.output.write_bytes(msgspec.json.encode({"phases": rows, "samples": load.samples}))
-    figures = verify_sealed_runs(options, background.sealed_runs)
-    print(msgspec.json.encode({**figures, "phases": rows}).decode())
+        options.output.write_bytes(msgspec.json.encode(output))
+    if options.role == "generator":
+        print_figures(verify_sealed_runs(options, measurement.sealed_runs))
 
 
 if __name__ == "__main__":
