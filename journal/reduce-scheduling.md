@@ -74,6 +74,10 @@ Each ingress process coalesces reads, but nine of them still sent nine different
 computes one poll of a run at a time, and answers those that wait with the newest selection that includes theirs. That selection
 was written back to a majority, so no later read can have less. The price is that a read can wait for one earlier reduce of its run.
 
+`benchmarks.scenarios.polled_runs --seconds 45` now has a read p99 of 655 ms and a slowest seal of 649 ms, against 5.6 s and 1 s on 0.1.0,
+in one trial. In a trace, the slow reads were those of Zipf runs, with up to 0.5 s of CPU each. Half of that scenario's first runs are Zipf,
+because both it and the generator rotate the patterns. A hash had also put 7 of its 12 roots on one node.
+
 ## A bound for one index
 
 The partition count came from the record count alone, so 90,000 records of 9,000 distinct IDs would have built one index of

@@ -63,6 +63,7 @@ and its disk were busy. These include the faster kernels of reduce-speed.md.
 |---|---|---|---|
 | 90% shared | 103 | 82 ms | 180 ms |
 | Zipf | 12 | 630 ms | 1,264 ms |
+| Pass/fail scores, at 65,000 a second | 19 | 233 ms | 403 ms |
 
 The slowest seals of earlier traces had a confirmation or a listing of 25 to 130 ms, each of which waits for an fsync on the shared disk.
 For Zipf evidence the limit is the method and not the backlog: a trace had 8 ms of missing batches and 420 ms of CPU in the rounds. A
