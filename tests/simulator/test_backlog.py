@@ -1,0 +1,33 @@
+"""A node that pulls what it has missed."""
+
+import asyncio
+
+from forkline.replication import replica
+from forkline.rpc.liveness import Ping
+from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
+from tests.simulator.client import start_request
+from tests.simulator.script import RECORD, run_script
+
+
+def test_reducer_is_silent_until_its_node_has_pulled_the_backlog(monkeypatch):
+    monkeypatch.setattr(replica, "BACKLOG_FETCH_BYTES", 1)
+
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+
+        async def measure_ping_seconds(ingress):
+            started_at, endpoint = (
+                ingress.loop.time(),
+                Endpoint(a.node_name, f"{REDUCER_ROLE_PREFIX}0"),
+            )
+            await ingress.runs._context.transport.call(endpoint, Ping(), type(None), 5)
+            return ingress.loop.time() - started_at
+
+        script.block("Append", targets=[a])
+        assert await script.client.submit(b, [RECORD]) == "ok"
+        assert await script.client.get_result(b) == "ok"
+        assert 0.5 < await start_request(script.cluster, b, measure_ping_seconds, "ping") < 1.2
+        await asyncio.sleep(0.1)
+        assert await start_request(script.cluster, b, measure_ping_seconds, "ping") < 0.1
+
+    run_script(steps)
