@@ -26,3 +26,11 @@ def test_quick_start_sandbox(cluster, run_id, monkeypatch):
         client.create_run(run_id)
         run_examples("quickstart.md", run_id)
         assert client.get_result(run_id).record_count == 1
+
+
+def test_design_guide_prints_the_documented_results(capsys):
+    run_examples("designing-a-run.md", "unused")
+    text = (DOCS_DIRECTORY / "designing-a-run.md").read_text()
+    expected_lines = re.findall(r"^print_result\(.*  # (.*)", text, re.MULTILINE)
+    assert expected_lines
+    assert capsys.readouterr().out.splitlines() == expected_lines
