@@ -1,4 +1,4 @@
-"""Designs of the second method audit, with a known true score. See journal/method-audit-2.md."""
+"""Designs of the second method audit, with a known true score."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace

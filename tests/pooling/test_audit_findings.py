@@ -1,4 +1,4 @@
-"""Regression tests for the findings in journal/method-audit-2.md."""
+"""Regression tests for the findings of the audit in experiments/method_audit."""
 
 from collections.abc import Iterable, Sequence
 
