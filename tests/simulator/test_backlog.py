@@ -15,19 +15,17 @@ def test_reducer_is_silent_until_its_node_has_pulled_the_backlog(monkeypatch):
     async def steps(script):
         a, b, _ = script.list_replicas()
 
-        async def measure_ping_seconds(ingress):
-            started_at, endpoint = (
-                ingress.loop.time(),
-                Endpoint(a.node_name, f"{REDUCER_ROLE_PREFIX}0"),
-            )
-            await ingress.runs._context.transport.call(endpoint, Ping(), type(None), 5)
-            return ingress.loop.time() - started_at
+        async def ping_reducer(ingress):
+            endpoint = Endpoint(a.node_name, f"{REDUCER_ROLE_PREFIX}0")
+            call = ingress.runs._context.transport.call(endpoint, Ping(), type(None), 0.2)
+            await asyncio.wait([call])
+            return "silent" if call.exception() else "answered"
 
         script.block("Append", targets=[a])
         assert await script.client.submit(b, [RECORD]) == "ok"
         assert await script.client.get_result(b) == "ok"
-        assert 0.5 < await start_request(script.cluster, b, measure_ping_seconds, "ping") < 1.2
-        await asyncio.sleep(0.1)
-        assert await start_request(script.cluster, b, measure_ping_seconds, "ping") < 0.1
+        assert await start_request(script.cluster, b, ping_reducer, "ping") == "silent"
+        await asyncio.sleep(replica.BACKLOG_SECONDS)
+        assert await start_request(script.cluster, b, ping_reducer, "ping") == "answered"
 
     run_script(steps)
