@@ -1,32 +1,44 @@
 """The share of the requests that a node gets after a failure."""
 
 import asyncio
+import random
 import time
 
+import pytest
+
+from forkline.client import node_selector
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ConnectionPool
 from forkline.client.node_selector import NodeSelector
 
-URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
+URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3, 4)]
 
 
-def create_selector_after_recovery() -> NodeSelector:
-    selector = NodeSelector(URLS, ConnectionPool(ClientOptions()))
+def create_selector_after_recovery(node_count: int = 3) -> NodeSelector:
+    selector = NodeSelector(URLS[:node_count], ConnectionPool(ClientOptions()))
+    selector._random = random.Random(0)
     selector.suspect(URLS[0])
     selector.record_reply(URLS[0], time.monotonic())
     return selector
 
 
-def count_first_choices(selector: NodeSelector) -> int:
-    return sum(selector.order_urls(None)[0] == URLS[0] for _ in range(480))
+def count_first_choices(selector: NodeSelector, request_count: int) -> int:
+    return sum(selector.order_urls(None)[0] == URLS[0] for _ in range(request_count))
 
 
-def test_recovered_node_regains_its_share_with_its_replies():
-    selector = create_selector_after_recovery()
-    assert count_first_choices(selector) == 10
+@pytest.mark.parametrize("node_count", [2, 3, 4])
+def test_recovered_node_regains_its_share_with_its_replies(monkeypatch, node_count):
+    monkeypatch.setattr(node_selector, "MAX_RAMP_SECONDS", 3600)
+    selector = create_selector_after_recovery(node_count)
+    assert 50 < count_first_choices(selector, 1600 * node_count) < 150
     for _ in range(60):
         selector.record_reply(URLS[0], time.monotonic())
-    assert count_first_choices(selector) == 160
+    assert count_first_choices(selector, 100 * node_count) == 100
+
+
+def test_recovered_node_regains_its_share_without_replies(monkeypatch):
+    monkeypatch.setattr(node_selector, "MAX_RAMP_SECONDS", 0)
+    assert count_first_choices(create_selector_after_recovery(), 300) == 100
 
 
 def test_one_lost_race_suspects_only_a_recovering_node():

@@ -54,6 +54,8 @@ def test_recovered_node_is_used_again(start_node, monkeypatch):
 
 def test_slow_node_that_answers_probes_is_not_hedged(start_node, monkeypatch):
     monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 3600)
+    # The budget's first hedge is due after three times `failover_seconds`, just as the reply is.
+    monkeypatch.setattr(delivery.HedgeBudget, "take_hedge", lambda _: False)
 
     def acknowledge_slowly(request):
         time.sleep(1.5)

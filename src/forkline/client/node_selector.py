@@ -26,6 +26,7 @@ LOST_RACE_DECAY = 0.98
 # Until it has them all, one lost race suspects it again, so a relapse delays only a few requests.
 INITIAL_TRAFFIC_FRACTION = 1 / 16
 TRAFFIC_GROWTH_FACTOR = 1.05
+MAX_RAMP_SECONDS = 3.0  # for a client that sends few requests
 VERIFICATION_INTERVAL_SECONDS = 60.0
 PROBE_TIMEOUT_SECONDS = 2.0
 
@@ -38,7 +39,6 @@ class _NodeHealth:
     relapse_count: int = 0
     lost_races: float = 0.0
     traffic_fraction: float = 1.0
-    traffic_credit: float = 0.0
     replied_at: float = -math.inf
     next_probe_at: float = -math.inf
     liveness_probe: asyncio.Task[None] | None = None
@@ -61,7 +61,8 @@ class NodeSelector:
         self._health: defaultdict[str, _NodeHealth] = defaultdict(_NodeHealth)
         self._urls_by_run: dict[str, frozenset[str]] = {}
         # Sandboxes forked from one snapshot must not all start at the same node.
-        self._rotation = random.SystemRandom().getrandbits(32)
+        self._random = random.SystemRandom()
+        self._rotation = self._random.getrandbits(32)
         self._tasks = BackgroundTasks()
 
     async def close(self) -> None:
@@ -79,9 +80,7 @@ class NodeSelector:
                 if self._claim_probe(url, RECOVERY_PROBE_INTERVAL_SECONDS):
                     self._tasks.start(self._probe_recovery(url))
             else:
-                is_due, health.traffic_credit = divmod(
-                    health.traffic_credit + health.traffic_fraction, 1
-                )
+                is_due = health.traffic_fraction == 1 or self._draw_admission(health)
                 tiers[url not in run_urls if is_due else 2].append(url)
         self._rotation += 1
         return [url for tier in tiers for url in _rotate(tier, self._rotation)]
@@ -156,6 +155,12 @@ class NodeSelector:
             now = time.monotonic()
             if any(now >= self._health[url].next_probe_at for url in {*urls} - {*self._urls}):
                 self._tasks.start(self._add_run_from(reply.url, run_id))
+
+    def _draw_admission(self, health: _NodeHealth) -> bool:
+        """Random, because a fixed period could always meet the same phase of the rotation."""
+        if time.monotonic() - health.cleared_at >= MAX_RAMP_SECONDS:
+            health.traffic_fraction = 1.0
+        return self._random.random() < health.traffic_fraction
 
     def _set_run_urls(self, run_id: str, urls: list[str]) -> None:
         if len(self._urls_by_run) >= MAX_CACHED_RUNS:
