@@ -49,3 +49,13 @@ The systemd units, several real hosts and the whole test suite were not part of 
 - An empty export cannot be submitted again: an empty body is more often a sandbox's mistake.
 - Only the names of hash algorithms are digest prefixes, so `hash:` and `digest:` are part of an ID.
 - With three samples or fewer, the interval of a pass rate can leave [0, 1].
+
+## The deployment guide
+
+The commands of steps 1 to 5 and of the upgrade were run in order, with each host and the administrator's machine as a
+network namespace on one Debian 12 machine, and with private `/etc`, `/opt` and `/var` directories
+for each host. A run was then simulated with one host's link down.
+
+That machine does not run systemd. The units pass `systemd-analyze verify`; in place of `systemctl`,
+a script started each unit's `ExecStart` with its user, environment and directories. The units'
+restart and sandboxing options are therefore untested. The Debian packages were already installed.

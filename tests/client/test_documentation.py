@@ -28,6 +28,10 @@ def test_quick_start_sandbox(cluster, run_id, monkeypatch):
         assert client.get_result(run_id).record_count == 1
 
 
+def test_record_id_example():
+    run_examples("formats.md", "unused")
+
+
 def test_design_guide_prints_the_documented_results(capsys):
     run_examples("designing-a-run.md", "unused")
     text = (DOCS_DIRECTORY / "designing-a-run.md").read_text()
