@@ -41,8 +41,24 @@ of 10 to 50 throughout, and equal work differed by a factor of 2 in CPU time.
 
 Wrong guess: that two indexing threads wait for the GIL. Their wall time equalled their CPU time.
 
-The goal is met for indexed runs, and missed for cold scored ones (`docs/reduce.md`). In a lone reducer
+The goal is met for indexed runs, and missed for cold scored ones ([figures](#figures-by-run-size)). In a lone reducer
 a cold comparison took 1.5 s when its memory had just been in use, and 2.0 to 2.4 s otherwise, with
 1.4 s of system time for 70,000 to 90,000 page faults. In a cluster it took 3 to 4 s; the rest of that
 difference was not traced. Untried: size the index's arrays from the archive's record count, and store
 each test's mean with a sealed run, so that the default comparison needs no index.
+
+## Figures by run size
+
+`python -m benchmarks.scenarios.comparison SIZE`, in seconds, for two runs of 200 tagged pass/fail tests
+a worker, or with `--scores none` of means. The 32-core machine was busy with other jobs, with a load
+average of 10 to 40. Ranges cover 2 to 4 measurements, on the same nodes and on two groups (`--groups 2`).
+Figures with an asterisk were measured on 0.2.0; the other comparisons are single trials.
+
+| Request | Scores, 40,000 | Means, 40,000 | Scores, 400,000 |
+|---|---|---|---|
+| Compare, both indexes in the reducer | 0.6 | 0.3 to 0.5\* | 5.9 to 6.7\* |
+| Compare open runs for the first time | 1.4 | 2.6\* | 9.5\* |
+| Compare archived runs, no index | 3.0 to 4.0\* | 1.6 to 1.7\* | 26\* |
+| Peak memory of `forkline compare` | 42 MiB | 42 MiB | 43 MiB |
+| Missing workers of an open run | 0.05 to 0.09 | 0.05 to 0.06 | 0.6 to 1.0 |
+| Missing workers of an archived run | 0.5 to 0.6 | 0.2 | 5.5 |
