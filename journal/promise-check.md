@@ -129,3 +129,36 @@ By the end, no disk of the three-node cluster was one that had lasted through th
 | Open runs serve without etcd | Not shown by this history: within a second, the submitters were all waiting on runs that were being created or sealed. A separate probe used one open run through every node for 45 s, with etcd off for 30 s. All 1,438 submissions and 1,438 reads got 200, the slowest in 76 ms |
 
 The history has no full disk, corruption, drain or TLS. Other tests cover those on one machine.
+
+## Second check, for 0.3.0
+
+Home groups, runs on several groups, new recovery rules, null scores and a new write path had been
+added. Again, the reviewer wrote none of them.
+
+### New promises and their checks
+
+The driver sent only means, and never listed runs. Now half of its runs have scores, with repeats,
+nulls and tags.
+
+| Promise | History | Other tests |
+|---|---|---|
+| Scored results have the bits of `forkline.pool`; exports keep nulls and tags | `determinism`, `durability` | `pooling/`, `records/` |
+| A scored test counts once; `missing_scores` counts every null | `evidence`, `contract`, without the package. The floor's own width is checked only through `pool` | `pooling/` |
+| All guarantees hold for a run that moves or spreads; `received_count` counts distinct records | Every check; `runs_on_several_groups` counts such runs | `simulator/test_several_groups.py` |
+| No 404 or second 201 for a created run, whichever group is down | `durability`, `contract` | `simulator/test_homes.py` |
+| A list has every created run, in a state no older than any earlier reply | `durability`, `single_seal`, for lists by prefix | `simulator/`: all pages and states; backups |
+| The metadata can be recovered from the nodes | Only on one machine (`store_loss.py`) | `simulator/test_store_loss.py`, `test_recovery_faults.py` |
+| Rosters, pins, label edits, slices, comparisons, `Forkline-Urls`, restores | No | `cluster/`, and `simulator/` for rosters and pins |
+
+### Changed tests
+
+| Change | As strict? | Reason, and what was done |
+|---|---|---|
+| The simulator does not combine a lost store, a rolled-back disk and offline nodes | No. Justified only if those nodes can be a majority | With R = 3, a change on A and B, A rolled back and B down, A and C look like a cluster that never made it. Only a recovery that waits for every node could tell. The exclusion also covered one rollback and one offline node of five, where an intact holder answers. That case is simulated again |
+| The checker excuses a sealed run whose deletion or pin a restored store has lost | No. A trade-off, not an impossibility | The node could refuse, but then no sealed result would be readable without its home group. The excuse applied when any 2 of up to 12 nodes were down; now the run's own home group must lack a quorum. The guarantees named neither pins and labels nor a slow majority |
+| `recycle_before_checkpoint` also disabled the local checkpoint | **No** | The original mutation alone passed the script, so a segment freed before both checkpoints would have gone unnoticed. A second script stalls the local checkpoint, and finds the original mutation |
+| A run with several record streams has no digest check at its seal | Yes, later | No stream has the union's digest. The sealed set is still compared with every reply, and with the archives at the end |
+| `lost_disks` needs an accepted loss in any stream, not in the first | Slightly looser, needed for several streams | A loss that no operator asked for now fails too |
+| `abandon_lost_facts` after `--allow-missing-nodes` | New fault, with its own excuse | Only what the recovered store lacks is excused. It forgets all late records, which is wider than what the missing disks held |
+| The operator may revive a node, and may force a recovery after a logged conflict | Yes | Each is the documented step, and follows only a refusal whose cause the simulator confirms |
+| Clusters of six or more damage one disk in an episode; the failpoints follow renamed methods | Yes | Their groups have three nodes. The short test still asserts that each failpoint is reached |

@@ -128,6 +128,11 @@ class RunChecker:
         delete_sent_at = min((o.started_at for o in self._select("delete")), default=math.inf)
         for operation in list(self._select("create", status=201))[1:]:
             self._report("contract", operation, "the run was created twice")
+        for operation in self._select("list", status=200):
+            is_due = created_at < operation.started_at and operation.ended_at < delete_sent_at
+            run_ids = [run["run_id"] for run in json.loads(operation.response)["runs"]]
+            if run_ids != [operation.run_id] and (is_due or run_ids):
+                self._report("durability", operation, f"the list holds {run_ids}")
         for operation in self._operations:
             status = operation.status
             if status == NO_REPLY or status in SUCCESS_STATUSES.get(operation.kind, (200,)):
@@ -322,6 +327,8 @@ def check_history(operations: Iterable[Operation]) -> tuple[list[Violation], Cou
         counts["provisional_results"] += sum(not view.is_sealed for view in results)
         counts["unlisted_results"] += sum(view.record_ids is None for view in checker.views)
         counts["sealed_runs"] += any(view.is_sealed for view in results)
+        counts["scored_results"] += sum("score_model" in view.result for view in results)
+        counts["results_with_nulls"] += sum("missing_scores" in view.result for view in results)
         counts["runs_on_several_groups"] += checker.has_several_groups()
         counts["exports"] += sum(view.result is None for view in checker.views)
     return violations, counts

@@ -34,6 +34,7 @@ class ProgressError(AssertionError):
 class Run:
     run_id: str
     encoded_config: str
+    has_scores: bool
     sent_lines: list[str] = field(default_factory=list)
 
 
@@ -82,7 +83,7 @@ class LoadDriver:
         """Create a run that no orchestrator seals, and have `record_count` records acknowledged."""
         run = self._add_run(config)
         for _ in range(record_count):
-            run.sent_lines.append(generate_record(self._rng, run.sent_lines))
+            run.sent_lines.append(generate_record(self._rng, run.sent_lines, run.has_scores))
         self.require_reply("create", run, self.urls, run.encoded_config)
         self.require_reply("submit", run, self.urls, "\n".join(run.sent_lines))
         return run
@@ -93,7 +94,8 @@ class LoadDriver:
 
         def use_runs(url: str) -> None:
             for run in [probe, *self._active_runs.values()]:
-                self.require_reply("submit", run, [url], generate_record(self._rng, []))
+                line = generate_record(self._rng, [], run.has_scores)
+                self.require_reply("submit", run, [url], line)
                 self.require_reply("labelled_read", run, [url])
 
         self._map_concurrently(use_runs, self.urls)
@@ -132,7 +134,8 @@ class LoadDriver:
         return list(self._executor.map(function, urls))
 
     def _add_run(self, config: dict[str, Any]) -> Run:
-        run = Run(f"{self._prefix}-{uuid.uuid4().hex[:8]}", json.dumps(config))
+        run_id = f"{self._prefix}-{uuid.uuid4().hex[:8]}"
+        run = Run(run_id, json.dumps(config), config.get("require_scores", False))
         self._runs.append(run)
         return run
 
@@ -181,7 +184,7 @@ class LoadDriver:
         if runs := list(self._active_runs.values()):
             # A straggler submits to a run that was archived long ago.
             run = rng.choice(self._runs if rng.random() < 0.002 else runs)
-            body = generate_submission(rng, run.sent_lines)
+            body = generate_submission(rng, run.sent_lines, run.has_scores)
             operation = self.recorder.send_request("submit", run.run_id, url, body)
             # The others are abandoned: a retry would hide the loss of an unacknowledged record
             # that a read has returned.
@@ -196,11 +199,11 @@ class LoadDriver:
             self.recorder.send_request(kind, rng.choice(runs).run_id, url)
 
     def _inspect_run(self, rng: random.Random) -> None:
-        """Describe, explain or create again an active run or an older one."""
+        """Describe, list, explain or create again an active run or an older one."""
         self._stopped.wait(rng.uniform(0, 0.4))
         if runs := list(self._active_runs.values()):
             run = rng.choice(self._runs if rng.random() < 0.3 else runs)
-            kinds: list[Kind] = ["describe", "explain", "create"]
+            kinds: list[Kind] = ["describe", "list", "explain", "create"]
             kind, url = rng.choice(kinds), rng.choice(self.urls)
             request = run.encoded_config if kind == "create" else ""
             self.recorder.send_request(kind, run.run_id, url, request, FAILOVER_SECONDS)

@@ -14,6 +14,7 @@ import msgspec
 Kind = Literal[
     "create",
     "describe",
+    "list",
     "submit",
     "read",
     "labelled_read",
@@ -25,16 +26,17 @@ Kind = Literal[
 ]
 
 ROUTES: dict[Kind, tuple[str, str]] = {
-    "create": ("PUT", ""),
-    "describe": ("GET", ""),
-    "submit": ("POST", "/records"),
-    "read": ("GET", "/result"),
-    "labelled_read": ("GET", "/result?include=record_ids"),
-    "explain": ("GET", "/explanation"),
-    "seal": ("POST", "/seal"),
-    "export": ("GET", "/records"),
-    "late_export": ("GET", "/late_records"),
-    "delete": ("DELETE", ""),
+    "create": ("PUT", "/{}"),
+    "describe": ("GET", "/{}"),
+    "list": ("GET", "?prefix={}"),
+    "submit": ("POST", "/{}/records"),
+    "read": ("GET", "/{}/result"),
+    "labelled_read": ("GET", "/{}/result?include=record_ids"),
+    "explain": ("GET", "/{}/explanation"),
+    "seal": ("POST", "/{}/seal"),
+    "export": ("GET", "/{}/records"),
+    "late_export": ("GET", "/{}/late_records"),
+    "delete": ("DELETE", "/{}"),
 }
 RESULT_KINDS: tuple[Kind, ...] = ("read", "labelled_read", "explain", "seal")
 NO_REPLY = 0
@@ -72,10 +74,10 @@ class Recorder:
         request: str = "",
         timeout_seconds: float = TIMEOUT_SECONDS,
     ) -> Operation:
-        method, suffix = ROUTES[kind]
+        method, path = ROUTES[kind]
         started_at = time.monotonic()
         status, response = self.exchange(
-            url, method, f"/v1/runs/{run_id}{suffix}", request, timeout_seconds
+            url, method, "/v1/runs" + path.format(run_id), request, timeout_seconds
         )
         operation = Operation(
             kind=kind,

@@ -18,6 +18,8 @@ CONFIG_DEFAULTS = {
     "auto_seal": False,
     "fixed_kinds": [],
     "partition_count": None,
+    "require_scores": False,
+    "cluster_by": None,
 }
 
 
@@ -55,6 +57,8 @@ def _infer_state(operation: Operation) -> str | None:
         return "sealed" if parse_result(operation)["state"] == "sealed" else "open"
     if operation.kind in ("create", "describe"):
         return json.loads(operation.response)["state"]
+    if operation.kind == "list":
+        return next((run["state"] for run in json.loads(operation.response)["runs"]), None)
     return "sealed" if operation.kind == "late_export" and operation.response else None
 
 

@@ -48,6 +48,7 @@ def compute_statistics(records: list[SentRecord], config: dict[str, Any]) -> str
         [sent.record for sent in records],
         confidence=config.get("confidence", 0.95),
         fixed_kinds=config.get("fixed_kinds", ()),
+        cluster_by=config.get("cluster_by"),
     )
     return encode_statistics(json.loads(msgspec.json.encode(result)))
 
@@ -63,7 +64,11 @@ def find_field_errors(result: dict[str, Any], records: list[SentRecord]) -> Iter
             sum(count > 1 for count in record_counts.values()),
         ),
     }
-    if records:
+    if records and "scores" in records[0].fields:
+        null_count = sum(attempts.count(None) for _, attempts in _list_attempts(records))
+        missing_count = result.get("missing_scores", {"count": 0})["count"]
+        comparisons["missing_scores.count"] = (missing_count, null_count)
+    elif records:
         precision = math.fsum(sent.fields["precision"] for sent in records)
         total = math.fsum(sent.fields["precision"] * sent.fields["estimate"] for sent in records)
         q, expected_q = result["disagreement"]["q"], result["disagreement"].get("expected_q", 0)
@@ -83,7 +88,10 @@ def find_field_errors(result: dict[str, Any], records: list[SentRecord]) -> Iter
 def find_evidence_errors(
     result: dict[str, Any], records: list[SentRecord], config: dict[str, Any]
 ) -> Iterator[str]:
-    """Compare `result` with the floor of docs/method.md, computed without the package."""
+    """Compare `result` with the floor of its method, computed without the package."""
+    if records and "scores" in records[0].fields:
+        yield from _find_scored_evidence_errors(result, records)
+        return
     precision_by_id: dict[str, float] = {}
     for _, fields in records:
         evidence_ids = {
@@ -106,3 +114,21 @@ def find_evidence_errors(
         width = result[name]["upper"] - result[name]["lower"]
         if width < floor * (1 - ROUNDING_TOLERANCE):
             yield f"{name} has width {width}, below the distinct evidence's {floor}"
+
+
+def _list_attempts(records: list[SentRecord]) -> Iterator[tuple[str, list[float | None]]]:
+    for _, fields in records:
+        for test_case, value in fields["scores"].items():
+            yield test_case, value if isinstance(value, list) else [value]
+
+
+def _find_scored_evidence_errors(
+    result: dict[str, Any], records: list[SentRecord]
+) -> Iterator[str]:
+    """Each test with a score counts once, and the interval contains that of those tests alone."""
+    test_cases = {name for name, attempts in _list_attempts(records) if attempts[0] is not None}
+    if (count := result["distinct_evidence"]["count"]) != len(test_cases):
+        yield f"distinct_evidence.count is {count}, expected {len(test_cases)}"
+    floor, interval = result["floor_interval"], result["interval"]
+    if interval["lower"] > floor["lower"] or interval["upper"] < floor["upper"]:
+        yield f"interval {interval} does not contain floor_interval {floor}"

@@ -12,6 +12,7 @@ import forkline
 from tests.faults.checker import check_history
 from tests.faults.history import NO_REPLY, Operation
 from tests.faults.lifecycle import CONFIG_DEFAULTS
+from tests.faults.results import SentRecord, find_evidence_errors, find_field_errors
 from tests.faults.workload import generate_record
 
 rng = random.Random(0)
@@ -60,6 +61,7 @@ def build_history():
         "sealed_read": ("labelled_read", "", 200, encode_result(SEALED, "sealed")),
         "explain": ("explain", "", 200, encode_explanation(SEALED, "sealed")),
         "describe": ("describe", "", 200, encode_run("sealed")),
+        "list": ("list", "", 200, f'{{"runs": [{encode_run("sealed")}]}}'),
         "export": ("export", "", 200, "\n".join(SEALED)),
         "late_export": ("late_export", "", 200, LATE),
         "delete": ("delete", "", 204, ""),
@@ -212,6 +214,12 @@ VIOLATIONS = {
         "describe",
         lambda: {"response": json.dumps(json.loads(encode_run("sealed")) | {"received_count": 99})},
     ),
+    "unlisted_run": ("durability", "list", lambda: {"response": '{"runs": []}'}),
+    "listed_as_open": (
+        "single_seal",
+        "list",
+        lambda: {"response": f'{{"runs": [{encode_run("open")}]}}'},
+    ),
     "described_as_open": ("single_seal", "describe", lambda: {"response": encode_run("open")}),
     "explanation_differs": (
         "single_seal",
@@ -305,3 +313,25 @@ def test_history_without_a_sealed_set_does_not_pass():
     history = build_history()
 
     assert find_violated({name: history[name] for name in ("create", "submit")}) == {"durability"}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_message"),
+    [
+        ({"distinct_evidence": {"count": 1000}}, "distinct_evidence.count is 1000"),
+        ({"interval": {"lower": 0.7, "upper": 0.701}}, "does not contain floor_interval"),
+        ({"missing_scores": {"count": 0}}, "missing_scores.count is 0"),
+    ],
+)
+def test_wrong_scored_result_is_found_without_the_package(changes, expected_message):
+    score_rng = random.Random(1)
+    lines = [generate_record(score_rng, [], has_scores=True) for _ in range(40)]
+    records = [SentRecord(forkline.Record.from_dict(f), f) for f in map(json.loads, lines)]
+
+    def find_errors(**changes):
+        result = json.loads(encode_result(lines, "sealed", **changes))
+        return [*find_field_errors(result, records), *find_evidence_errors(result, records, {})]
+
+    assert find_errors() == []
+    [message] = find_errors(**changes)
+    assert expected_message in message

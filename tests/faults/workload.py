@@ -9,6 +9,8 @@ TEST_CASES = [hashlib.sha256(b"%d" % index).hexdigest() for index in range(400)]
 BASE_MODEL = hashlib.sha256(b"model").hexdigest()
 FULL_SIZE_FRACTION = 0.05  # of the records have 200 IDs
 REEXECUTION_FRACTION = 0.05
+SCORED_RUN_FRACTION = 0.5
+NULL_SCORE_FRACTION = 0.05
 
 
 def generate_config(rng: random.Random) -> dict[str, Any]:
@@ -19,10 +21,12 @@ def generate_config(rng: random.Random) -> dict[str, Any]:
     }
     if rng.random() < 0.3:
         config |= {"expected_workers": rng.randint(20, 300), "auto_seal": rng.random() < 0.5}
+    if rng.random() < SCORED_RUN_FRACTION:
+        config |= {"require_scores": True, "cluster_by": rng.choice([None, "repo"])}
     return config
 
 
-def generate_record(rng: random.Random, previous_lines: list[str]) -> str:
+def generate_record(rng: random.Random, previous_lines: list[str], has_scores: bool = False) -> str:
     """Return a new record as JSON. A few re-execute the worker of one of `previous_lines`."""
     worker_id = f"worker-{rng.getrandbits(48):x}"
     if previous_lines and rng.random() < REEXECUTION_FRACTION:
@@ -41,16 +45,31 @@ def generate_record(rng: random.Random, previous_lines: list[str]) -> str:
         },
         "lineage": ["snapshot", f"fork-{branch}", f"fork-{rng.randrange(3)}"],
     }
+    if has_scores:
+        record |= generate_scores(rng, record["evidence"]["test_case"])
     return json.dumps(record)
 
 
-def generate_submission(rng: random.Random, sent_lines: list[str]) -> str:
+def generate_scores(rng: random.Random, test_cases: list[str]) -> dict[str, Any]:
+    """Return `scores` and `tags`. Each test has the same attempt count, and nulls come last."""
+    attempt_count = rng.choice([1, 1, 2])
+    scores = {}
+    for index, test_case in enumerate(test_cases):
+        attempts: list[float | None] = [float(rng.random() < 0.7) for _ in range(attempt_count)]
+        if index and rng.random() < NULL_SCORE_FRACTION:
+            null_count = rng.randint(1, attempt_count)
+            attempts[-null_count:] = [None] * null_count
+        scores[test_case] = attempts if attempt_count > 1 else attempts[0]
+    return {"scores": scores, "tags": {name: {"repo": name[0]} for name in test_cases}}
+
+
+def generate_submission(rng: random.Random, sent_lines: list[str], has_scores: bool) -> str:
     """Return a body of new records and copies of `sent_lines`, and add the new ones to those."""
     lines = []
     for _ in range(rng.choice([1, 1, 1, 3, 10])):
         if sent_lines and rng.random() < 0.15:
             lines.append(rng.choice(sent_lines))
         else:
-            lines.append(generate_record(rng, sent_lines))
+            lines.append(generate_record(rng, sent_lines, has_scores))
             sent_lines.append(lines[-1])
     return "\n".join(lines)

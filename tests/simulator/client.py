@@ -6,7 +6,9 @@ import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, LimitExceededError, RunSealedError
-from forkline.metadata.layout import Names
+from forkline.metadata.layout import Layout, Names, build_initial_layout
+from forkline.metadata.model import decode_value
+from forkline.metadata.registry import LAYOUT_KEY
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.run_mover import RunMover
 from forkline.service.runs import RunService
@@ -136,9 +138,14 @@ class RunClient:
     def _excuse(self, before: Knowledge) -> Knowledge:
         """A restored store's sealed run is served while a majority of its home group is down."""
         cluster = self._cluster
-        down_count = sum(not machine.is_listening() for machine in cluster.nodes.values())
-        is_majority = down_count > cluster.options.replication_factor // 2
-        return self.checker.excuse_lost_changes(before) if is_majority else before
+        up_names = {name for name, machine in cluster.nodes.items() if machine.is_listening()}
+        if entry := cluster.metadata.entries.get(LAYOUT_KEY):
+            homes = decode_value(entry.value, Layout).list_homes(self.run_id)
+        else:
+            layout = build_initial_layout(cluster.nodes, cluster.options.replication_factor)
+            homes = layout.list_homes(self.run_id)
+        has_quorum = all(len(up_names.intersection(h.names)) >= h.quorum_size for h in homes)
+        return before if has_quorum else self.checker.excuse_lost_changes(before)
 
     def _start_request(
         self, machine: Machine, operation: Operation, detail: object = ""

@@ -66,12 +66,19 @@ class DamageBudget:
     def exceeds_minority(self) -> bool:
         return len(self._damaged_nodes) > self._cluster.options.replication_factor // 2
 
+    def is_majority(self, machines: list[Machine]) -> bool:
+        """Whether `machines`, the offline nodes and the damaged ones can be a group's majority."""
+        machines = machines + [machine for machine in self._cluster.machines if machine.is_offline]
+        names = {*self._damaged_nodes, *(machine.node_name for machine in machines)}
+        return len(names) > self._cluster.options.replication_factor // 2
+
     def try_swap(self, machine: Machine, volume: Volume) -> bool:
         """Like `try_damage`, for putting `volume` in the place of the machine's disk."""
         cluster, name = self._cluster, machine.node_name
         current_copy = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
         is_older_copy = volume.files.get(WITNESS_FILE_NAME) not in (None, current_copy)
-        if self.is_cumulative and is_older_copy and any(m.is_offline for m in cluster.machines):
+        is_offline = any(m.is_offline for m in cluster.machines)
+        if self.is_cumulative and is_older_copy and is_offline and self.is_majority([machine]):
             return False  # once the store is lost too, only the offline nodes could tell
         if not self.is_cumulative:
             is_provable = is_provable_swap(cluster, name, volume)

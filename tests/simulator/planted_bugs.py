@@ -226,14 +226,18 @@ def _record_without_notice(log, position):
 
 
 @register_bug
-@contextmanager
-def recycle_before_checkpoint() -> Iterator[None]:
+def recycle_before_checkpoint() -> Patch:
     async def release_segment(original, log, segment):
         await original(log, segment)
         await log.recycle_segments([segment])
 
-    # A script can delay only the store's checkpoint, and the local one would follow at once.
-    with wrap_method(Log, "release_segment", release_segment), forget_checkpoint_revision():
+    return wrap_method(Log, "release_segment", release_segment)
+
+
+@register_bug
+@contextmanager
+def recycle_without_local_checkpoint() -> Iterator[None]:
+    with recycle_before_checkpoint(), forget_checkpoint_revision():
         yield
 
 

@@ -168,7 +168,7 @@ class StoreFaults:
 
     def _take_offline(self, machines: list[Machine]) -> None:
         """Keep `machines` down, also after the faults end. Some other machine stays online."""
-        if self._faults.budget.has_older_copy:
+        if self._faults.budget.has_older_copy and self._faults.budget.is_majority(machines):
             return  # see `DamageBudget.try_swap`
         if set(self._cluster.list_online_machines()) - set(machines):
             for machine in machines:

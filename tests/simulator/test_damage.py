@@ -5,9 +5,11 @@ the run must seal and be read back with no help from an operator.
 """
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
 from forkline.service.cluster import ClusterService
@@ -260,6 +262,22 @@ def test_crash_after_freeing_segments_is_no_damage():
             machine.kill_node()
             machine.start()
         script.unblock(commits)
+
+    check_race(steps, "recycle_without_local_checkpoint")
+
+
+def test_crash_during_a_slow_local_checkpoint_is_no_damage():
+    async def wait_until_killed(*_):
+        await asyncio.Event().wait()
+
+    async def steps(script):
+        with mock.patch.object(LocalCheckpoint, "write", wait_until_killed):
+            await fill_segment(script)
+            await asyncio.sleep(3)
+            for machine in script.list_replicas():
+                machine.kill_node()
+        for machine in script.list_replicas():
+            machine.start()
 
     check_race(steps, "recycle_before_checkpoint")
 
