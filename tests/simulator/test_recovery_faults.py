@@ -481,6 +481,15 @@ def test_removal_of_the_majority_of_an_open_run_is_refused():
     run_steps(steps, node_count=6)
 
 
+def test_status_does_not_pass_before_the_replicas_have_noticed_a_removal():
+    async def steps(cluster):
+        [name], other = await destroy_replicas(cluster, 1, is_sealed=True)
+        await remove_node(other, name)
+        assert any("checking its archives" in item for item in await get_problems(other))
+
+    run_steps(steps, node_count=4)
+
+
 def test_status_names_an_open_run_whose_majority_an_earlier_release_removed(monkeypatch):
     monkeypatch.setattr(cluster_service, "_require_remaining_majorities", lambda *_: None)
 

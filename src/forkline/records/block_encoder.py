@@ -193,6 +193,8 @@ def _encode_record(
                 position = write_token(stream, position, keyless_count)
             value_offset = name_offset
             value_size, name_offset = _measure_element(record, name_offset, names_end)
+        if name_offset > names_end or tags_offset > tags_end:
+            return _MALFORMED, count
         descriptor = mask | HAS_NAME * (name_size > 0) | HAS_VALUE * (value_size > 0)
         entry = descriptor, key_offset, value_offset, value_size
         index = prediction = to_int(successors[np.uint64(previous)])

@@ -189,7 +189,9 @@ class ApplyRun(Request, frozen=True):
 
 
 class GetStatus(Request, frozen=True):
-    """Reply: `ReplicaStatus`."""
+    """Reply: `ReplicaStatus`. Archives count as checked only after the removal of these nodes."""
+
+    removed_names: frozenset[str] = frozenset()
 
 
 class GetLoad(Request, frozen=True):

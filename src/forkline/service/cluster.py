@@ -62,8 +62,9 @@ class ClusterService:
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
         nodes = self._list_nodes()
+        request = GetStatus(frozenset(self._context.directory.list_removed_names()))
         replicas = await broadcast(
-            self._context, [node.name for node in nodes], GetStatus(), ReplicaStatus
+            self._context, [node.name for node in nodes], request, ReplicaStatus
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
@@ -136,8 +137,8 @@ class ClusterService:
         return [describe_obstacle(obstacle, stream_ids) for obstacle, stream_ids in groups.items()]
 
     def _list_nodes(self) -> list[Node]:
-        nodes = self._context.directory.nodes.values()
-        return [node for node in nodes if node.membership != "removed"]
+        nodes = sorted(self._context.directory.nodes.items())
+        return [node for _, node in nodes if node.membership != "removed"]
 
     async def _get_node(self, name: str) -> Node:
         node = (await self._context.directory.refresh()).get(name)
