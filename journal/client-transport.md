@@ -124,3 +124,29 @@ has them. Redirects are reported and not followed: the target would receive the 
 them again. For 40,000 records an export costs 1.6 s of CPU in the archiver, 1.0 s in the ingress and 1
 to 2 s in the command. An export of stored records would halve the bytes and remove both conversions; it
 has not been built.
+
+## The commands in the first release
+
+`docs/cli.md` has the current figures.
+
+Wall time in seconds, start-up included, for records of 200 IDs with 90% shared (13.6 KB of JSON
+each). The command and a three-node cluster share four cores of an AMD EPYC virtual machine that also
+ran other jobs. Each figure is one run of `taskset -c 0-3 python -m benchmarks.scenarios.command_line`;
+repeats differed by up to 2x.
+
+| Command or call | 100 records | 40,000 | 400,000 |
+|---|---|---|---|
+| `pool` | 1.9 | 3.7 | 22 |
+| `runs submit` | 1.5 | 4.8 | 33 |
+| `runs seal` | 0.5 | 0.5 | 1.5 |
+| `check` | 0.5 | 0.5 | 0.5 |
+| `runs explain` | 0.5 | 0.6 | 1.7 |
+| `runs export` to a file | 0.5 | 3.7 | 21 |
+| `runs amend` | 0.5 | 6.0 | 47 |
+| `Client.submit_many` of dicts | 0.03 | 3.1 | 27 |
+| `Client.export_ndjson` | 0.03 | 2.4 | 18 |
+
+Commands that pool, or read over 256 KiB, spend over a second loading Numba and its cached kernels, and an Inspect
+log adds about 4 s to load Inspect. On the same cores, `forkline --help` takes 0.16 s and
+`python -c "from forkline import Client"` 0.19 s (medians of 15). `forkline demo` takes 17 s, or 43 s
+when it has to compile the kernels.

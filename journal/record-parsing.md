@@ -66,3 +66,27 @@ Property tests compare the kernels with the pure Python encoder for three JSON s
 checks on, 1,000,000 mutations each of JSON, batches, record buffers and Partials
 (`tests/records/fuzz.py`) gave no out-of-bounds access and no disagreement; 141,588 of the JSON
 mutations were valid records.
+
+## Figures of the first release
+
+These predate the compiled parser of names and scores, and the archives of coded batches. `docs/formats.md` has the
+current ones, from the same command. Times are microseconds of CPU for one record with 200 IDs.
+
+| Input to a stored record, with validation and the record ID | Time |
+|---|---|
+| One JSON record of SHA-256 IDs, compact or indented | 17 to 18 |
+| The same in an array | 22 |
+| One JSON record with metadata and one more ID that is no digest | 36 |
+| One JSON record with 200 IDs that are no digests | 360 |
+| `Partial` | 17 |
+| A dict in `forkline.pool` | 17 |
+| A dict in `Record.from_dict`, which loads no compiled code | 53 |
+
+Export takes 8, or 45 if a record has an ID that is no digest.
+
+| 40,000 records in random order (270 MB stored) | Batch of 1,000: bytes a record, packing time | Archive | Write | Read | Checksums | Full check |
+|---|---|---|---|---|---|---|
+| 80 groups that share 90% | 1,460, 4 | 31.7 MB | 7 | 2 | 0.1 | 9 |
+| 90% inherited along a tree | 3,597, 13 | 64.6 MB | 19 | 5 | 0.2 | 14 |
+| Zipf over 200,000 IDs | 2,363, 10 | 29.4 MB | 25 | 10 | 0.1 | 17 |
+| All distinct | 6,758, 1 | 260.2 MB | 19 | 4 | 0.7 | 9 |
