@@ -84,3 +84,14 @@ next improvement here.
 | An ambiguous transaction or quota error | `Registry.modify_run` reads again and applies an idempotent change |
 | etcd fills | Periodic compaction, and defragmentation on the quota alarm |
 | Unbounded retries | `retry_while_unavailable`; 503 means an unknown outcome |
+
+## A long test, and the acknowledgement stall
+
+These predate home groups and paced appends. The stall is from `python -m tests.faults.stall`.
+
+| Measured on one 32-core VM, under other load | Result |
+|---|---|
+| Long test, `--seeds 6 --faults 40 --rate 60` | 248 faults; no violation, and progress after every episode |
+| Its faults | 63 kills, stops and pauses; 24 crashes of all nodes; 38 damaged and 10 full disks; 14 majorities unmounted, rolled back, replaced or cloned; 2 single nodes replaced while running; 24 partitions; 36 of etcd; 6 of clocks; 24 of reducers; 7 of sealers |
+| Its histories | 88,572 requests; 51,636 acknowledged and 14,112 late records; 3,920 provisional results and 565 sealed runs compared bit for bit |
+| Longest acknowledgement on the other two nodes, in 12 trials of 2 s each | 39 ms with a node killed, 35 ms with one paused, 8 ms with no fault |
