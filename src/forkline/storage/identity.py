@@ -7,9 +7,9 @@ import msgspec
 
 from forkline.storage.disk import Disk
 
-# Version 2 adds to version 1, and keeps 0.1.0 from opening records that it cannot read.
-FORMAT_VERSION = 2
-READABLE_VERSIONS = (1, 2)
+# Each version keeps earlier releases from opening records and archives that they cannot read.
+FORMAT_VERSION = 3
+READABLE_VERSIONS = (1, 2, 3)
 IDENTITY_PATH = "identity.json"
 MAX_IDENTITY_SIZE = 4096
 
