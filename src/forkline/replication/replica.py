@@ -55,6 +55,7 @@ from forkline.storage.segment import Batch, compute_checksum
 MAX_UNSYNCED_BYTES = 256 * 2**20
 FETCH_TIMEOUT_SECONDS = 3.0
 MAX_SOURCE_SILENCE_SECONDS = 0.3
+MAX_FETCHES_PER_SOURCE = 2  # bounds the replies that a source buffers, and that a ping waits behind
 # A fetch of this size is part of a backlog. The replica counts as behind for this long after it.
 BACKLOG_FETCH_BYTES = 2**21
 BACKLOG_SECONDS = 1.0
@@ -85,6 +86,7 @@ class Replica:
         self._loop = asyncio.get_running_loop()
         self._tick_waiters: list[asyncio.Future[None]] = []
         self._free_bytes, self._free_bytes_read_at = 0, -1.0
+        self._fetch_slots: dict[str, asyncio.Semaphore] = {}  # by source
         self._behind_until = 0.0  # event loop time
 
     def get_handlers(self) -> Handlers:
@@ -258,14 +260,31 @@ class Replica:
                 await self.store.log.flush()
 
     async def _fetch_from(self, source: str, request: FetchBatches) -> list[Batch]:
+        """An abandoned fetch keeps its slot until it ends, because the source still sends it."""
         endpoint = Endpoint(source)
-        call = self.context.transport.call(endpoint, request, list[Batch], FETCH_TIMEOUT_SECONDS)
-        while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
-            self.context.liveness.probe_endpoint(endpoint)
-            if self._is_silent(source):
-                raise UnavailableError(f"{source} answers no ping")
-        batches = call.result()
-        self.context.liveness.record_reply(endpoint)  # pings queue behind the other fetches
+        slots = self._fetch_slots.setdefault(source, asyncio.Semaphore(MAX_FETCHES_PER_SOURCE))
+
+        def finish_call(call: asyncio.Future[list[Batch]]) -> None:
+            slots.release()
+            if not (call.cancelled() or call.exception()):
+                self.context.liveness.record_reply(endpoint)  # pings queue behind other fetches
+
+        async def fetch_in_turn() -> list[Batch]:
+            await slots.acquire()
+            transport = self.context.transport
+            call = transport.call(endpoint, request, list[Batch], FETCH_TIMEOUT_SECONDS)
+            call.add_done_callback(finish_call)
+            return await asyncio.shield(call)
+
+        fetch = asyncio.create_task(fetch_in_turn())
+        try:
+            while not (await asyncio.wait([fetch], timeout=PING_INTERVAL_SECONDS))[0]:
+                self.context.liveness.probe_endpoint(endpoint)
+                if self._is_silent(source):
+                    raise UnavailableError(f"{source} answers no ping")
+        finally:
+            fetch.cancel()
+        batches = fetch.result()
         if sum(len(batch.data) for batch in batches) >= BACKLOG_FETCH_BYTES:
             self._behind_until = self._loop.time() + BACKLOG_SECONDS
         return batches
