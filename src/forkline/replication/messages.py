@@ -191,7 +191,7 @@ class ApplyRun(Request, frozen=True):
 class GetStatus(Request, frozen=True):
     """Reply: `ReplicaStatus`. Archives count as checked only after the removal of these nodes."""
 
-    removed_names: frozenset[str] = frozenset()
+    removed_names: tuple[str, ...] = ()
 
 
 class GetLoad(Request, frozen=True):

@@ -192,7 +192,8 @@ class Reconciler:
             recovering_run_count=len(self._repairer.list_recovering_streams()),
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._unsettled),
-            has_checked_archives=self._has_swept and request.removed_names <= self._removed_names,
+            has_checked_archives=self._has_swept
+            and {*request.removed_names} <= self._removed_names,
             blocked_run_count=len(replica.obstacles),
             damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.obstacles.values()),
             archive_count=len(replica.archives.sizes),

@@ -62,7 +62,7 @@ class ClusterService:
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
         nodes = self._list_nodes()
-        request = GetStatus(frozenset(self._context.directory.list_removed_names()))
+        request = GetStatus(tuple(sorted(self._context.directory.list_removed_names())))
         replicas = await broadcast(
             self._context, [node.name for node in nodes], request, ReplicaStatus
         )
