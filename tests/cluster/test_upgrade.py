@@ -30,7 +30,7 @@ SEALED_RUN_IDS = ("archived", "just-sealed")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("release-0.1.0")
     with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(directory, filter="data")
+        archive.extractall(directory)
     with LocalCluster(directory, processes=1) as upgraded_cluster:
         yield upgraded_cluster
 
@@ -113,7 +113,7 @@ def test_a_deleted_run_stays_deleted(client):
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, release):
     with tarfile.open(FIXTURE_PATH.with_name(f"release-{release}-six-nodes.tar.xz")) as archive:
-        archive.extractall(tmp_path, filter="data")
+        archive.extractall(tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     options = {"data_directory": tmp_path, "node_arguments": ["--replication-factor", "3"]}
     for is_recovery in False, True:
@@ -136,7 +136,7 @@ def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, re
 
 def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path):
     with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+        archive.extractall(tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     start_cluster(data_directory=tmp_path).stop()
     shutil.rmtree(tmp_path / "metadata")

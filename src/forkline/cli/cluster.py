@@ -29,7 +29,7 @@ def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
 
 
 def drain_node(name: NodeName, connection: Connection, as_json: JsonFlag = False) -> None:
-    """Assign a node no new runs, and move its sealed runs away."""
+    """Assign a node no new runs, and move its open and sealed runs away."""
     with connection.open_client() as client:
         client.drain_node(name)
     message = f"Draining {name}; `forkline cluster status` shows the runs that it still holds."
