@@ -55,7 +55,7 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
         )
     if _is_scored(columns):
         return (yield from _pool_by_test(columns, options, metric)).result
-    result = yield from method.compute_statistics(_get_means(columns, options), options)
+    result = yield from method.compute_statistics(_get_means(columns, options, metric), options)
     return _label_means(result, columns, options, metric)
 
 
@@ -77,7 +77,8 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
         explanation = yield from explain_scores(pooled)
         result = explanation.result
     else:
-        explanation = yield from method.compute_explanation(_get_means(columns, options), options)
+        means = _get_means(columns, options, metric)
+        explanation = yield from method.compute_explanation(means, options)
         result = _label_means(explanation.result, columns, options, metric)
     references = compute_reference_intervals(result)
     return msgspec.structs.replace(explanation, result=result, reference_intervals=references)
@@ -121,8 +122,8 @@ def compute_comparison(
         pooled_b = yield from route_queries(1, _pool_by_test(b, options, metric))
         return (yield from compare_scores(pooled_a, pooled_b))
     assert union
-    means = _get_means(a, options), _get_means(b, options), _get_means(union, options)
-    comparison = yield from method.compute_mean_comparison(*means, options)
+    means_a, means_b, means_union = (_get_means(item, options, metric) for item in (a, b, union))
+    comparison = yield from method.compute_mean_comparison(means_a, means_b, means_union, options)
     return msgspec.structs.replace(
         comparison,
         a=_label_means(comparison.a, a, options, metric),
@@ -205,22 +206,24 @@ def _pool_by_test(
     return replace(pooled, result=result)
 
 
-def _get_means(columns: RecordColumns, options: PoolingOptions) -> RecordColumns:
-    """Return `columns`, with the estimate of each scored record taken from `options.metric`."""
+def _get_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> RecordColumns:
+    """Return `columns`, with the estimate of each scored record taken from `metric`."""
     if options.where and len(columns.estimates):
         raise InvalidRequestError(
             f"where needs scores in every record, got {options.where} for "
             f"{columns.metrics.unscored_record_count} records without scores",
             field="where",
         )
-    if options.metric is None or not columns.metrics.by_name:
+    column = columns.metrics.by_name.get(metric)
+    if column is None or (options.metric is None and not column.has_unequal_repeats):
         return columns
-    column = columns.metrics.by_name[options.metric]
-    lowest, highest = options.get_score_range(options.metric) or (0.0, 0.0)
+    lowest, highest = options.get_score_range(metric) or (0.0, 0.0)
     estimates, precisions = columns.estimates.copy(), columns.precisions.copy()
     sample_counts = columns.sample_counts.copy()
-    estimates[column.positions] = column.compute_estimates()
-    precisions[column.positions] = column.compute_precisions(highest - lowest)
+    # A test's first score is unbiased under any stopping rule, and the mean of its repeats is not.
+    first_only = column.has_unequal_repeats
+    estimates[column.positions] = column.compute_estimates(first_only)
+    precisions[column.positions] = column.compute_precisions(highest - lowest, first_only)
     sample_counts[column.positions] = column.test_counts
     return replace(columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts)
 
@@ -231,6 +234,8 @@ def _label_means(
     warnings: tuple[ResultWarning, ...] = result.warnings
     if options.cluster_by is not None and result.record_count:
         warnings += ("missing_cluster_tag",)
+    if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
+        warnings += ("unequal_repeats",)
     missing_count = columns.metrics.count_missing_scores(metric)
     return msgspec.structs.replace(
         result,

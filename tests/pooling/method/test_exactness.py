@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/3": "357faae9e94236b46d43e2e34c4336e3e1f5f351c6f2b2b00251d0d128b1769b"
+    "forkline/3": "b5ef215463c4def46710e0d6b0d82e5b397e6feca0d2d877217e399092701780"
 }
 
 
@@ -46,6 +46,10 @@ def compute_results_digest() -> str:
             )
         result = msgspec.structs.replace(forkline.pool(records), unscored_record_count=0)
         digest.update(msgspec.json.encode(result))
+    for index in range(8):  # unequal repeats beside the means of the last run
+        scores = {f"t{index}-{n}": [draw() for _ in range(1 + n % 3)] for n in range(20)}
+        records.append({"worker_id": f"scored{index}", "scores": scores})
+    digest.update(msgspec.json.encode(forkline.pool(records)))
     return digest.hexdigest()
 
 

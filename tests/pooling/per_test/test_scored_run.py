@@ -191,6 +191,22 @@ def test_stopping_rule_biases_no_statistic(count_attempts, shard_size):
     assert rates == ([(0.875, 0.625)] if min(map(len, stopped)) == 2 else [])
 
 
+@pytest.mark.parametrize("shard_size", [1, 16])
+@pytest.mark.parametrize("options", [{}, {"metric": "score"}])
+def test_retries_do_not_bias_a_run_of_means(shard_size, options):
+    def pool_with_mean(rows):
+        shards = range(0, len(rows), shard_size)
+        records = [build_record(n, name_scores(rows[n : n + shard_size], n)) for n in shards]
+        return pool([*records, MEAN_ONLY], **options)
+
+    rows = [[1], [0, 1], [1], [0, 0, 1]] * 8
+    retried, first = pool_with_mean(rows), pool_with_mean([row[0] for row in rows])
+
+    assert (retried.method, retried.estimate) == (METHOD_VERSION, pytest.approx(0.5))
+    assert get_bounds(retried.interval) == pytest.approx(get_bounds(first.interval))
+    assert set(retried.warnings) - set(first.warnings) == {"unequal_repeats"}
+
+
 def test_errored_attempts_do_not_discard_other_repeats():
     result = pool([build_record(0, {"a": [1, 0, 0, 0], "b": [1, None, 0, None], "c": None})])
     assert (result.estimate, result.warnings) == (0.375, ())

@@ -48,22 +48,29 @@ class MetricColumn:
         lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
         return float(lowest.min()), float(highest.max())
 
-    def compute_estimates(self) -> Array:
-        """Return each record's mean over its tests."""
+    def compute_estimates(self, first_only: bool = False) -> Array:
+        """Return each record's mean over its tests' means, or over their first scores."""
+        totals = self._select_moments(first_only)[:, 0]
         lowest, highest = self.summaries[:, [score_index.LOWEST, score_index.HIGHEST]].T
-        return np.clip(self.summaries[:, score_index.MEAN_SUM] / self.test_counts, lowest, highest)
+        return np.clip(totals / self.test_counts, lowest, highest)
 
-    def compute_precisions(self, range_width: float) -> Array:
+    def compute_precisions(self, range_width: float, first_only: bool) -> Array:
         """Return the precision of each record's mean. `range_width` is 0 if it is not declared."""
-        columns = score_index.MEAN_SUM, score_index.SQUARED_DEVIATIONS, score_index.MEAN_SPREAD
-        rows = zip(self.test_counts.tolist(), self.summaries[:, columns].tolist(), strict=True)
-        is_pass_fail = self.is_pass_fail and not self.has_repeats
+        rows = zip(
+            self.test_counts.tolist(), self._select_moments(first_only).tolist(), strict=True
+        )
+        is_pass_fail = self.is_pass_fail and (first_only or not self.has_repeats)
         return np.array(
             [
                 compute_precision(count, total, squares, spread, is_pass_fail, range_width)
                 for count, (total, squares, spread) in rows
             ]
         )
+
+    def _select_moments(self, first_only: bool) -> Array:
+        """Return the sum, squared deviations and spread of the tests' values in each record."""
+        start = score_index.FIRST_SUM if first_only else score_index.MEAN_SUM
+        return self.summaries[:, start : start + 3]
 
 
 class _ColumnsByName(Mapping[str, MetricColumn]):

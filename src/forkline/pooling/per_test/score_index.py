@@ -48,9 +48,11 @@ ROW, SUBJECT, KNOWN_START, KNOWN_COUNT, NEW_START, KEY_COUNT, TOTAL_COUNT = rang
 PASSES_START, VALUES_START, REPEATS_START = range(7, 10)
 TAGS = CONTEXT = -1
 # Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
-# three count null scores, and the last four are of the tests' means.
+# three count null scores. FINGERPRINT and the next three are of the tests' means.
 ATTEMPTED_TEST_COUNT, MIN_REPEAT_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_COUNT = range(5)
 LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(5, 11)
+# The same as the last three, of each test's first score.
+FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
 # Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
 _SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
@@ -107,7 +109,7 @@ class ScoreIndex:
     def __init__(self, keys: KeyTable, fixed_mask: int) -> None:
         self._keys, self._fixed_mask = keys, fixed_mask
         self._texts, self._key_lists = TextTable(), TextTable()
-        self._summaries = GrowingArray(np.float64, MEAN_SPREAD + 1)
+        self._summaries = GrowingArray(np.float64, FIRST_SPREAD + 1)
         self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
         self._arrays = (
             GrowingArray(np.int64, REPEATS_START + 1),
@@ -419,6 +421,7 @@ def _append_scores(
         lengths[_REPEATS] += len(order)
         for i in range(len(order)):
             arrays[_REPEATS][start + i] = counts[order[i]]
+        _summarize_first_scores(values, starts, counts, segment[TOTAL_COUNT], summary)
         mean_count = 0
         for i in range(len(counts)):
             total = 0.0
@@ -427,6 +430,9 @@ def _append_scores(
             if counts[i]:
                 values[mean_count], mean_count = total / counts[i], mean_count + 1
     lowest_mean, highest_mean = _summarize_means(values[: segment[TOTAL_COUNT]], roots, summary)
+    if not has_repeats:
+        summary[FIRST_SUM], summary[FIRST_SPREAD] = summary[MEAN_SUM], summary[MEAN_SPREAD]
+        summary[FIRST_SQUARED_DEVIATIONS] = summary[SQUARED_DEVIATIONS]
     summary[SCORE_COUNT] = score_count
     summary[LOWEST] = lowest if has_repeats else min(lowest, lowest_mean)
     summary[HIGHEST] = highest if has_repeats else max(highest, highest_mean)
@@ -446,6 +452,23 @@ def _copy_scores(
         for value in values[starts[index] : starts[index] + counts[index]]:
             stored[np.uint64(stored_count)], stored_count = value, stored_count + 1
     return stored_count
+
+
+@compile_helper
+def _summarize_first_scores(
+    values: Any, starts: Any, counts: Any, test_count: int, summary: Any
+) -> None:
+    total, squares, lowest, highest = 0.0, 0.0, np.inf, -np.inf
+    for i in range(len(counts)):
+        if counts[i]:
+            value = values[starts[i]]
+            total, lowest, highest = total + value, min(lowest, value), max(highest, value)
+    for i in range(len(counts)):
+        if counts[i]:
+            deviation = values[starts[i]] - total / test_count
+            squares += deviation * deviation
+    summary[FIRST_SUM], summary[FIRST_SQUARED_DEVIATIONS] = total, squares
+    summary[FIRST_SPREAD] = highest - lowest
 
 
 @compile_inline_helper
