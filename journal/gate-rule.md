@@ -83,6 +83,14 @@ An archive already had its run's result, but it was read only from an uncompress
 backup of an open run had none and passed. Both are fixed. The HTTP export stays as stored, because
 backups and amendments copy runs through it.
 
+## Three readings that a later check found open
+
+| Input | Before | Change | Not chosen |
+|---|---|---|---|
+| 3,000 tests with a pass rate of 0.40, each retried up to 4 times, and one record with only a mean | 0.577, and a pass at 0.45 with `--allow-incomplete` | The index keeps the moments of each test's first score, and means use them if repeats are unequal | A refusal leaves `pool` biased. The first k repeats would need a query, because k depends on the other records |
+| The export of a run with `cluster_by` | Passed a bound at which the run was inconclusive | The export has the run's options, and a gate requires them | Adopting them: record files are streamed, so their marks are known only after pooling |
+| Subject files of one evaluation | The gate took each subject for a worker effect | Local commands declare shards if no test or task is in two files | Storing that in a run would hide the effects of later workers. One worker ID for all files would change record IDs |
+
 ## What remains
 
 In 2,476 random designs, null scores replaced some passes or failures, and the gate's interval was held

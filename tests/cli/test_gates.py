@@ -81,9 +81,32 @@ def test_subject_files_pool_to_the_mean_of_their_documents(run_command):
     output = run_command("pool", "suite", "--metric", "acc", "--explain").stdout
     assert "task=easy" in output
     gate = ["check", *Path("suite").iterdir(), "--metric", "acc", "--at-least", 0.6]
-    run_command(*gate, "--branch-depth", 0, exit_code=1)
+    assert not result.get("warnings")
+    run_command(*gate, exit_code=1)
+    run_command(*gate, "--branch-depth", 1, exit_code=3)
     run_command(*gate, "--where", "task=easy")
     run_command(*gate, "--where", "task=none", exit_code=2)
+
+
+@pytest.mark.parametrize(("column", "exit_code"), [("subject", 0), ("worker_id", 3)])
+def test_tables_are_shards_unless_they_name_workers(run_command, column, exit_code):
+    paths = [
+        write_table(f"{name}.csv", {f"{name}{n}": int(n < count) for n in range(100)}, **fields)
+        for name, count in [("a", 95), ("b", 45), ("c", 70)]
+        for fields in [{column: name}]
+    ]
+    run_command("check", *paths, "--at-least", 0.6, exit_code=exit_code)
+
+
+def test_files_do_not_declare_shards_for_the_other_side(run_command, write_records):
+    records = [
+        {"worker_id": f"w{index}", "scores": {f"t{index}-{n}": int(n < count) for n in range(100)}}
+        for index, count in enumerate([95, 45, 70])
+    ]
+    table = write_table("b.csv", {test: 0 for record in records for test in record["scores"]})
+    gate = ["compare", write_records(records), table, "--at-least", 0.6]
+    run_command(*gate, exit_code=3)
+    run_command(*gate, "--branch-depth", 0)
 
 
 def test_logs_are_paired_by_test(run_command, get_source):
@@ -265,6 +288,34 @@ def test_table_that_omits_records_without_scores_does_not_pass(
     run_on_cluster("runs", "submit", run_id, path, "--create", "--seal")
     run_on_cluster("runs", "export", run_id, "-o", "out.csv")
     assert "no row" in run_on_cluster("check", "out.csv", "--at-least", 0.7, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("name", ["out.jsonl", "out.csv", "out.parquet"])
+def test_gate_on_an_export_needs_the_options_of_its_run(
+    run_on_cluster, write_records, run_id, name
+):
+    record = {
+        "worker_id": "w",
+        "scores": {f"t{n}": int(n < 150) for n in range(200)},
+        "tags": {f"t{n}": {"repo": f"r{n // 25}"} for n in range(200)},
+    }
+    options = ["--cluster-by", "repo", "--score-range", "0,1"]
+    submit = ["runs", "submit", run_id, write_records([record]), "--create", "--seal"]
+    run_on_cluster(*submit, *options)
+    run_on_cluster("runs", "export", run_id, "-o", name)
+
+    for command in (["check", name], ["compare", name, name]):
+        refusal = run_on_cluster(*command, "--at-least", 0.6, exit_code=2)
+        assert "--cluster-by repo" in refusal.stderr
+    assert "--cluster-by repo" in run_on_cluster("pool", name).stderr
+    run_on_cluster("runs", "submit", f"{run_id}-copy", name, "--create", exit_code=2)
+    run_on_cluster("runs", "submit", f"{run_id}-copy", name, "--create", *options)
+    documents = [
+        run_on_cluster("check", *source, "--at-least", 0.6, "--json", exit_code=3).parse_json()
+        for source in ([run_id], [name, *options])
+    ]
+    assert documents[0]["gate_interval"] == documents[1]["gate_interval"]
+    run_on_cluster("compare", name, run_id)  # The run on the other side declares the options.
 
 
 @pytest.mark.parametrize("name", ["out.jsonl", "out.csv", "out.parquet"])

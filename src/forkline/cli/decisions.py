@@ -163,15 +163,16 @@ def check_run(
         render_summary,
         summarize_result,
     )
-    from forkline.cli.sources import open_sources, resolve_arguments
+    from forkline.cli.sources import check_export_options, open_sources, resolve_local_arguments
 
     gate, given = options.build_gate(is_required=True), method.build_arguments(options.where)
     with open_sources([names], connection, selection, given, options.allow_incomplete) as sources:
-        (source,), arguments = sources, resolve_arguments(given, sources)
+        (source,), arguments = sources, resolve_local_arguments(given, sources)
         assumptions = options.build_assumptions(arguments, sources)
 
         def read() -> "tuple[Result, GateInterval]":
             result = source.compute_result(arguments)
+            check_export_options(source, result, given, arguments)
             return result, compute_result_interval(_build_gate_input(source, result), assumptions)
 
         result, gated = options.read_sources(gate, sources, read)
@@ -215,21 +216,28 @@ def compare_runs(
     from forkline.cli.markdown import print_report
     from forkline.cli.result_views import describe_widening, render_comparison
     from forkline.cli.sources import (
+        check_export_options,
         collect_test_names,
         compare_sources,
         open_sources,
-        resolve_arguments,
+        resolve_local_arguments,
     )
     from forkline.cli.terminal import print_sections
 
     gate, given = options.build_gate(is_required=False), method.build_arguments(options.where)
     sides = [[name_a], [name_b]]
     with open_sources(sides, connection, selection, given, options.allow_incomplete) as sources:
-        (source_a, source_b), arguments = sources, resolve_arguments(given, sources)
+        (source_a, source_b), arguments = sources, resolve_local_arguments(given, sources)
         assumptions = options.build_assumptions(arguments, sources, allow_different_tests)
 
-        def read() -> "tuple[Comparison, GateInterval]":
+        def compute_comparison() -> "Comparison":
             item = compare_sources(source_a, source_b, arguments)
+            for source, result in zip(sources, (item.a, item.b), strict=True):
+                check_export_options(source, result, given, arguments)
+            return item
+
+        def read() -> "tuple[Comparison, GateInterval]":
+            item = compute_comparison()
             a, b = _build_gate_input(source_a, item.a), _build_gate_input(source_b, item.b)
             return item, compute_difference_interval(item, a, b, assumptions)
 
@@ -238,7 +246,7 @@ def compare_runs(
         else:
             for source in sources:
                 source.check_sealed()
-            comparison, gated = compare_sources(source_a, source_b, arguments), None
+            comparison, gated = compute_comparison(), None
     heading, sentences, fields, exit_code = "comparison", [], {}, ExitCode.SUCCESS
     if gated:
         decision, fields = gate.decide(gated), gate.build_document(gated)

@@ -13,6 +13,7 @@ from forkline.cli.options import (
     Where,
 )
 from forkline.cli.output import print_explanation, print_result
+from forkline.cli.text import print_notice
 
 
 def pool_files(
@@ -25,14 +26,16 @@ def pool_files(
     as_json: JsonFlag = False,
 ) -> None:
     """Pool record files, eval logs or score tables without a cluster."""
-    from forkline.cli.sources import FileSource, resolve_arguments
+    from forkline.cli.sources import FileSource, resolve_local_arguments
 
     given = method.build_arguments(where)
     with FileSource(files, selection.build_options(given, allow_incomplete)) as source:
-        arguments = resolve_arguments(given, [source])
+        arguments = resolve_local_arguments(given, [source])
         if explain:
             print_explanation(source.compute_explanation(arguments), as_json)
         else:
             print_result(source.compute_result(arguments), as_json)
+        if omission := source.describe_omitted_options(given, arguments):
+            print_notice(omission, "warning")
         # This command decides nothing, and its result is marked as incomplete.
         source.check_complete(allow_incomplete=True)

@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 
 from forkline.cli.gate_rule import check_gaps, count_missing_workers
-from forkline.cli.options import Connection, ImportSelection
+from forkline.cli.options import Connection, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.text import print_notice
 from forkline.client import Client
@@ -31,7 +31,11 @@ from forkline.importers import FileSet, ImportOptions
 from forkline.importers.consistency import check_consistency
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
-from forkline.records.export_mark import read_export_mark
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    read_export_marks,
+)
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
 from forkline.schema import GAP_LABEL, RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
@@ -124,6 +128,18 @@ def describe_run_gap(run: RunInfo) -> str | None:
     return _describe_gap(run.run_id, run, run.labels)
 
 
+def build_export_marks(run: RunInfo) -> dict[str, str]:
+    """Return what the records of `run` do not say, and a gate on its export must know."""
+    gap, arguments = describe_run_gap(run), get_run_arguments(run)
+    marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
+    del arguments["fixed_kinds"]  # Without this declaration, the interval allows for more.
+    if arguments.get("metric") == DEFAULT_METRIC:
+        del arguments["metric"]
+    if (options := MethodOptions(**arguments)) != MethodOptions():
+        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode(options).decode()
+    return marks
+
+
 class FileSource:
     """Files that are pooled in this process. Use it as a context manager."""
 
@@ -140,6 +156,7 @@ class FileSource:
         )
         self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
+        self._run_options = {text for log in self.files.logs for text in log.run_options}
         if self.files.archive_paths:
             self._add_archive_descriptions()
 
@@ -168,6 +185,24 @@ class FileSource:
         for gap in self.gaps:
             self._print_notice_once(gap)
 
+    def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
+        """Return a sentence on the options of an exported run that were not `given` or `used`.
+
+        They are known once the records have been read.
+        """
+        omitted: dict[str, Any] = {}
+        for text in sorted(self._run_options):
+            try:
+                options = msgspec.json.decode(text, type=MethodOptions)
+            except msgspec.DecodeError as error:
+                message = f"{self.name}: {OPTIONS_EXPORT_FIELD} is invalid: {error}"
+                raise InvalidRecordError(message) from None
+            for name, value in msgspec.to_builtins(options).items():
+                if name not in given and used.get(name) != value:
+                    omitted[name] = value
+        flags = " ".join(format_method_options(omitted))
+        return f"{self.name} is the export of a run with options; pass {flags}" if flags else None
+
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. It is an error if there is none."""
         count = 0
@@ -175,8 +210,11 @@ class FileSource:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
-                if gap := read_export_mark(stored):
+                marks = read_export_marks(stored)
+                if gap := marks.get(INCOMPLETE_EXPORT_FIELD):
                     self._run_gaps[gap] = None
+                if options := marks.get(OPTIONS_EXPORT_FIELD):
+                    self._run_options.add(options)
                 yield stored
         if not count:
             raise InvalidRecordError(f"no records in {self.name}")
@@ -312,6 +350,26 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
     # --metric may give a log's metric by another name, such as that of its scorer.
     log_metrics = {log.metric for log in _list_logs(sources)}
     return declared | given | ({"metric": log_metrics.pop()} if len(log_metrics) == 1 else {})
+
+
+def resolve_local_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[str, Any]:
+    """Return `resolve_arguments`, and declare shards if each source is one evaluation's files.
+
+    A run must not store that declaration, because it can take the records of further workers.
+    """
+    are_shards = all(
+        isinstance(source, FileSource) and source.files.is_split_evaluation for source in sources
+    )
+    return ({"branch_depth": 0} if are_shards else {}) | resolve_arguments(given, sources)
+
+
+def check_export_options(
+    source: Source, result: Result, given: dict[str, Any], arguments: dict[str, Any]
+) -> None:
+    """Refuse the `result` of an export that was pooled without the options of its run."""
+    used = arguments | {"metric": result.metric or arguments.get("metric")}
+    if isinstance(source, FileSource) and (message := source.describe_omitted_options(given, used)):
+        raise InvalidRequestError(message)
 
 
 def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any]) -> Comparison:

@@ -13,7 +13,8 @@ import msgspec
 from forkline.errors import InvalidRequestError
 from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.importers.table_columns import EXPORT_COLUMNS
-from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
+from forkline.records.export_mark import EXPORT_FIELDS, INCOMPLETE_EXPORT_FIELD
+from forkline.records.layout import DEFAULT_METRIC
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 ROWS_PER_BATCH = 2**16
@@ -86,30 +87,28 @@ def write_score_table(
     export.seek(0)
     tag_names: set[str] = set()
     counts: Counter[bool] = Counter()
-    gap = None
+    marks: dict[str, str] = {}
     for record in map(_DECODER.decode, export):
         tag_names.update(*record.tags.values())
         counts[bool(record.scores)] += 1
-        gap = gap or record.metadata.get(INCOMPLETE_EXPORT_FIELD)
+        marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := record.metadata.get(name))}
     if not counts[True]:
         raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
     if counts[False]:
         omission = f"{counts[False]:,} records have no scores, and have no row in the table"
         on_notice(omission)
-        gap = gap or omission
+        marks.setdefault(INCOMPLETE_EXPORT_FIELD, omission)
     header = list(EXPORT_COLUMNS)
     for name in sorted(tag_names):
         column = name
-        while column in (*header, INCOMPLETE_EXPORT_FIELD) or (
-            column != name and column in tag_names
-        ):
+        while column in (*header, *EXPORT_FIELDS) or (column != name and column in tag_names):
             column = f"tag_{column}"
         header.append(column)
     export.seek(0)
     rows = _iterate_rows(export, sorted(tag_names))
-    if gap:
-        header.append(INCOMPLETE_EXPORT_FIELD)
-        rows = ((*row, str(gap)) for row in rows)
+    if marks:
+        header += marks
+        rows = ((*row, *marks.values()) for row in rows)
     file_name = file_name.lower()
     if file_name.endswith(".parquet"):
         _write_parquet(header, rows, stream)

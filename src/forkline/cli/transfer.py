@@ -74,6 +74,10 @@ def submit_files(
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
         source.check_complete(allow_incomplete)
+        if omission := source.describe_omitted_options(given, arguments | run_arguments):
+            if run is None and create:
+                raise InvalidRequestError(omission)
+            print_notice(f"{omission} to a gate on run {run_id}", "warning")
         if run is None and create:
             _create_run(client, run_id, arguments)
         _label_run(client, run_id, source, run)
@@ -209,13 +213,13 @@ def export_run(
 
 
 def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
-    """Yield lists of lines. If `run` is incomplete, each record says so, and gates refuse it."""
-    from forkline.cli.sources import describe_run_gap, download_ndjson
-    from forkline.records.export_mark import add_export_mark
+    """Yield lists of lines. Each record has the gap and the options of `run`, for gates."""
+    from forkline.cli.sources import build_export_marks, download_ndjson
+    from forkline.records.export_mark import add_export_marks
 
-    gap = describe_run_gap(run)
+    marks = build_export_marks(run)
     for lines in download_ndjson(client, run, late=late):
-        yield [add_export_mark(line, gap) for line in lines] if gap else lines
+        yield [add_export_marks(line, marks) for line in lines] if marks else lines
 
 
 def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:

@@ -97,6 +97,18 @@ class FileSet:
         """Why the logs are incomplete, other than by the samples whose score is null."""
         return [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
 
+    @property
+    def is_split_evaluation(self) -> bool:
+        """Whether the logs are parts of one evaluation, and not the reports of its workers.
+
+        No two share a test or a task, none has a lineage, and no table names a worker.
+        """
+        if self._record_files or any(log.lineage or log.has_worker_column for log in self.logs):
+            return False
+        tasks = [log.task for log in self.logs if log.kind != "table"]
+        tests = [key for log in self.logs for key in set[str]().union(*log.scores.values())]
+        return len(set(tasks)) == len(tasks) and len(set(tests)) == len(tests)
+
     def get_pooling_arguments(self) -> dict[str, Any]:
         """Return the `metric`, `cluster_by` and `score_range` that the logs declare."""
         arguments: dict[str, Any] = {"metric": self.logs[0].metric} if self.logs else {}

@@ -44,12 +44,14 @@ class ImportedLog:
     # What else defines the system under test. Logs that share a test must agree on it.
     settings: dict[str, object] = field(default_factory=dict)
     task: str | None = None
+    has_worker_column: bool = False  # of a table
     score_column: str | None = None  # of a table: the name of `metric` in the file
     rows: "TableRows | None" = None  # of the whole table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
+    run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
     notices: list[str] = field(default_factory=list)
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.

@@ -24,7 +24,8 @@ from forkline.importers.table_cells import Table, UnreadableCell, format_cell, n
 from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns
 from forkline.importers.table_repeats import TableRows
 from forkline.importers.table_scores import SUMMARY_LABEL, find_summary_row, is_score, parse_score
-from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
+from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.validation import build_field_error, prefix_error
 
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d\d")  # how a spreadsheet saves a long integer
@@ -111,6 +112,7 @@ class _TableImport:
                 tags=tags,
                 lineage=lineage,
                 model=model,
+                has_worker_column=worker_id is not None,
                 score_column=score_name if self._columns.metric is None else None,
                 rows=rows,
             )
@@ -297,6 +299,11 @@ class _TableImport:
         return select_tags(fields_by_test, columns.tags, len(fields_by_test) // 2)
 
 
+def _read_export_marks(table: Table, name: str) -> list[str]:
+    columns = map(table.read_column, TableHeader(table.header).find_columns([name]))
+    return list(dict.fromkeys(filter(None, map(format_cell, chain.from_iterable(columns)))))
+
+
 def import_table(table: Table, options: ImportOptions, file_label: str) -> list[ImportedLog]:
     """Return the scores of each worker in `table`. `check_repeats` must accept their `rows`.
 
@@ -304,12 +311,10 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     """
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
     selected = _select_rows(table, options, file_label)
-    marks = map(
-        table.read_column, TableHeader(table.header).find_columns([INCOMPLETE_EXPORT_FIELD])
-    )
-    gaps = dict.fromkeys(filter(None, map(format_cell, chain.from_iterable(marks))))
+    gaps = _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
     if options.where and table.positions and not (selected.positions or gaps):
         return []  # Another file may have the rows.
     logs = _TableImport(selected, options).read_logs()
     logs[0].gaps += gaps
+    logs[0].run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
     return logs

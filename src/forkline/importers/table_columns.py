@@ -11,7 +11,8 @@ from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
 from forkline.importers.table_cells import Table, normalize_cell, normalize_column_name
 from forkline.importers.table_scores import is_score
-from forkline.records.layout import DEFAULT_METRIC, INCOMPLETE_EXPORT_FIELD
+from forkline.records.export_mark import EXPORT_FIELDS
+from forkline.records.layout import DEFAULT_METRIC
 
 EXPORT_COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
 FILE_COLUMN = ":file"  # the name by which options refer to the file of a row
@@ -244,7 +245,7 @@ def find_columns(table: Table, options: ImportOptions) -> TableColumns:
     scores = _find_score_columns(table, header, options, metric is not None, {*tests, *repeats})
     models = header.match_columns(_MODEL_NAME.fullmatch)
     attempts = header.match_columns(_ATTEMPT_NAME.fullmatch)
-    used = {*scores, *workers, *lineage, *header.find_columns([INCOMPLETE_EXPORT_FIELD])}
+    used = {*scores, *workers, *lineage, *header.find_columns(EXPORT_FIELDS)}
     used |= set() if metric is None else {metric}
     aliases: list[int] = []
     if not tests:

@@ -1,4 +1,4 @@
-"""The mark in the metadata of each exported record of an incomplete run.
+"""The marks in the metadata of each exported record, which say what a gate must know of its run.
 
 Metadata is no part of a record's ID or of a result, and it stays with the record when a file is
 filtered, split or concatenated. Every line of the export remains a record.
@@ -7,25 +7,29 @@ filtered, split or concatenated. Every line of the export remains a record.
 import msgspec
 
 from forkline.records import canonical
-from forkline.records.layout import ENVELOPE, INCOMPLETE_EXPORT_FIELD
+from forkline.records.layout import ENVELOPE
+
+# Metadata keys, or columns of a table.
+INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks
+OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
+EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD)
 
 _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
-_ENCODED_FIELD = msgspec.json.encode(INCOMPLETE_EXPORT_FIELD)
+_ENCODED_PREFIX = b'"forkline_'
 
 
-def add_export_mark(line: bytes, gap: str) -> bytes:
-    """Return the JSON `line` of a record with the sentence `gap` in its metadata."""
+def add_export_marks(line: bytes, marks: dict[str, str]) -> bytes:
+    """Return the JSON `line` of a record with `marks` in its metadata."""
     fields = _FIELDS_DECODER.decode(line)
     metadata = _FIELDS_DECODER.decode(fields.get("metadata", b"{}"))
-    marked = fields | {"metadata": metadata | {INCOMPLETE_EXPORT_FIELD: gap}}
+    marked = fields | {"metadata": metadata | marks}
     return canonical.escape_line_breaks(msgspec.json.encode(marked)) + b"\n"
 
 
-def read_export_mark(stored: bytes) -> str | None:
-    """Return the sentence that `add_export_mark` gave a stored record, if any."""
+def read_export_marks(stored: bytes) -> dict[str, str]:
+    """Return the marks that `add_export_marks` gave a stored record."""
     has_metadata = ENVELOPE.unpack_from(stored)[2] > 0
-    if not (has_metadata and _ENCODED_FIELD in stored):
-        return None
+    if not (has_metadata and _ENCODED_PREFIX in stored):
+        return {}
     metadata = msgspec.json.decode(canonical.split_sections(stored).metadata)
-    gap = metadata.get(INCOMPLETE_EXPORT_FIELD)
-    return None if gap is None else str(gap)
+    return {name: str(metadata[name]) for name in EXPORT_FIELDS if metadata.get(name) is not None}

@@ -77,8 +77,6 @@ COLUMN_HEADER = struct.Struct("<IHHB")
 COLUMN_HEADER_SIZE = COLUMN_HEADER.size
 PASS_FAIL_BITS, FLOAT_BITS = 1, 64
 DEFAULT_METRIC = "score"  # of a score that is given without a metric
-# In an export of an incomplete run, the metadata key or the column that says what the run lacks.
-INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"
 
 KIND_MASKS = {"test_case": 1, "prompt": 2, "observation": 4, "base_model": 8}
 TEST_CASE_MASK = KIND_MASKS["test_case"]
