@@ -79,3 +79,8 @@ At 15,100 records a second:
 - A new client knows no latency, and waits three times `failover_seconds` before it hedges. So a sandbox whose first
   node is cut off needs 300 to 500 ms. A shorter wait would double the requests of all new clients under overload.
 - The etcd client tries a member at 0, 0.25, 0.5, 0.75 and 1.25 s, so an election can still cost a seal over 1 s.
+
+The long reads did not appear on one machine. With three nodes of two cores, 24 open runs and one node paused for 7 s, the
+slowest read took 0.6 s at 22,000 records a second, and 2.6 s at 30,000, where the two remaining nodes were overloaded (one
+trial each). The profile must therefore be taken on separate machines. Untested guess: their first touch of fresh memory is slow,
+and a takeover allocates whole indexes.
