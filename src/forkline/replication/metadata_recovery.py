@@ -265,7 +265,7 @@ class _Recovery:
             for layout in self._layouts:
                 if not layout.has_homes:
                     self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
-                for group in layout.list_groups() if layout.has_homes else ():
+                for group in layout.list_groups() if layout.has_homes else layout.groups:
                     if absent := {n for n in group.names if n in missing or n not in nodes}:
                         count = len(absent | removed.intersection(group.names))
                         self._require_few_missing(count, len(group.names), absent)

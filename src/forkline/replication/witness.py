@@ -243,6 +243,7 @@ class Witness:
                 latest[run.run_id] = run
             else:
                 await self._require_outdated(run, latest[run.run_id], stored.get(run.run_id))
+        latest |= await self._find_departed_runs([r for k, r in latest.items() if k not in stored])
         copies = {key: self.build_copy(run, stored.get(key)) for key, run in latest.items()}
         changes = [
             (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
@@ -261,6 +262,25 @@ class Witness:
             for listener in self.listeners if copy != stored.get(run_id) else ():
                 listener(latest[run_id])
         return latest
+
+    async def _find_departed_runs(self, first_values: list[Run]) -> dict[str, Run]:
+        """Return the store's value of each run that has left this node since its `first_values`.
+
+        The disk drops its copy of such a run, and no notice would correct a delayed value.
+        """
+        name = self._name
+        runs = {
+            run.run_id: run
+            for run in first_values
+            if run.version > 1
+            and run.has_replica(name)
+            and not self.layout.is_home(name, run.run_id)
+        }
+        return {
+            current.run_id: current
+            for current in (await self._registry.find_runs(list(runs)) if runs else ())
+            if not current.has_replica(name) and includes_run(current, runs[current.run_id])
+        }
 
     async def _write(
         self,

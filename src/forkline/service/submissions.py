@@ -13,6 +13,7 @@ from forkline.errors import (
     InvalidRecordError,
     LimitExceededError,
     OverloadedError,
+    RunDeletedError,
     RunSealedError,
     StorageFullError,
     UnavailableError,
@@ -165,6 +166,10 @@ class Submissions:
         return True
 
     def _finish(self, submissions: list[Submission], error: BaseException | None) -> None:
+        if isinstance(error, UnavailableError):  # the run may have left replicas that are gone
+            for run_id in dict.fromkeys(submission.run_id for submission in submissions):
+                if writer := self._writers.get(run_id):
+                    self._refresh_later(writer.stream)
         for submission in submissions:
             self._pending_bytes -= submission.size
             if run_bytes := self._pending_run_bytes.pop(submission.run_id, 0) - submission.size:
@@ -208,6 +213,8 @@ class Submissions:
     async def _refresh_run(self, run_id: str) -> None:
         try:
             self.remember_run(await self._lifecycle.read_run(run_id))
+        except RunDeletedError:
+            self.forget_run(run_id)
         except ForklineError:
             await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
         finally:
