@@ -11,7 +11,7 @@ import pytest
 
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import decode_value
-from forkline.metadata.registry import LAYOUT_KEY
+from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, _decode_run
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.service.cluster import ClusterService
@@ -29,6 +29,7 @@ from tests.simulator.script import (
     run_script,
     wait_one_step,
 )
+from tests.simulator.store_faults import bring_online
 from tests.simulator.test_damage import (
     EMPTY_VOLUME,
     SETTLE_SECONDS,
@@ -197,6 +198,60 @@ def test_drain_moves_an_open_run_and_fails_no_call():
         drained.lose_power()
         assert await script.client.export_records(second[0]) == "ok"
         drained.start()
+
+    run_script(steps, NODE_COUNT)
+
+
+async def drain_group(script: Script, client: RunClient, machines: list[Machine]) -> None:
+    for machine in machines:
+        await progress.run_operation(
+            script.cluster, ClusterService.set_draining, machine.node_name, True
+        )
+    await progress.wait_until_resolved(
+        lambda: next(
+            (m.host for m in machines if client.checker.stored.has_replica(m.node_name)), None
+        )
+    )
+    await asyncio.sleep(SETTLE_SECONDS)
+
+
+def test_delayed_value_does_not_bring_back_a_run_that_has_left_the_node():
+    async def steps(script):
+        client = await create_run_outside_its_home(script)
+        drained = split_groups(script, client)[0][0]
+        assert await client.pin_run(drained) == "ok"
+        entry = script.cluster.metadata.entries[RUNS_PREFIX + client.run_id]
+        delayed = _decode_run(entry)
+        await drain_group(script, client, [drained])
+
+        async def send_delayed_value(ingress):
+            confirmed_runs = ingress.runs._lifecycle.runs
+            await confirmed_runs._send_to_replicas(delayed.primary_stream, delayed, None)
+            return "ok"
+
+        assert await start_request(script.cluster, drained, send_delayed_value, "delayed") == "ok"
+        await asyncio.sleep(SETTLE_SECONDS)
+        assert drained.get_status().open_run_count == 0
+        await progress.finish_run(script.cluster, client)
+
+    run_script(steps, NODE_COUNT)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_idle_ingress_finds_a_run_whose_earlier_nodes_are_gone(is_deleted):
+    async def steps(script):
+        first, second = split_groups(script)
+        assert await script.client.submit(second[0], [RECORD]) == "ok"
+        await drain_group(script, script.client, first)
+        if is_deleted:
+            assert await script.client.delete_run(second[1]) == "ok"
+        await progress.stop_machines(first)
+        await script.client.submit(second[0], [OTHER_RECORD])
+        await asyncio.sleep(SETTLE_SECONDS)
+        outcome = await script.client.submit(second[0], [OTHER_RECORD])
+        assert outcome == ("run_deleted" if is_deleted else "ok")
+        bring_online(first)
+        await asyncio.sleep(SETTLE_SECONDS)
 
     run_script(steps, NODE_COUNT)
 

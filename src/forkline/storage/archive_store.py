@@ -5,6 +5,7 @@ import hashlib
 from collections.abc import Sequence
 
 from forkline.call_batching import CallBatcher
+from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
 from forkline.storage.disk import Disk
 
@@ -21,6 +22,7 @@ class ArchiveStore:
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self._damaged_paths: set[str] = set()
         self._renames = CallBatcher(self._rename_durably)
+        self._removal_syncs = Coalescer(self._sync_directory)
         self._unchecked_paths: list[str] = []
         self._unmeasured_paths: list[str] = []
 
@@ -96,9 +98,14 @@ class ArchiveStore:
         self._damaged_paths.discard(path)
         if self.sizes.pop(path, None) is not None:
             await self.remove_file(path)
+            # No sweep would find a file that a power loss restores after its run has left the node.
+            await self._removal_syncs.get(None)
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    async def _sync_directory(self, _: None) -> None:
+        await self.disk.run(functools.partial(self.disk.sync, ARCHIVE_DIRECTORY))
 
     async def _rename_durably(self, moves: Sequence[tuple[str, str]]) -> list[int]:
         """Return the size of each target, after one fsync of the directory."""
