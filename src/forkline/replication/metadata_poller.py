@@ -86,10 +86,14 @@ class MetadataPoller:
             if stored and 0 < header.noticed_revision < stored.revision:
                 with suppress(StorageFullError):
                     await self._witness.mark_outdated()
-            if stored is None or (stored.epoch < epoch and not self._is_current(stored)):
+            # A restored store can hold the cursor of another process that had this epoch.
+            is_inherited = stored is not None and (
+                stored.epoch < epoch or not self._cursor.revision
+            )
+            if stored is None or (is_inherited and not self._is_current(stored)):
                 self._witness.has_all_runs = self._is_disk_current = False
                 self.needs_store_sweep = True
-            elif stored.epoch < epoch:
+            elif is_inherited:
                 self._is_disk_current = True
             # A missing cursor restarts ahead of the disk, until that has been compared.
             cursor = NoticeCursor(epoch, stored.revision if stored else header.noticed_revision + 1)
