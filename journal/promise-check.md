@@ -162,3 +162,60 @@ nulls and tags.
 | `abandon_lost_facts` after `--allow-missing-nodes` | New fault, with its own excuse | Only what the recovered store lacks is excused. It forgets all late records, which is wider than what the missing disks held |
 | The operator may revive a node, and may force a recovery after a logged conflict | Yes | Each is the documented step, and follows only a refusal whose cause the simulator confirms |
 | Clusters of six or more damage one disk in an episode; the failpoints follow renamed methods | Yes | Their groups have three nodes. The short test still asserts that each failpoint is reached |
+
+### Histories on nine machines
+
+Commit 467fa39, run once. Nine 2-core VMs (0 to 8) had `--replication-factor 3 --balance-above-rate 0`, and
+etcd was on three more (X, Y, Z). The groups were 1, 5, 7 and 0, 3, 6, and later 2, 4, 8. Three drivers ran
+for 410 s with `--rate 200` and seeds 3112 to 3114. [The guarantees](../docs/guarantees.md#fault-test) have the counts.
+
+| Second | Fault |
+|---|---|
+| 15 to 20 | Power loss of 1 |
+| 32 to 46 | 0, 5 and X cut off; at 34, node 8 joins |
+| 52 to 62 | One-way partition from 2, 3 and 7 |
+| 68 to 79 | 7 cut off; at 73, 5 loses power and restarts on an empty disk |
+| 95 to 108 | 6 paused for 13 s, Y for 6 s |
+| 114 to 122 | Power loss of 0, 3 and 6, within 2 s |
+| 141 to 159 | 150 disk operations a second and 2% packet loss; at 152, power loss of all nodes, and 1 s later of etcd |
+| 187 | 3 destroyed. Its replacement started at 243 |
+| 288 to 353 | 4 drained to no run and no archive; at 289, power loss of 2 |
+| 308 to 333 | 20 disk operations a second on 1; from 315 to 325, a one-way partition to 7, 8 and X |
+| 338 to 343 | All nodes paused |
+| 363 to 373 | 1, 5 and 7 cut off |
+| 381 to 391 | Power loss of etcd |
+| 399 to 411 | 10% loss, 10% reordering, 5% duplication, 10 to 40 ms of delay |
+| 417 to 424 | A three-way partition with no majority. The replacement had delayed the schedule, so this met the final progress check |
+
+No check failed, no reply was a 500, and 15,168 requests got 503 or no reply. The balancer's log has 46 to 139
+changes of placement in each minute. Rolled-back disks, clocks and a loss of etcd's data were not part of it.
+
+After the first three fixes below (0cf5a45), the same cluster ran for another 150 s: a drain, a one-way
+partition, an emptied disk, a pause, slow disks, power loss of all nodes and etcd, a group cut off, and power loss of
+the balancer. There was no violation in 56,665 requests, 67,700 acknowledged records and 207 sealed runs, with 333
+changes of placement.
+
+### A long simulation
+
+The same commit ran seeds 0 to 100,031; 2,016 seeds each of `replace_store_without_majority` and
+`replace_store_and_damage_majority` on 3 nodes; and 576 of `restore_after_creation` on 9. Of the first, 26 failed, and 4 of
+the second (marked d). Runs of a few hundred seeds had found none of them. No check was changed in response.
+
+| Seeds | Cause | Outcome |
+|---|---|---|
+| 19945, 20584, 55611, 65611, 67952, 68638 | A node drops its copy of a run that has left it, and then accepted a delayed, earlier value. No notice followed, so the run never settled and the status could fail forever | Fixed: such a first value is compared with the store. Scripted |
+| 20329, 36446, 42461, 69478, 71795, 81233 | An idle ingress had cached a run whose replicas were then removed, and answered 503 forever | Fixed: a failed append reads the run again. Scripted |
+| 68991 | An archive's removal was not fsynced. A power loss restored the file after the run had left the node | Fixed. Scripted |
+| 70144 | A recovery during the first handoff did not count removed nodes as lost, and an ID was created twice | Fixed. No script |
+| 66574 | A node that had stored no layout yet answered 404 alone, on an emptied store | Fixed. No script |
+| 76254 | A restored store held a notice cursor with the new process's epoch, so an empty disk was never filled | Fixed. No script |
+| 22682 | Before the first handoff ends, an empty disk votes without asking its peers. With a lost store and the other holders down, a run got 404 | **Open**, and listed as not promised. Asking would also stop the upgrade of a 0.1.0 disk while a node is down, unless the two were told apart durably |
+| 55026, 55247 | After `--allow-missing-nodes`, a deleted run's value lacks a late stream that a returning disk has. Its log segment is never freed | **Open**. It costs only disk space |
+| 17132, 40237, 67585, 85665, d336, d879, d1341, d1498 | A lost store with an old disk, in seven of them a clone's or its original's. The nodes with the change were down or not in the quorum | Not promised. The damage budget excludes only swapped disks beside offline nodes |
+| 27097, 27108 | `accept-loss` was still in progress when the client's ten attempts ended. Both pass with 100 attempts | The checker's limit, left as it is |
+| 89772 | After a forced recovery, a run waits for a destroyed node that the store does not know. The simulated operator does not start it, as the status asks | Probably the simulated operator; not confirmed |
+
+The seeds ran again at 0cf5a45, which fixes the first, second and fourth row. Of the random ones 13 failed, and 5 of the 4,032
+directed ones. Fifteen had failed before. The new 24646, d350, and 567 of `replace_store_and_damage_majority` each have a lost
+store with an old disk. In 24646, acknowledged records are missing with no `lost_disks`: one holder was given up,
+and the other's earlier clone took its name. The other three fixes have had only their seeds, the scripts and 800 new seeds.
