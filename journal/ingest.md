@@ -53,7 +53,7 @@ soaks ended overloaded after about 220 s, while other jobs wrote heavily to its 
 
 On virtual machines that return freed pages to the host, allocating pages for new segments costs about
 30 us a record. `O_DIRECT` was considered and not built, because reducers read the log from the page
-cache. The figures in docs/performance.md were taken after touching 80 GiB of memory once.
+cache. The [figures of 0.1.0](release-measurements.md#figures-of-010) were taken after touching 80 GiB of memory once.
 
 ## Trials without a conclusion
 
