@@ -25,6 +25,9 @@ The long stalls were not traced. One also came at 70,000 a second, with half of 
 cause. Candidates are the shared disk (38 GB written in a minute), log compaction and the first touch of a fresh virtual machine's memory.
 The overloaded `--sandboxes` trial and 0.2.0's overloaded trial were each the first on their machine, which points at the last.
 The host was also contended during the second of them.
+In the three trials at 100,000 a second the generator's own lag was 0.5 to 1.0 s, so it stalled too. On a machine whose memory had
+been used before, one unverified trial of 55 s had no refusal and a p99 of 100 ms: 30 to 43 ms in 23 of its first 25 seconds,
+and up to 211 ms once other jobs started and the host stole up to 11%.
 No 60 s trial of 0.2.0 ran, so we do not know whether the stalls are new. No rate was shown to hold p99 <= 50 ms for 60 s.
 
 ## All trials
@@ -71,7 +74,7 @@ Times are milliseconds. Roles are ingress, replicas, reducers and archivers, in 
 | B: Zipf, 45,000/s, 6 s | 44990 | 21.8, 42.9, 76.4 | 0 | 5, 593, 649 | 147, 1383 | 159 | 65.7, 29.3, 35.7, 28.3 | 17433 | 6.4 | 14 |
 | B: 1,000/s, 6 s | 1024 | 12.4, 21.0, 23.4 | 0 |  | 11.4, 25.1 | 821 | 413, 341, 48.1, 18.5 | 21946 | 1.2 | 8 |
 
-`--sandboxes` did not start in series A, because `benchmarks/setup.sh` does not install etcd. The series' time limit ended a second
+`--sandboxes` did not start in series A, because `benchmarks/setup.sh` did not yet install etcd. The series' time limit ended a second
 trial of batches before it reported, and left out a third 60 s trial at 70,000/s and a second one of graded scores.
 
 ## Figures of 0.1.0
