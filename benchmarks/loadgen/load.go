@@ -17,6 +17,9 @@ import (
 const (
 	duplicateWindow = 1000 // a duplicate repeats one of this many preceding workers
 	retryTimeout    = 5 * time.Minute
+	// Senders beyond the connections wait for one, or back off before a retry.
+	spareSenderCount = 8192
+	maxQueuedTasks   = 1 << 21
 )
 
 // target is a system under test. Its methods other than the wire protocol retry until they succeed.
@@ -59,13 +62,15 @@ type load struct {
 	deadline     time.Time
 	isOverloaded atomic.Bool
 	pendingTasks sync.WaitGroup // seals and reads
-	idleSenders  chan func()    // unbuffered
+	tasks        chan func()    // for the senders
+	senderCount  atomic.Int64
+	taskCount    atomic.Int64 // queued or running
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 func newLoad(plan *Plan) *load {
-	l := &load{plan: plan, recorder: newRecorder(), network: newNetwork(plan), idleSenders: make(chan func())}
+	l := &load{plan: plan, recorder: newRecorder(), network: newNetwork(plan), tasks: make(chan func(), maxQueuedTasks)}
 	switch plan.Protocol {
 	case "forkline":
 		l.target = newForkline(plan, l.network, l.recorder)
@@ -173,6 +178,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 				r.pendingRequests.Add(1)
 			}
 			s.scheduled = scheduled
+			l.recorder.recordLatency("generator_lag", r.label, scheduled, 1)
 			l.startSender(func() { l.submit(s, retries) })
 			if readInterval > 0 && scheduled.After(nextRead) {
 				nextRead = nextRead.Add(readInterval)
@@ -218,25 +224,25 @@ func (l *load) drawWorkers(r *run, batchSize int, random *rand.Rand) []int {
 	return workers
 }
 
-// startSender reuses goroutines, because a new one must first grow its stack.
+// startSender queues task for a bounded pool of goroutines. With one goroutine for each late
+// request, allocating and scanning their stacks would turn a short backlog into a stall.
 func (l *load) startSender(task func()) {
-	select {
-	case l.idleSenders <- task:
-	default:
+	maxCount := int64(l.plan.ConnectionCount*len(l.plan.URLs) + spareSenderCount)
+	if min(l.taskCount.Add(1), maxCount) > l.senderCount.Load() {
+		l.senderCount.Add(1)
 		go func() {
-			for ; ; task = <-l.idleSenders {
+			for task := range l.tasks {
 				task()
+				l.taskCount.Add(-1)
 			}
 		}()
 	}
+	l.tasks <- task
 }
 
 // submit retries at once or, with IsSingleAttempt, leaves a failed submission to a later arrival.
 func (l *load) submit(s *submission, retries *retryQueue) {
 	label, scheduled := s.run.label, s.scheduled
-	if time.Now().Before(l.deadline) || !l.plan.IsSingleAttempt {
-		l.recorder.recordLatency("generator_lag", label, scheduled, 1)
-	}
 	for attempt := 0; ; attempt++ {
 		var deadline time.Time
 		if l.plan.IsSingleAttempt && attempt == 0 {
