@@ -26,6 +26,7 @@ from forkline.records.span_dictionary import SpanEncoder
 MIN_KEPT_BATCH_SIZE = 2**15
 RECODED_BATCH_SIZE = 2**20
 CHUNK_SIZE = 4 * 2**20
+SYNC_SIZE = 2**20  # a commit of the log can wait behind all that one fsync writes
 _COMPRESSION_LEVEL = 1
 
 
@@ -124,11 +125,15 @@ def write_archive(
         copies = _CopyTable(metadata_file)
         file.write(archive_format.HEADER)
         archive_format.write_frame(file, description)
+        synced_size = 0
         for batches in _iterate_chunks(batch_buffers):
             outline = outline_batches(batches)
             copies.add_copies(batches, outline)
             chunk = encoder.encode(batches, outline.entry_spans)
             archive_format.write_frame(file, compressor.compress(chunk))
+            if file.tell() - synced_size >= SYNC_SIZE:
+                os.fdatasync(file.fileno())
+                synced_size = file.tell()
         record_ids, superseded = copies.select_copies()
         digest = bytes.fromhex(hash_sorted_ids(record_ids))
         record_count = len(record_ids) // RECORD_ID_SIZE

@@ -30,14 +30,15 @@ from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_F
 from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.transport import Endpoint
 
-COPY_CHUNK_BYTES = 4 * 2**20
+COPY_CHUNK_BYTES = 2**20
 CHECK_TIMEOUT_SECONDS = 1.0
 # One replica builds and the others copy. The next in turn builds only after this delay.
 BUILD_TURN_SECONDS = 15.0
 # For this share of a turn, the others send nothing and wait for the builder's `ObtainArchive`.
 QUIET_TURN_FRACTION = 0.2
-MAX_CONCURRENT_BUILDS = 2
-MAX_CONCURRENT_COPIES = 4
+# Archives are never urgent, and share the disk and this process with the log's commits.
+MAX_CONCURRENT_BUILDS = 1
+MAX_CONCURRENT_COPIES = 2
 
 logger = logging.getLogger(__name__)
 

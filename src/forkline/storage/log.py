@@ -4,6 +4,7 @@ import asyncio
 import functools
 import hashlib
 import logging
+import math
 import random
 from array import array
 from collections import deque
@@ -30,6 +31,9 @@ DAMAGE_MARKER_NAME = "damage.marker"  # empty; tells the next start why the proc
 SEGMENT_BYTES = 64 * 2**20
 # Overwriting a recycled file takes a fraction of the CPU and fsync time of extending a new one.
 SPARE_LIFETIME_SECONDS = 10.0
+# While new segments are being started. Runs that end together free gigabytes that the next runs
+# need, and removing them delays commits on a disk that discards: see journal/long-trials.md.
+BUSY_SPARE_LIFETIME_SECONDS = 120.0
 
 logger = logging.getLogger(__name__)
 
@@ -84,6 +88,7 @@ class Log:
         self._open_commit: _Commit | None = None
         self._active_tables: list[bytes] = []
         self._spares: deque[tuple[float, str]] = deque()  # (time of release, path)
+        self._segment_started_at = -math.inf  # event loop time
         self._damaged_segments: list[Segment] = []
         self._queued_operations: list[Callable[[], None]] = []
         self._queued_positions: list[SegmentPosition] = []
@@ -199,10 +204,13 @@ class Log:
 
     async def remove_spares(self, *, is_urgent: bool) -> None:
         """Remove the recycled files that have stayed unused, or all of them if `is_urgent`."""
-        min_age_seconds = 0 if is_urgent else SPARE_LIFETIME_SECONDS
-        loop = asyncio.get_running_loop()
-        while self._spares and loop.time() - self._spares[0][0] >= min_age_seconds:
+        now = asyncio.get_running_loop().time()
+        is_busy = now - self._segment_started_at < SPARE_LIFETIME_SECONDS and not is_urgent
+        lifetime_seconds = BUSY_SPARE_LIFETIME_SECONDS if is_busy else SPARE_LIFETIME_SECONDS
+        while self._spares and (is_urgent or now - self._spares[0][0] >= lifetime_seconds):
             await self.disk.run(functools.partial(self.disk.remove, self._spares.popleft()[1]))
+            if is_busy:
+                return
 
     def report_damage(self, segment: Segment) -> None:
         """Stop the process. Its next start scans `segment`, and recovers what that lost."""
@@ -251,6 +259,7 @@ class Log:
         if segment is None:
             segment = Segment(self._next_number, self._rng.randbytes(SALT_SIZE))
             self._next_number += 1
+            self._segment_started_at = asyncio.get_running_loop().time()
             self.active_segment = self.segments[segment.number] = segment
             spare_path = self._spares.pop()[1] if self._spares else None
             self._queue(functools.partial(self._create_file, segment, spare_path))
