@@ -69,6 +69,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     start_at: float = 0.0
     max_backlog_seconds: float = 5.0  # the load stops early once a request is this late
     attempt_timeout_seconds: float = 15.0
+    connects_on_demand: bool = False  # open a connection only while all others are in use
     is_chunked: bool = False
     routing: str = "follow"
     # A failed request takes the place of a later arrival, so retries do not raise the offered rate.

@@ -71,6 +71,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     add("--tokens", choices=TOKEN_SCOPES, default="none", help="a submit token for each of these")
     add("--batch-size", type=int, default=DEFAULT_BATCH_SIZE, help="in batch mode")
     add("--connections", type=int, help="for each node; None: 1024, or 64 in batch mode")
+    add("--on-demand", action="store_true", help="connect only while all connections are in use")
     add("--evidence", choices=(*EVIDENCE_PATTERNS, "mixed"), default="shared", help=" ")
     add("--ids", choices=ID_FORMATS, help="None: name with --scores, else sha256")
     add("--scores", choices=SCORE_TYPES, default="none", help="per-test scores instead of a mean")
@@ -159,6 +160,7 @@ def build_plan(options: argparse.Namespace, system: System, rate: float) -> Plan
         duration_seconds=options.warmup_seconds + options.seconds,
         connection_count=options.connections or (64 if options.mode == "batch" else 1024),
         keep_alive=options.mode != "connect",
+        connects_on_demand=options.on_demand,
         is_chunked=options.chunked,
         routing=options.routing,
         streams=streams,

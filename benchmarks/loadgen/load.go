@@ -92,7 +92,7 @@ func (l *load) execute() {
 		firstRuns[index] = <-upcomingRuns[index]
 	}
 	// A node closes a new connection that sends nothing, so none is opened before a wait for StartAt.
-	if l.plan.KeepAlive && l.plan.StartAt == 0 {
+	if l.plan.KeepAlive && l.plan.StartAt == 0 && !l.plan.ConnectsOnDemand {
 		l.network.openConnections()
 	}
 	emitEvent("connected", map[string]any{})

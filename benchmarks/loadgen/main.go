@@ -31,7 +31,8 @@ type Plan struct {
 	DurationSeconds       float64  `json:"duration_seconds"`
 	MaxBacklogSeconds     float64  `json:"max_backlog_seconds"`
 	AttemptTimeoutSeconds float64  `json:"attempt_timeout_seconds"`
-	ConnectionCount       int      `json:"connection_count"` // for each URL
+	ConnectionCount       int      `json:"connection_count"`   // for each URL
+	ConnectsOnDemand      bool     `json:"connects_on_demand"` // only while all others are in use
 	KeepAlive             bool     `json:"keep_alive"`
 	IsChunked             bool     `json:"is_chunked"`
 	Routing               string   `json:"routing"`

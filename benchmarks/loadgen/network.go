@@ -46,6 +46,7 @@ type connection struct {
 type endpoint struct {
 	url             *url.URL
 	connections     chan *connection // idle ones, in FIFO order; Conn is nil when disconnected
+	unusedCount     atomic.Int64     // connections that ConnectsOnDemand has yet to add
 	nextProbe       atomic.Int64     // Unix nanoseconds; 0 while the node is healthy
 	pinnedTLSConfig atomic.Pointer[tls.Config]
 }
@@ -113,10 +114,21 @@ func (n *network) newEndpoint(address string) *endpoint {
 	parsed, err := url.Parse(address)
 	exitOnError(err)
 	e := &endpoint{url: parsed, connections: make(chan *connection, n.plan.ConnectionCount)}
+	if n.plan.ConnectsOnDemand {
+		e.unusedCount.Store(int64(n.plan.ConnectionCount))
+		return e
+	}
 	for range n.plan.ConnectionCount {
 		e.connections <- &connection{reader: bufio.NewReader(nil)}
 	}
 	return e
+}
+
+func (e *endpoint) acquireConnection() *connection {
+	if len(e.connections) == 0 && e.unusedCount.Add(-1) >= 0 {
+		return &connection{reader: bufio.NewReader(nil)}
+	}
+	return <-e.connections
 }
 
 // openConnections connects to the endpoints known so far. Others connect at their first use.
@@ -255,7 +267,7 @@ func (n *network) send(r *run, workers []int, deadline time.Time) error {
 	endpoints := r.route.Load().endpoints
 	e := chooseEndpoint(endpoints)
 	wasHealthy := e.nextProbe.Load() == 0
-	c := <-e.connections
+	c := e.acquireConnection()
 	defer func() { e.connections <- c }()
 	if wasHealthy && e.nextProbe.Load() != 0 && len(endpoints) > 1 {
 		return errors.New("node failed while the request was queued")
