@@ -179,7 +179,8 @@ def _save_records(
         result=msgspec.Raw(result or b"null"),
     )
     buffers = (
-        pack_raw_batch(parse_body(c)) for c in client.export_ndjson(run.run_id, late=is_late)
+        pack_raw_batch(parse_body(chunk))
+        for chunk in client.export_ndjson(run.run_id, late=is_late, raw=True)
     )
     with _create_temporary_path(directory / ARCHIVE_DIRECTORY) as temporary_path:
         info = write_archive(temporary_path, buffers, msgspec.json.encode(description))

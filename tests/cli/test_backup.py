@@ -42,7 +42,7 @@ def describe_cluster(client):
     runs = {}
     for run in client.list_runs():
         exports = [
-            sorted(b"".join(client.export_ndjson(run.run_id, late=late)).splitlines())
+            sorted(b"".join(client.export_ndjson(run.run_id, late=late, raw=True)).splitlines())
             for late in (False, True)
         ]
         info = msgspec.structs.replace(run, nodes=[], urls=[])

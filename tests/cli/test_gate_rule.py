@@ -263,6 +263,22 @@ def test_bound_must_be_a_possible_value(run_command, write_scores):
         assert "must be a possible value" in run_command(*gate, exit_code=2).stderr
 
 
+@pytest.mark.parametrize(
+    ("mean", "bound", "exit_code"),
+    [(0.58, 65, 2), (0.72, 65, 2), (0.08, 5, 2), (0.58, 0.65, 0), (0.58, 3, 0), (0.03, 1, 0),
+     (0.002, 5, 0), (0.8, 500, 0), (2.4, 65, 0)],
+)  # fmt: skip
+def test_bound_that_fits_only_as_a_percentage_needs_a_range(
+    run_command, write_records, mean, bound, exit_code
+):
+    record = {"worker_id": "w", "estimate": mean, "precision": 2500 / mean**2, "sample_count": 99}
+    path = write_records([record | {"evidence": ["ab" * 32]}])
+    outcome = run_command("check", path, "--at-most", bound, exit_code=exit_code)
+    if exit_code:
+        assert f"--at-most {bound / 100:g} if it is" in outcome.stderr
+        run_command("check", path, "--at-most", bound, "--score-range", "0,100")
+
+
 def test_missing_workers_are_at_the_ends_of_the_range():
     records = build_records(BETTER, 200)
     failed = [item | {"scores": dict.fromkeys(item["scores"], 0)} for item in records[190:]]

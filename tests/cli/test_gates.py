@@ -18,7 +18,7 @@ from forkline.records.archive_description import ArchiveDescription
 from forkline.records.archive_writer import write_archive
 from forkline.records.batch import pack_raw_batch
 from forkline.schema import RunConfig
-from tests.cluster.helpers import generate_records
+from tests.cluster.helpers import encode_ndjson, generate_records
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, write_log
 
 __all__ = ["write_log"]
@@ -260,12 +260,16 @@ def test_no_export_of_an_incomplete_run_passes(run_on_cluster, cluster, run_id, 
         client.create_run(run_id, expected_workers=48)
         client.submit_many(run_id, build_worker_records(range(11), 10))
         result = client.seal(run_id, allow_incomplete=True) if is_sealed else None
+        Path("http.jsonl").write_bytes(b"".join(client.export_ndjson(run_id)))
+        objects = [record.to_dict() for record in client.export_records(run_id)]
+        Path("objects.jsonl").write_bytes(encode_ndjson(objects))
+        assert b"metadata" not in b"".join(client.export_ndjson(run_id, raw=True))
     run("check", run_id, "--at-least", 0.7, exit_code=3 if is_sealed else 4)
     names = ["out.jsonl", "out.csv", "out.tsv.gz", "out.parquet"]
     for name in names:
         run("runs", "export", run_id, "-o", name)
     lines = run("runs", "export", run_id).stdout.encode().splitlines(keepends=True)
-    for name in [*names, "-"]:
+    for name in [*names, "http.jsonl", "objects.jsonl", "-"]:
         gate, stdin = ["check", name, "--at-least", 0.7], b"".join(lines[1:])
         assert reason in run(*gate, stdin=stdin, exit_code=4).stderr
         run(*gate, "--allow-incomplete", stdin=stdin)

@@ -55,6 +55,12 @@ def encode_ndjson(records: list[dict[str, Any]]) -> bytes:
     return "".join(json.dumps(record) + "\n" for record in records).encode()
 
 
+def export_raw(client: forkline.Client, run_id: str, late: bool = False) -> list[forkline.Record]:
+    """Return the records as stored, without the marks of an open or incomplete run."""
+    export = b"".join(client.export_ndjson(run_id, late=late, raw=True))
+    return [forkline.Record.from_dict(fields) for fields in decode_ndjson(export)]
+
+
 def decode_ndjson(body: bytes) -> list[dict[str, Any]]:
     return [json.loads(line) for line in body.splitlines()]
 

@@ -176,7 +176,10 @@ def test_export_reimports_to_the_same_result(nodes: Nodes, run_path: str, is_sea
     if is_sealed:
         send_request(nodes[0], "POST", run_path + "/seal").raise_for_status()
     export = send_request(nodes[2], "GET", run_path + "/records").content
-    assert [line["metadata"] for line in decode_ndjson(export)] == [{"attempt": 1}] * 50
+    raw = send_request(nodes[2], "GET", run_path + "/records?raw=true").content
+    assert [line["metadata"] for line in decode_ndjson(raw)] == [{"attempt": 1}] * 50
+    expected_keys = {"attempt"} if is_sealed else {"attempt", "forkline_incomplete"}
+    assert [set(line["metadata"]) for line in decode_ndjson(export)] == [expected_keys] * 50
 
     copy_path = run_path + "-copy"
     create_run(nodes[1], copy_path)

@@ -19,6 +19,7 @@ from tests.cluster.helpers import (
     count_archives,
     create_sealed_run,
     encode_ndjson,
+    export_raw,
     generate_records,
     list_archives,
     send_request,
@@ -86,7 +87,7 @@ def test_every_read_covers_the_union(cluster, client, run_id, start_cluster, tmp
         run = client.get_run(run_id)
         assert (run.received_count, run.worker_count, run.missing_worker_count) == (120, 120, 1)
         assert client.get_missing_workers(run_id).missing_worker_ids == ["absent"]
-        assert sorted(client.export_records(run_id), key=repr) == expected_export
+        assert sorted(export_raw(client, run_id), key=repr) == expected_export
         explanation = client.get_explanation(run_id)
         assert explanation.most_shared_evidence == forkline.explain(records).most_shared_evidence
         for pair in itertools.permutations([(run_id, records), (f"{run_id}-other", other_records)]):

@@ -14,6 +14,7 @@ from forkline.records.archive import read_description
 from forkline.records.archive_description import decode_description
 from tests.cluster.helpers import (
     assert_pools,
+    export_raw,
     generate_records,
     get_statistics,
     list_archives,
@@ -48,7 +49,7 @@ def client(cluster):
 
 
 def export_by_id(client, run_id, **options):
-    return {item.record_id: item.to_dict() for item in client.export_records(run_id, **options)}
+    return {item.record_id: item.to_dict() for item in export_raw(client, run_id, **options)}
 
 
 def normalize_records(records_by_id):

@@ -158,7 +158,13 @@ class RunChecker:
     def _is_altered(self, line: str) -> bool:
         """Equal IDs would hide a field that the package's encoding drops."""
         sent = self.records[self._ids_by_line[line]]
-        return normalize_record(json.loads(line)) != normalize_record(sent.fields)
+        fields = json.loads(line)
+        if fields.get("metadata", {}).keys() in (
+            {"forkline_incomplete"},
+            {"forkline_incomplete", "forkline_options"},
+        ):  # the marks of an open run
+            del fields["metadata"]
+        return normalize_record(fields) != normalize_record(sent.fields)
 
     def _build_views(self) -> list[View]:
         views = [self._parse_export(operation) for operation in self._select("export", status=200)]

@@ -6,6 +6,7 @@ import os
 import socket
 import threading
 from contextlib import contextmanager
+from types import SimpleNamespace
 from typing import ClassVar
 
 import h11
@@ -71,7 +72,7 @@ class ScriptedServices:
         self.score_policy = ScorePolicy()
         self.accepted_count = 0  # submissions that succeed before `submit_error` applies
         self.result = b"{}"
-        self.export_chunks = []  # an exception among them is raised
+        self.export_chunks = None  # a list makes the run exist; an exception in it is raised
         self.earlier_exports = []  # lists of chunks, each used once before `export_chunks`
         self.exported_count = 0
         self.open_export_count = 0
@@ -102,6 +103,13 @@ class ScriptedServices:
 
     async def get_score_policy(self, run_id):
         return self.score_policy
+
+    async def get_run(self, run_id):
+        if self.export_chunks is None:
+            raise RunNotFoundError("get_run found no run")
+        return SimpleNamespace(
+            run_id=run_id, state="sealed", lost_disks=[], labels={}, missing_worker_count=0
+        )
 
     async def select_export(self, run_id, late):
         return []

@@ -47,10 +47,10 @@ class Amendment:
 
     def apply(self, new_run_id: str, labels: dict[str, str], allow_incomplete: bool) -> "Result":
         """Create, fill and seal the new run, and return its result."""
-        from forkline.cli.sources import get_run_arguments
         from forkline.client.batches import join_lines
         from forkline.client.exchange import build_run_path
         from forkline.records.set_digest import compute_record_set_digest
+        from forkline.run_gaps import get_run_arguments
 
         build_run_path(new_run_id)
         source, client = self._source, self._client

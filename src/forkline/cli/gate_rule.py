@@ -15,6 +15,7 @@ from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteErr
 from forkline.pooling.repeated_looks import compute_sequential_interval
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import Comparison, Interval, Result
+from forkline.run_gaps import count_missing_workers
 
 Decision = Literal["pass", "fail", "inconclusive"]
 _Range = tuple[float, float]
@@ -60,6 +61,7 @@ class GateInterval:
     missing_parts: Sequence[MissingPart]
     value_range: _Range | None  # of the score or the difference
     is_sequential: bool  # whether `present_interval` allows for repeated looks
+    may_be_fraction: bool  # the range is unknown, and every run's mean is between 0 and 1
 
 
 class Gate:
@@ -75,13 +77,9 @@ class Gate:
 
     def decide(self, gated: GateInterval) -> Decision:
         """Pass if the interval is inside the range, and fail if it is wholly outside."""
-        lowest, highest = gated.value_range or (-math.inf, math.inf)
         for option, bound in (("--at-least", self.at_least), ("--at-most", self.at_most)):
-            if bound is not None and not lowest <= bound <= highest:
-                raise InvalidRequestError(
-                    f"{option} must be a possible value, from {lowest:g} to {highest:g}, got "
-                    f"{bound:g}; give it in the unit of the scores, or pass --score-range"
-                )
+            if bound is not None:
+                _check_bound(option, bound, gated)
         if self._minimum <= gated.interval.lower and gated.interval.upper <= self._maximum:
             return "pass"
         if gated.interval.upper < self._minimum or gated.interval.lower > self._maximum:
@@ -114,6 +112,24 @@ class Gate:
                 ],
             },
         }
+
+
+def _check_bound(option: str, bound: float, gated: GateInterval) -> None:
+    """Refuse a `bound` that is outside the range, or that fits the scores only as a percentage."""
+    lowest, highest = gated.value_range or (-math.inf, math.inf)
+    if not lowest <= bound <= highest:
+        raise InvalidRequestError(
+            f"{option} must be a possible value, from {lowest:g} to {highest:g}, got "
+            f"{bound:g}; give it in the unit of the scores, or pass --score-range"
+        )
+    magnitude = max(abs(gated.interval.lower), abs(gated.interval.upper))
+    fits_as_percentage = magnitude / 10 < abs(bound) / 100 < magnitude * 10
+    if gated.may_be_fraction and 1 < abs(bound) <= 100 and fits_as_percentage:
+        raise InvalidRequestError(
+            f"{option} {bound:g} may be a percentage, because the scores average between 0 and 1 "
+            f"and have no known range; pass {option} {bound / 100:g} if it is, and otherwise "
+            "--score-range or a bound between -1 and 1"
+        )
 
 
 def compute_result_interval(run: GateInput, assumptions: Assumptions) -> GateInterval:
@@ -221,13 +237,6 @@ def _count_unscored_tests(result: Result) -> int:
 
 def _count_units(result: Result) -> int:
     return result.cluster_count or _count_scored_tests(result) + _count_unscored_tests(result)
-
-
-def count_missing_workers(result: Result) -> int:
-    """Return how many expected workers have no record. A worker outside a roster replaces none."""
-    if not (result.is_incomplete and result.expected_workers):
-        return 0
-    return result.missing_worker_count or result.expected_workers - result.worker_count
 
 
 def _compute_missing_worker_share(result: Result) -> float:
@@ -376,4 +385,5 @@ def _build_gate_interval(
             upper=max(present.upper, min(highest, extremes[1] + above)),
             confidence=present.confidence,
         )
-    return GateInterval(interval, present, parts, value_range, is_sequential)
+    may_be_fraction = not value_range and all(0 <= (each.estimate or 0) <= 1 for each in results)
+    return GateInterval(interval, present, parts, value_range, is_sequential, may_be_fraction)

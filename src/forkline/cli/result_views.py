@@ -8,7 +8,7 @@ from rich.console import RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from forkline.cli.gate_rule import GateInterval, count_missing_workers
+from forkline.cli.gate_rule import GateInterval
 from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
 from forkline.pooling.reference_intervals import compute_reference_intervals
@@ -22,6 +22,7 @@ from forkline.results import (
     ScoreDifference,
     ScoreSummary,
 )
+from forkline.run_gaps import count_missing_workers
 
 PLOT_WIDTH = 29
 MAX_ROWS = 10

@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from forkline.cli.gate_rule import check_gaps, count_missing_workers
+from forkline.cli.gate_rule import check_gaps
 from forkline.cli.options import Connection, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
 from forkline.cli.text import print_notice
@@ -38,7 +38,8 @@ from forkline.records.export_mark import (
 )
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
-from forkline.schema import GAP_LABEL, RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
+from forkline.run_gaps import describe_gap, get_run_arguments, list_unbounded_gaps
+from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
 FILE_SUFFIXES = (
@@ -65,18 +66,12 @@ def is_file_argument(argument: str) -> bool:
     return is_record_file or not re.fullmatch(RUN_ID_PATTERN, argument)
 
 
-def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
-    """Return the options of the method that `run` has, as keyword arguments of `pool`."""
-    arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
-    return {name: value for name, value in arguments.items() if value is not None}
-
-
 def download_ndjson(client: Client, run: RunInfo, *, late: bool = False) -> Iterator[list[bytes]]:
-    """Yield the export of `run` as lists of lines, then verify a sealed run's record count."""
+    """Yield the raw export of `run` as lists of lines, then verify a sealed run's record count."""
     expected_count = run.received_count if run.state == "sealed" and not late else None
     count = 0
     with show_progress(f"Reading {run.run_id}", expected_count) as set_progress:
-        for chunk in client.export_ndjson(run.run_id, late=late):
+        for chunk in client.export_ndjson(run.run_id, late=late, raw=True):
             # readlines searches with memchr, which is several times faster than bytes.split.
             lines = io.BytesIO(chunk).readlines()
             count += len(lines)
@@ -100,44 +95,6 @@ def _require_sealed(run: RunInfo) -> RunInfo:
             f"seal it first with `forkline runs seal {run.run_id}`"
         )
     return run
-
-
-def _list_unbounded_gaps(lost_disks: Sequence[str], labels: dict[str, str]) -> list[str]:
-    """Return what a run lacks in an unknown amount, each as the predicate of a sentence."""
-    gaps = (
-        [f"may lack records from the lost disks of {', '.join(lost_disks)}"] if lost_disks else []
-    )
-    return gaps + ([f"is marked as partial ({labels[GAP_LABEL]})"] if labels.get(GAP_LABEL) else [])
-
-
-def _describe_gap(run_id: str, run: RunInfo | Result | None, labels: dict[str, str]) -> str | None:
-    """Return a sentence on what the records of a run lack. `run` is None without a result."""
-    if run is None or run.state != "sealed":
-        return f"run {run_id!r} was not sealed"
-    gaps = _list_unbounded_gaps(run.lost_disks, labels)
-    missing_count = (
-        count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
-    )
-    if missing_count and (expected_count := run.expected_workers):
-        gaps.append(f"was sealed with {expected_count - missing_count} of {expected_count} workers")
-    return f"run {run_id!r} {' and '.join(gaps)}" if gaps else None
-
-
-def describe_run_gap(run: RunInfo) -> str | None:
-    """Return a sentence on what an export of `run` lacks, if anything."""
-    return _describe_gap(run.run_id, run, run.labels)
-
-
-def build_export_marks(run: RunInfo) -> dict[str, str]:
-    """Return what the records of `run` do not say, and a gate on its export must know."""
-    gap, arguments = describe_run_gap(run), get_run_arguments(run)
-    marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
-    del arguments["fixed_kinds"]  # Without this declaration, the interval allows for more.
-    if arguments.get("metric") == DEFAULT_METRIC:
-        del arguments["metric"]
-    if (options := MethodOptions(**arguments)) != MethodOptions():
-        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode(options).decode()
-    return marks
 
 
 class FileSource:
@@ -256,7 +213,7 @@ class FileSource:
             last = max(parts, key=lambda part: part.sealed_at is not None)
             self._configs.append(last.config)
             result = msgspec.json.decode(last.result, type=Result | None)
-            if gap := _describe_gap(run_id, result, last.config.labels):
+            if gap := describe_gap(run_id, result, last.config.labels):
                 self._run_gaps[gap] = None
             if (count := len({part.part_index for part in parts})) < last.part_count:
                 gap = f"run {run_id!r} has {last.part_count} archives of records, not only {count}"
@@ -282,12 +239,12 @@ class RunSource:
     @property
     def gaps(self) -> list[str]:
         """Sentences on what the run lacks, other than the workers and scores that it counts."""
-        gaps = _list_unbounded_gaps(self.result.lost_disks, self.run.labels)
+        gaps = list_unbounded_gaps(self.result.lost_disks, self.run.labels)
         return [f"run {self.name!r} {gap}" for gap in gaps]
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
-        gap = _describe_gap(self.name, self.result, self.run.labels)
+        gap = describe_gap(self.name, self.result, self.run.labels)
         check_gaps([gap] if gap else [], allow_incomplete)
 
     def check_sealed(self) -> None:

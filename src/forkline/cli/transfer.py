@@ -59,8 +59,9 @@ def submit_files(
 ) -> None:
     """Submit record files, eval logs or score tables. Repeating the same command is harmless."""
     from forkline.cli.progress_bar import show_progress
-    from forkline.cli.sources import FileSource, get_run_arguments, resolve_arguments
+    from forkline.cli.sources import FileSource, resolve_arguments
     from forkline.cli.spool import spool_records
+    from forkline.run_gaps import get_run_arguments
 
     given = method.build_arguments()
     with connection.open_client() as client, contextlib.ExitStack() as stack:
@@ -122,7 +123,7 @@ def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInf
 
 def _create_run(client: "Client", run_id: str, arguments: dict[str, Any]) -> None:
     """Create a run that pools the files as `forkline pool` does."""
-    from forkline.cli.sources import get_run_arguments
+    from forkline.run_gaps import get_run_arguments
 
     try:
         client.create_run(run_id, **arguments)
@@ -140,7 +141,8 @@ def _adapt_to_run(
     allow_mixed_models: bool,
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
-    from forkline.cli.sources import MODEL_LABEL, get_run_arguments
+    from forkline.cli.sources import MODEL_LABEL
+    from forkline.run_gaps import get_run_arguments
 
     logs, required = source.files.logs, dict(arguments)
     run_arguments = get_run_arguments(run) if run else {}
@@ -191,7 +193,7 @@ def export_run(
     ] = False,
 ) -> None:
     """Write a run's records as JSON Lines, or its scores as a table. Both can be pooled."""
-    from forkline.cli.sources import describe_run_gap, get_run_arguments
+    from forkline.run_gaps import describe_run_gap, get_run_arguments
 
     with connection.open_client() as client:
         run = client.get_run(run_id)
@@ -214,12 +216,13 @@ def export_run(
 
 def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[list[bytes]]:
     """Yield lists of lines. Each record has the gap and the options of `run`, for gates."""
-    from forkline.cli.sources import build_export_marks, download_ndjson
+    from forkline.cli.sources import download_ndjson
     from forkline.records.export_mark import add_export_marks
+    from forkline.run_gaps import build_export_marks
 
     marks = build_export_marks(run)
     for lines in download_ndjson(client, run, late=late):
-        yield [add_export_marks(line, marks) for line in lines] if marks else lines
+        yield [add_export_marks(line, marks) for line in lines]
 
 
 def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:

@@ -323,14 +323,18 @@ class AsyncClient:
         return await self._fetch(ApiRequest("GET", path, run_id=run_id_a, is_long=True), Comparison)
 
     async def export_ndjson(
-        self, run_id: str, *, late: bool = False
+        self, run_id: str, *, late: bool = False, raw: bool = False
     ) -> AsyncGenerator[bytes, None]:
         """Yield a run's records, or its late records, as NDJSON in chunks of whole lines.
+
+        If the run is open or incomplete, each record says so in its metadata, so that a gate
+        refuses the export. With `raw`, the records are as stored.
 
         Raises:
             UnavailableError: The stream broke. What was yielded before is not the whole export.
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
+        path += "?raw=true" if raw else ""
         request = ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
         session = self._get_session()
         reply = await session.send(request)

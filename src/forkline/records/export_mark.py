@@ -18,12 +18,15 @@ _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'
 
 
-def add_export_marks(line: bytes, marks: dict[str, str]) -> bytes:
-    """Return the JSON `line` of a record with `marks` in its metadata."""
-    fields = _FIELDS_DECODER.decode(line)
-    metadata = _FIELDS_DECODER.decode(fields.get("metadata", b"{}"))
-    marked = fields | {"metadata": metadata | marks}
-    return canonical.escape_line_breaks(msgspec.json.encode(marked)) + b"\n"
+def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
+    """Return `ndjson`, which is whole lines, with `marks` in the metadata of each record."""
+    if not marks:
+        return ndjson
+    lines = []
+    for fields in _FIELDS_DECODER.decode_lines(ndjson):
+        metadata = _FIELDS_DECODER.decode(fields.get("metadata", b"{}"))
+        lines.append(msgspec.json.encode(fields | {"metadata": metadata | marks}) + b"\n")
+    return canonical.escape_line_breaks(b"".join(lines))
 
 
 def read_export_marks(stored: bytes) -> dict[str, str]:

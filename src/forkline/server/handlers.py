@@ -10,7 +10,9 @@ from msgspec import Meta
 
 from forkline.concurrency import limit_duration
 from forkline.errors import ForklineError, OverloadedError, UnavailableError
+from forkline.records.export_mark import add_export_marks
 from forkline.replication.reducers import Selection
+from forkline.run_gaps import build_export_marks, describe_run_gap
 from forkline.schema import (
     NDJSON_TYPE,
     LossAcceptance,
@@ -166,7 +168,7 @@ async def compare_runs(backend: Backend, request: Request, body: bytes) -> Respo
 
 
 async def export_records(backend: Backend, request: Request, body: bytes) -> Response:
-    """Export a run's records as NDJSON that can be submitted again."""
+    """Export a run's records as NDJSON, marked in their metadata if the run is incomplete."""
     return await _start_export(backend, request, is_late=False)
 
 
@@ -245,19 +247,26 @@ async def get_openapi(backend: Backend, request: Request, body: bytes) -> Respon
 
 
 async def _start_export(backend: Backend, request: Request, is_late: bool) -> Response:
+    marks = {}
+    if not request.query.raw:
+        # Read before the records: a run that is sealed in between is still marked as open.
+        run = await backend.runs.get_run(request.resource_id)
+        marks = build_export_marks(run) if describe_run_gap(run) else {}
     selections = await backend.runs.select_export(request.resource_id, is_late)
     size = None
     if request.head.is_http_10:
         # Without chunks, only its declared size tells a whole body from a broken one.
-        size = sum([len(chunk) async for chunk in _iterate_export(backend, selections, None)])
-    stream = _iterate_export(backend, selections, size)
+        size = sum(
+            [len(chunk) async for chunk in _iterate_export(backend, selections, marks, None)]
+        )
+    stream = _iterate_export(backend, selections, marks, size)
     # Reading the first chunk now lets an early failure have its own status.
     first_chunk = await anext(stream)
     return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE), stream, size)
 
 
 async def _iterate_export(
-    backend: Backend, selections: list[Selection], expected_size: int | None
+    backend: Backend, selections: list[Selection], marks: dict[str, str], expected_size: int | None
 ) -> AsyncGenerator[bytes, None]:
     """Yield chunks of which only the last ends a record.
 
@@ -270,7 +279,8 @@ async def _iterate_export(
     size, withheld = 0, b""
     try:
         async with aclosing(backend.runs.export_records(selections)) as pages:
-            async for page in pages:
+            async for stored_page in pages:
+                page = add_export_marks(stored_page, marks)
                 size += len(page)
                 if expected_size is not None and size > expected_size:
                     break

@@ -44,6 +44,10 @@ class ComparisonQuery(PoolingQuery, frozen=True):
     changed_test_limit: int | None = None
 
 
+class ExportQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    raw: bool = False  # omits the marks of an open or incomplete run
+
+
 class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     state: RunState | None = None
     label: tuple[str, ...] = ()  # each is NAME=VALUE or a JSON object

@@ -22,6 +22,7 @@ from forkline.server.metrics import METRICS_TYPE
 from forkline.server.page import get_asset, get_page
 from forkline.server.query_parameters import (
     ComparisonQuery,
+    ExportQuery,
     PoolingQuery,
     ResultQuery,
     RunListQuery,
@@ -76,9 +77,9 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
           query_type=ComparisonQuery, response_type=Comparison,
           errors=(*_MISSING_RUN, errors.RunIncompleteError)),
     Route("GET", f"{_RUN}/records", handlers.export_records, "read",
-          media_type=NDJSON_TYPE, errors=_MISSING_RUN),
+          query_type=ExportQuery, media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records", handlers.export_late_records, "read",
-          media_type=NDJSON_TYPE, errors=_MISSING_RUN),
+          query_type=ExportQuery, media_type=NDJSON_TYPE, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/late_records/count", handlers.count_late_records, "read",
           response_type=handlers.RecordCount, errors=_MISSING_RUN),
     Route("GET", "/v1/cluster", handlers.get_cluster, "read", response_type=ClusterStatus),

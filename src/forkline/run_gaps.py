@@ -1,0 +1,62 @@
+"""What the records of a run do not show: what the run lacks, and how it is pooled."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+
+from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.layout import DEFAULT_METRIC
+from forkline.results import Result
+from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo
+
+
+def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
+    """Return the options of the method that `run` has, as keyword arguments of `pool`."""
+    arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
+    return {name: value for name, value in arguments.items() if value is not None}
+
+
+def count_missing_workers(result: Result) -> int:
+    """Return how many expected workers have no record. A worker outside a roster replaces none."""
+    if not (result.is_incomplete and result.expected_workers):
+        return 0
+    return result.missing_worker_count or result.expected_workers - result.worker_count
+
+
+def list_unbounded_gaps(lost_disks: Sequence[str], labels: dict[str, str]) -> list[str]:
+    """Return what a run lacks in an unknown amount, each as the predicate of a sentence."""
+    gaps = (
+        [f"may lack records from the lost disks of {', '.join(lost_disks)}"] if lost_disks else []
+    )
+    return gaps + ([f"is marked as partial ({labels[GAP_LABEL]})"] if labels.get(GAP_LABEL) else [])
+
+
+def describe_gap(run_id: str, run: RunInfo | Result | None, labels: dict[str, str]) -> str | None:
+    """Return a sentence on what the records of a run lack. `run` is None without a result."""
+    if run is None or run.state != "sealed":
+        return f"run {run_id!r} was not sealed"
+    gaps = list_unbounded_gaps(run.lost_disks, labels)
+    missing_count = (
+        count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
+    )
+    if missing_count and (expected_count := run.expected_workers):
+        gaps.append(f"was sealed with {expected_count - missing_count} of {expected_count} workers")
+    return f"run {run_id!r} {' and '.join(gaps)}" if gaps else None
+
+
+def describe_run_gap(run: RunInfo) -> str | None:
+    """Return a sentence on what an export of `run` lacks, if anything."""
+    return describe_gap(run.run_id, run, run.labels)
+
+
+def build_export_marks(run: RunInfo) -> dict[str, str]:
+    """Return what the records of `run` do not say, and a gate on its export must know."""
+    gap, arguments = describe_run_gap(run), get_run_arguments(run)
+    marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
+    del arguments["fixed_kinds"]  # Without this declaration, the interval allows for more.
+    if arguments.get("metric") == DEFAULT_METRIC:
+        del arguments["metric"]
+    if (options := MethodOptions(**arguments)) != MethodOptions():
+        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode(options).decode()
+    return marks
