@@ -68,6 +68,7 @@ class ScriptedServices:
     def __init__(self):
         self.submissions = []
         self.held_futures = None  # a list: submissions wait there instead of succeeding
+        self.append_delay_seconds = 0
         self.submit_error = None
         self.score_policy = ScorePolicy()
         self.accepted_count = 0  # submissions that succeed before `submit_error` applies
@@ -79,7 +80,10 @@ class ScriptedServices:
 
     moved_urls: ClassVar = {}
 
-    def submit(self, run_id, buffers, record_count=None):
+    def get_append_delay(self, arrival_time, size):
+        return arrival_time + self.append_delay_seconds - asyncio.get_running_loop().time()
+
+    def submit(self, run_id, buffers, record_count=None, arrival_times=()):
         records = [record for buffer in buffers for record in split_records(buffer)]
         assert len(records) == (len(buffers) if record_count is None else record_count)
         self.score_policy.check_records(records)
@@ -206,9 +210,9 @@ class ServerThread:
     def _count_converted_requests(self, application):
         submit_converted = application.submit_converted
 
-        def count_and_submit(request, buffers, *arguments):
-            self.converted_count += len(buffers)
-            return submit_converted(request, buffers, *arguments)
+        def count_and_submit(requests):
+            self.converted_count += requests.request_count
+            return submit_converted(requests)
 
         application.submit_converted = count_and_submit
 

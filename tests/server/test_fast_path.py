@@ -214,3 +214,32 @@ def test_drain_answers_and_closes(is_pipelined):
         status, headers, _ = client.read_response()
         assert (status, headers["connection"], server.converted_count) == (200, "close", 1)
         assert client.is_closed_by_server()
+
+
+def test_requests_of_several_polls_are_held_as_one_submission_until_the_append():
+    with run_server() as server:
+        clients = [server.connect() for _ in range(5)]
+        clients[0].send(encode_submission(make_record()))  # The general path makes the template.
+        assert clients[0].read_response()[0] == 200
+        server.services.append_delay_seconds = 3600
+        for index, client in enumerate(clients[:-1]):
+            client.send(encode_submission(make_record(index)))
+            wait_until(lambda index=index: server.http.poll_state["request_count"] == index + 1)
+        server.services.append_delay_seconds = 0
+        clients[-1].send(encode_submission(make_record(4)))
+        for index, client in enumerate(clients):
+            assert client.read_json() == (
+                200,
+                {"record_ids": [compute_record_id(make_record(index))]},
+            )
+        assert [len(records) for _, records in server.services.submissions] == [1, 5]
+
+
+def test_held_request_is_submitted_without_a_further_arrival():
+    with run_server() as server:
+        server.services.append_delay_seconds = 0.05
+        client = server.connect()
+        for index in range(3):
+            client.send(encode_submission(make_record(index)))
+            assert client.read_response()[0] == 200
+        assert server.converted_count == 2

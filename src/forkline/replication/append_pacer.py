@@ -58,14 +58,20 @@ class AppendPacer:
         self._send_time = now
         return tick_time is not None and abs(now - tick_time) < GATHER_SECONDS
 
+    def find_tick_time(self, arrival_time: float, now: float, unix_time: float) -> float | None:
+        """Return the tick of a submission that arrived at `arrival_time`, or None if not paced."""
+        if now >= self._paced_until:
+            return None
+        # A tick that closely follows a request would send a small one.
+        start = max(arrival_time, self._send_time + TICK_SECONDS / 2)
+        return start + (now - start - unix_time) % TICK_SECONDS
+
     def compute_delay(self, now: float, unix_time: float) -> float:
         """Return for how many more seconds the waiting submissions should wait."""
         if self._first_arrival_time is None:  # they did not fit into the previous request
             return 0.0
-        if self._tick_time is None and now < self._paced_until:
-            # A tick that closely follows a request would send a small one.
-            start = max(self._first_arrival_time, self._send_time + TICK_SECONDS / 2)
-            self._tick_time = start + (now - start - unix_time) % TICK_SECONDS
+        if self._tick_time is None:
+            self._tick_time = self.find_tick_time(self._first_arrival_time, now, unix_time)
         if self._tick_time is not None:
             return self._tick_time - now
         return self._last_arrival_time + QUIET_SECONDS - now if self._is_shared else 0.0

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -107,6 +107,7 @@ class Appender:
         self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
+        self._last_pacer = AppendPacer()  # of the last submission
         self._tasks = BackgroundTasks()
 
     def create_writer(self, stream: Stream, quota_bytes: float = math.inf) -> StreamWriter:
@@ -114,10 +115,23 @@ class Appender:
         queue = self._queues.setdefault(stream.replicas, _GroupQueue())
         return StreamWriter(stream, self._context.rng.randbytes(ORIGIN_SIZE), queue, quota_bytes)
 
-    def append(self, writer: StreamWriter, submission: Submission) -> None:
-        queue = writer.queue
+    def get_send_delay(self, arrival_time: float, size: int) -> float:
+        """Return the seconds until `size` bytes that arrived since `arrival_time` would be sent.
+
+        The caller can collect further records for that long, and append them together.
+        """
+        now, unix_time = self._loop.time(), self._context.get_unix_time()
+        tick_time = self._last_pacer.find_tick_time(arrival_time, now, unix_time)
+        return 0.0 if tick_time is None or size >= FULL_BYTES else tick_time - now
+
+    def append(
+        self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float] = ()
+    ) -> None:
+        """`arrival_times` are the first and the last of records that the caller collected."""
+        queue, self._last_pacer = writer.queue, writer.queue.pacer
         has_unanswered = queue.in_flight_count > 0 or len(queue.ready_writers) > 0
-        queue.pacer.record_arrival(self._loop.time(), has_unanswered)
+        for index, arrival_time in enumerate(dict.fromkeys(arrival_times) or [self._loop.time()]):
+            queue.pacer.record_arrival(arrival_time, has_unanswered or index > 0)
         writer.submissions.append(submission)
         writer.queued_bytes += submission.size
         if writer.in_flight_bytes < WRITER_WINDOW_BYTES:

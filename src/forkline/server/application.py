@@ -20,7 +20,7 @@ from forkline.errors import (
 from forkline.schema import RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
-from forkline.server.http.context import GroupResponder, Request
+from forkline.server.http.context import ConvertedRequests, Request
 from forkline.server.http.decompression import CONTENT_ENCODINGS
 from forkline.server.http.limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
 from forkline.server.http.parsing import RequestHead, parse_head
@@ -100,17 +100,11 @@ class Application:
     def build_acknowledgement(self, record_ids: list[str]) -> Response:
         return build_acknowledgement(record_ids)
 
-    def submit_converted(
-        self,
-        request: Request,
-        buffers: list[bytes],
-        records_each: int,
-        body_size: int,
-        respond: GroupResponder,
-    ) -> bool:
-        """See `Submitter.submit_converted`."""
-        run_id = request.resource_id
-        return self._submitter.submit_converted(run_id, buffers, records_each, body_size, respond)
+    def get_append_delay(self, arrival_time: float, size: int) -> float:
+        return self._backend.runs.get_append_delay(arrival_time, size)
+
+    def submit_converted(self, requests: ConvertedRequests) -> bool:
+        return self._submitter.submit_converted(requests)
 
     async def _run_handler(
         self, request: Request, body: bytes, respond: Callable[[Response], None]

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import islice
 
 import msgspec
 
@@ -13,7 +14,7 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.limits import MAX_BODY_SIZE
 from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
-from forkline.server.http.context import GroupResponder, Request
+from forkline.server.http.context import ConvertedRequests, Request
 from forkline.server.http.decompression import iterate_decompressed
 from forkline.server.http.limits import SMALL_BODY_BYTES
 from forkline.server.http.responses import Response, build_problem_response
@@ -57,53 +58,38 @@ class Submitter:
                 partial(self._respond, respond, request.resource_id, record_ids)
             )
 
-    def submit_converted(
-        self,
-        run_id: str,
-        buffers: list[bytes],
-        records_each: int,
-        body_size: int,
-        respond: GroupResponder,
-    ) -> bool:
-        """Submit together several requests, each a record buffer with `records_each` records.
+    def submit_converted(self, requests: ConvertedRequests) -> bool:
+        """Submit `requests` together. Each gets the response that it would get alone.
 
-        Each request gets the response that it would get alone. Returns False if all were refused
-        at once for overload.
+        Returns False if all were refused at once for overload.
         """
-        self._metrics.count_submission(body_size)
-        future = self._submit_range(run_id, buffers, records_each, 0, respond)
+        self._metrics.count_submission(requests.body_size)
+        future = self._submit_range(requests, requests.records, 0, requests.request_count)
         return not (future.done() and isinstance(_get_error(future), OverloadedError))
 
     def _submit_range(
-        self,
-        run_id: str,
-        buffers: list[bytes],
-        records_each: int,
-        start: int,
-        respond: GroupResponder,
+        self, requests: ConvertedRequests, records: bytes, start: int, end: int
     ) -> "asyncio.Future[None]":
+        count = requests.records_each * (end - start)
         try:
-            future = self._runs.submit(run_id, buffers, records_each * len(buffers))
+            future = self._runs.submit(requests.run_id, [records], count, requests.arrival_times)
         except Exception as error:
             future = asyncio.get_running_loop().create_future()
             future.set_exception(error)
-        future.add_done_callback(
-            partial(self._respond_range, run_id, buffers, records_each, start, respond)
-        )
+        future.add_done_callback(partial(self._respond_range, requests, records, start, end))
         return future
 
     def _respond_range(
         self,
-        run_id: str,
-        buffers: list[bytes],
-        records_each: int,
+        requests: ConvertedRequests,
+        buffer: bytes,
         start: int,
-        respond: GroupResponder,
+        end: int,
         future: "asyncio.Future[None]",
     ) -> None:
-        error, end = _get_error(future), start + len(buffers)
+        error, respond = _get_error(future), requests.respond
         if error is None:
-            self._metrics.count_acknowledged_records(records_each * len(buffers))
+            self._metrics.count_acknowledged_records(requests.records_each * (end - start))
             respond(start, end, None)
             return
         # The run's score policy refuses a submission as a whole, before it stores any of it.
@@ -112,13 +98,16 @@ class Submitter:
             respond(start, end, build_problem_response(error))
             return
         late_ids = set(error.late_record_ids if isinstance(error, RunSealedError) else ())
-        for index, buffer in enumerate(buffers, start):
+        remaining_records = iter(split_records(buffer))
+        for index in range(start, end):
+            records = list(islice(remaining_records, requests.records_each))
             if must_split:
-                self._submit_range(run_id, [buffer], records_each, index, respond)
+                self._submit_range(requests, b"".join(records), index, index + 1)
             else:
-                record_ids = _get_record_ids(split_records(buffer))
+                record_ids = _get_record_ids(records)
                 own_late_ids = [item for item in dict.fromkeys(record_ids) if item in late_ids]
-                respond(index, index + 1, self._build_response(run_id, record_ids, own_late_ids))
+                response = self._build_response(requests.run_id, record_ids, own_late_ids)
+                respond(index, index + 1, response)
 
     async def submit_body(self, request: Request, body: bytes) -> Response:
         """Submit a body that is large or compressed."""

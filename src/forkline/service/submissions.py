@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import takewhile
 from typing import NamedTuple
@@ -82,6 +82,7 @@ class Submissions:
             on_closed=self._reroute,
             on_outdated=self._refresh_later,
         )
+        self.get_append_delay = self._appender.get_send_delay
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
         self._policies: dict[str, ScorePolicy] = {}  # likewise
         self._late_writers: dict[str, StreamWriter] = {}  # by stream ID
@@ -91,12 +92,17 @@ class Submissions:
         self._node_name = settings.name
 
     def submit(
-        self, run_id: str, buffers: list[bytes], record_count: int | None = None
+        self,
+        run_id: str,
+        buffers: list[bytes],
+        record_count: int | None = None,
+        arrival_times: Sequence[float] = (),
     ) -> asyncio.Future[None]:
         """Store records. The future resolves once a majority of the run's replicas has them.
 
         `buffers` hold `record_count` stored records, or one each if that is None. The future fails
         with `RunSealedError` once those that missed the seal are stored as late records.
+        `arrival_times` are those of `Appender.append`.
         """
         future: asyncio.Future[None] = self._loop.create_future()
         deadline = self._loop.time() + self._timeout_seconds
@@ -123,7 +129,7 @@ class Submissions:
         if writer is None or not buffers:
             self._route_later(run_id, [submission])
         elif self._admit_submission(self._policies[run_id], submission):
-            self._appender.append(writer, submission)
+            self._appender.append(writer, submission, arrival_times)
         return future
 
     def remember_run(self, run: Run) -> None:

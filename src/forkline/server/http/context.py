@@ -34,6 +34,18 @@ class Request(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     expiring_claims: Claims | None = None
 
 
+class ConvertedRequests(msgspec.Struct, frozen=True):
+    """Requests of one run that the kernels converted, each with `records_each` records."""
+
+    run_id: str
+    records: bytes  # the record buffer of all of them
+    request_count: int
+    records_each: int
+    body_size: int
+    arrival_times: tuple[float, float]  # the event loop's times between which they arrived
+    respond: GroupResponder
+
+
 class HttpApplication(Protocol):
     """What the HTTP layer needs from the application."""
 
@@ -50,14 +62,10 @@ class HttpApplication(Protocol):
     def is_permitted_submission(self, request: Request) -> bool:
         """Return whether `request` may submit the records of its body."""
 
-    def submit_converted(
-        self,
-        request: Request,
-        buffers: list[bytes],
-        records_each: int,
-        body_size: int,
-        respond: GroupResponder,
-    ) -> bool:
+    def get_append_delay(self, arrival_time: float, size: int) -> float:
+        """See `Appender.get_send_delay`."""
+
+    def submit_converted(self, requests: ConvertedRequests) -> bool:
         """See `Submitter.submit_converted`."""
 
     def get_run_headers(self, run_id: str) -> bytes:

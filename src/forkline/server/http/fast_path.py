@@ -1,19 +1,24 @@
 """Python's part of the fast path: it judges each new head, and submits the kernels' groups."""
 
+import asyncio
 import secrets
 from collections.abc import Callable
 from functools import lru_cache, partial
 from time import monotonic_ns, perf_counter_ns
 
 from forkline.errors import ForklineError, OverloadedError
-from forkline.records.compiled.workspace import build_word_table
+from forkline.records.compiled.workspace import build_word_table, thread_memory
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.server.http.channels import SocketChannel
-from forkline.server.http.compiled.poll_state import MAX_TEMPLATE_COUNT, TICKET_HEADER_SIZE
+from forkline.server.http.compiled.poll_state import (
+    MAX_HELD_SIZE,
+    MAX_TEMPLATE_COUNT,
+    TICKET_HEADER_SIZE,
+)
 from forkline.server.http.compiled.request_scanner import SCANNED_HEADERS, add_template
-from forkline.server.http.compiled.socket_kernels import send_responses
+from forkline.server.http.compiled.socket_kernels import send_responses, take_groups
 from forkline.server.http.compiled.token_scanner import set_signing_key
-from forkline.server.http.context import Request, ServerContext
+from forkline.server.http.context import ConvertedRequests, Request, ServerContext
 from forkline.server.http.decompression import CONTENT_ENCODINGS
 from forkline.server.http.parsing import HEAD_END, INTERPRETED_HEADERS, UNPARSED_HEAD
 from forkline.server.http.responses import Response, build_problem_response, encode_response
@@ -22,11 +27,17 @@ from forkline.server.http.responses import Response, build_problem_response, enc
 # ticks before they decline it. They therefore leave it the last ticks of a token's life.
 _EXPIRY_MARGIN_TICKS = 3
 # After the service refuses a run's records, the kernels refuse its requests unparsed for this long.
-_REFUSAL_NS = 2_000_000
+_REFUSAL_NS = 8_000_000
+# Held requests reach the service this long before its append: timers have this resolution.
+_SUBMISSION_LEAD_SECONDS = 0.001
 
 
 class FastPath:
-    """Keeps the kernels' templates, and answers each request that they converted exactly once."""
+    """Keeps the kernels' templates, and answers each request that they converted exactly once.
+
+    While appends are paced, the kernels hold the requests until the next one is due. Python's cost
+    is then that of one group for each run and append, however many polls there were.
+    """
 
     def __init__(
         self,
@@ -36,6 +47,9 @@ class FastPath:
     ) -> None:
         self.is_closed = False
         self._server = server
+        self._workspace = thread_memory.workspace
+        self._hold_timer: asyncio.TimerHandle | None = None
+        self._first_arrival_time = self._last_arrival_time = 0.0  # of the held requests
         self._open_channel, self._schedule_poll = open_channel, schedule_poll
         self._get_acknowledgement = lru_cache(64)(self._encode_acknowledgement)
         self._run_indexes: dict[str, int] = {}
@@ -46,6 +60,7 @@ class FastPath:
         state = server.poll_state
         self._groups, self._buffer_ranges = state["groups"], state["buffer_ranges"]
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
+        self._refusals, self._refusal_counts = state["refusals"], state["refusal_counts"]
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
         other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
         names = build_word_table([*SCANNED_HEADERS, *other_names])
@@ -68,6 +83,7 @@ class FastPath:
         ):
             return
         if max(state["template_count"], len(self._requests)) == MAX_TEMPLATE_COUNT:
+            self.submit_groups()
             state["template_count"] = state["buckets"][:] = self._refusal_deadlines[:] = 0
             self._run_indexes, self._requests = {}, []
         run = self._run_indexes.setdefault(request.resource_id, len(self._requests))
@@ -78,25 +94,53 @@ class FastPath:
         flags = not head.is_keep_alive, head.expects_continue
         add_template(self._server.poll_states, head_bytes, run, encoding_index, *flags)
 
-    def submit_groups(self, group_count: int) -> None:
-        """Submit or refuse the groups of the last poll."""
-        groups, stored = self._groups[:group_count].tolist(), self._stored
+    def schedule_submission(self, held_size: int) -> None:
+        """Submit the held requests in time for the next append. The last poll added some."""
+        server = self._server
+        self._last_arrival_time = server.loop.time()
+        if self._hold_timer is None:
+            self._first_arrival_time = self._last_arrival_time
+        delay_seconds = server.application.get_append_delay(self._first_arrival_time, held_size)
+        if delay_seconds <= _SUBMISSION_LEAD_SECONDS or held_size >= MAX_HELD_SIZE:
+            self.submit_groups()
+        elif self._hold_timer is None:
+            delay_seconds -= _SUBMISSION_LEAD_SECONDS
+            self._hold_timer = server.loop.call_later(delay_seconds, self.submit_groups)
+
+    def submit_groups(self) -> None:
+        """Submit the held requests now."""
+        if self._hold_timer is not None:
+            self._hold_timer.cancel()
+            self._hold_timer = None
+        server, stored = self._server, self._stored
+        groups = self._groups[: take_groups(server.poll_states, self._workspace)].tolist()
+        if not groups or self.is_closed:
+            return
         ranges = self._buffer_ranges[: groups[-1][-1]].tolist()
-        all_buffers = [bytes(stored[start:end]) for start, end in ranges]
-        start_ns = perf_counter_ns()
-        tickets_start = buffers_start = 0
+        buffers = [stored[start:end] for start, end in ranges]
+        arrival_times = self._first_arrival_time, self._last_arrival_time
+        start_ns = perf_counter_ns() - int((server.loop.time() - sum(arrival_times) / 2) * 1e9)
+        tickets_start = 0
         for run, is_last, records_each, count, body_size, tickets_end, buffers_end in groups:
             request, tickets = self._requests[run], bytes(self._tickets[tickets_start:tickets_end])
             respond = partial(self._respond, request, tickets, records_each, is_last, start_ns)
-            if records_each == 0:
-                respond(0, count, self._overload_response)
-            else:
-                buffers = all_buffers[buffers_start:buffers_end]
-                if not self._server.application.submit_converted(
-                    request, buffers, records_each, body_size, respond
-                ):
-                    self._refusal_deadlines[run] = monotonic_ns() + _REFUSAL_NS
-            tickets_start, buffers_start = tickets_end, buffers_end
+            records = b"".join(buffers[buffers_end - count : buffers_end])
+            converted = ConvertedRequests(
+                request.resource_id, records, count, records_each, body_size, arrival_times, respond
+            )
+            if not server.application.submit_converted(converted):
+                self._refusal_deadlines[run] = monotonic_ns() + _REFUSAL_NS
+            tickets_start = tickets_end
+
+    def send_refusals(self) -> None:
+        """Answer the requests that the last poll refused."""
+        for is_last, count in enumerate(self._refusal_counts.tolist()):
+            if count:
+                tickets, response = (
+                    self._refusals[is_last, :count].tobytes(),
+                    self._overload_response,
+                )
+                self._respond(self._requests[0], tickets, 0, is_last, 0, 0, count, response)
 
     def _respond(
         self,

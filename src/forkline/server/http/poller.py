@@ -218,10 +218,17 @@ class SocketPoller:
     def _poll_sockets(self) -> tuple[bool, bool]:
         """Return whether the kernels have work left, and whether to wait before the next poll."""
         server = self._server
-        group_count, handoff_count, accepted_count, submitted_count, errno, has_backlog = (
-            socket_kernels.poll_sockets(
-                self.states, self._workspace, time.time(), server.get_kernel_budget()
-            )
+        (
+            converted_count,
+            refused_count,
+            handoff_count,
+            accepted_count,
+            submitted_count,
+            held_size,
+            errno,
+            has_backlog,
+        ) = socket_kernels.poll_sockets(
+            self.states, self._workspace, time.time(), server.get_kernel_budget()
         )
         if accepted_count:
             server.metrics.count_connections(accepted_count)
@@ -230,11 +237,13 @@ class SocketPoller:
             self._loop.call_later(_ACCEPT_RETRY_SECONDS, self._resume_accepting)
         if handoff_count:
             self._dispatch_events(self._handoffs[:handoff_count].tolist())
-        if group_count:
-            self._fast_path.submit_groups(group_count)
+        if converted_count:
+            self._fast_path.schedule_submission(held_size)
+        if refused_count:
+            self._fast_path.send_refusals()
         if self._ready_channels:
             self._read_channels()
-        is_paced = group_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
+        is_paced = converted_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
         # A wait would lengthen the round, and so the excess that is refused.
         return has_backlog, is_paced and time.monotonic_ns() >= self.state["shed_until_ns"]
 

@@ -29,8 +29,9 @@ MAX_POLL_ACCEPTS = 1024
 # A handshake costs as much as 20 requests. Further clients wait in the listener's backlog.
 MAX_POLL_TLS_ACCEPTS = 6
 MAX_POLL_REQUESTS = 2048
-MAX_POLL_RECORDS = 2048
-MAX_POLL_STORED_SIZE = 2 * 2**20
+# The converted requests of successive polls are *held* until Python takes them, or up to these.
+MAX_HELD_RECORDS = 2048
+MAX_HELD_SIZE = 2 * 2**20
 MAX_TEMPLATE_COUNT = 8192
 MAX_HEADER_NAME_COUNT = 16
 DIGEST_SIZE = 32
@@ -42,7 +43,7 @@ HAS_UNKNOWN_HEAD, IS_PAST_LIMIT = 1 << 32, 1 << 33
 # A ticket is a request that waits for its response: its descriptor, and then its record IDs.
 TICKET_HEADER_SIZE = 4
 # The columns of `groups`. The requests of a group have the same first three, and share one
-# submission and one response template. A group without records is refused with 429.
+# submission and one response template.
 RUN, IS_LAST, RECORDS_EACH, REQUEST_COUNT, BODY_SIZE, TICKETS_END, BUFFERS_END = range(7)
 # The columns of `requests`.
 DESCRIPTOR, GROUP, STORED_OFFSET = range(3)
@@ -84,7 +85,7 @@ _RUN = np.dtype(
         ("spent_ns", np.int64),
         ("refused_until_ns", np.int64),  # all of its requests
         ("shed_until_ns", np.int64),  # its requests past the quantum
-        ("groups", np.int32, 2),  # its last refused and converted rows of `groups`; may be stale
+        ("group", np.int32),  # its last row of `groups`; may be stale
     ],
     align=True,
 )
@@ -95,11 +96,12 @@ _INTEGERS = (
     *("queue_start", "queue_length", "round", "round_length", "backlog_ns", "polled_ns"),
     *("longest_wait_ns", "shed_until_ns"),  # of the last poll; the latest of any run
     *("handoff_count", "group_count", "request_count", "record_count", "stored_size"),
+    *("hashed_count", "hashed_size"),  # of the first held records, which have their IDs
     *("template_count", "key_size", "key_hash", "expires_at"),
     # Addresses from `KernelCallbacks`. Those of TLS are 0 on a plain listener.
     *("decompress_callback", "tls_receive_callback", "tls_send_callback", "tls_close_callback"),
 )
-_MAX_RECORDS = MAX_POLL_RECORDS + MAX_RECORD_COUNT
+_MAX_RECORDS = MAX_HELD_RECORDS + MAX_RECORD_COUNT
 _ARRAYS = {
     "scratch": (np.uint8, 16),
     "header_names": (np.uint8, (MAX_HEADER_NAME_COUNT, 32)),
@@ -110,10 +112,12 @@ _ARRAYS = {
     "claims": (np.uint8, MAX_TOKEN_SIZE),
     "events": (np.uint8, MAX_POLL_EVENTS * EVENT_SIZE),
     "handoffs": (np.int64, (MAX_POLL_EVENTS + MAX_POLL_ACCEPTS + MAX_POLL_REQUESTS, 2)),
-    "requests": (np.int32, (MAX_POLL_REQUESTS, 3)),
-    "groups": (np.int64, (MAX_POLL_REQUESTS, 7)),
-    "buffer_ranges": (np.int64, (MAX_POLL_REQUESTS, 2)),  # each request's records in `stored`
-    "tickets": (np.uint8, MAX_POLL_REQUESTS * TICKET_HEADER_SIZE + _MAX_RECORDS * RECORD_ID_SIZE),
+    "refusal_counts": (np.int64, 2),
+    "refusals": (np.uint32, (2, MAX_POLL_REQUESTS)),  # the last poll's tickets, by IS_LAST
+    "requests": (np.int32, (MAX_HELD_RECORDS, 3)),
+    "groups": (np.int64, (MAX_HELD_RECORDS, 7)),
+    "buffer_ranges": (np.int64, (MAX_HELD_RECORDS, 2)),  # each request's records in `stored`
+    "tickets": (np.uint8, MAX_HELD_RECORDS * TICKET_HEADER_SIZE + _MAX_RECORDS * RECORD_ID_SIZE),
     "response": (np.uint8, 2**17),
     "buckets": (np.int16, 4 * MAX_TEMPLATE_COUNT),  # a row of `templates` + 1, or 0
     "templates": (_TEMPLATE, MAX_TEMPLATE_COUNT),
@@ -122,7 +126,7 @@ _ARRAYS = {
     "received": (np.uint8, 2 * MAX_REQUEST_SIZE),
     "body": (np.uint8, MAX_REQUEST_SIZE),  # the content of a chunked body
     "decompressed": (np.uint8, MAX_REQUEST_SIZE),
-    "stored": (np.uint8, MAX_POLL_STORED_SIZE + MAX_STORED_SIZE),
+    "stored": (np.uint8, MAX_HELD_SIZE + MAX_STORED_SIZE),
     "queue": (np.int32, MAX_DESCRIPTOR_COUNT),  # a ring of descriptors
     "connections": (_CONNECTION, MAX_DESCRIPTOR_COUNT),
 }

@@ -36,6 +36,7 @@ from forkline.records.intrinsics import (
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import RECORD_ID_SIZE, STORED_SIZE_OFFSET
 from forkline.records.record_ids import write_record_ids
+from forkline.records.sha256_kernels import LANE_COUNT
 from forkline.server.http.compiled.poll_state import (
     BODY_SIZE,
     BUFFERS_END,
@@ -48,11 +49,11 @@ from forkline.server.http.compiled.poll_state import (
     IS_LAST,
     IS_PAST_LIMIT,
     MAX_DESCRIPTOR_COUNT,
+    MAX_HELD_RECORDS,
+    MAX_HELD_SIZE,
     MAX_POLL_ACCEPTS,
     MAX_POLL_EVENTS,
-    MAX_POLL_RECORDS,
     MAX_POLL_REQUESTS,
-    MAX_POLL_STORED_SIZE,
     MAX_POLL_TLS_ACCEPTS,
     MAX_REQUEST_SIZE,
     RECEIVING,
@@ -258,35 +259,58 @@ def _accept_connections(state: PollState, now_ns: int) -> tuple[int, int]:
 
 
 @compile_helper
-def _add_request(
+def _await_response(state: PollState, descriptor: int, body_size: int) -> None:
+    connection = state.connections[descriptor]
+    _discard_input(state, connection)
+    _charge_bytes(state, connection, body_size)
+    connection.state = SUBMITTED
+    state.submitted_count += 1
+
+
+@compile_inline_helper
+def _refuse_request(state: PollState, descriptor: int, is_last: int) -> None:
+    state.refusals[is_last, state.refusal_counts[is_last]] = descriptor
+    state.refusal_counts[is_last] += 1
+    _await_response(state, descriptor, 0)
+
+
+@compile_helper
+def _hold_request(
     state: PollState, descriptor: int, template: Any, record_count: int, body_size: int, offset: int
 ) -> None:
-    """Add a request whose records are at `state.stored[offset]` to the output of this poll."""
-    last_groups = state.runs[template.run].groups
-    index = last_groups[min(record_count, 1)]
-    group = state.groups[index]
+    """Add a request whose records are at `state.stored[offset]` to its group."""
+    run = state.runs[template.run]
+    group = state.groups[run.group]
     if not (
-        index < state.group_count
+        run.group < state.group_count
         and group[RUN] == template.run
         and group[IS_LAST] == template.is_last
         and group[RECORDS_EACH] == record_count
     ):
-        index = last_groups[min(record_count, 1)] = state.group_count
+        run.group = state.group_count
         state.group_count += 1
-        group = state.groups[index]
+        group = state.groups[run.group]
         group[RUN], group[IS_LAST] = template.run, template.is_last
         group[RECORDS_EACH], group[REQUEST_COUNT], group[BODY_SIZE] = record_count, 0, 0
     group[REQUEST_COUNT] += 1
     group[BODY_SIZE] += body_size
     request = state.requests[state.request_count]
-    request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, index, offset
+    request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, run.group, offset
     state.request_count += 1
     state.record_count += record_count
-    state.submitted_count += 1
-    connection = state.connections[descriptor]
-    _discard_input(state, connection)
-    _charge_bytes(state, connection, body_size)
-    connection.state = SUBMITTED
+    _await_response(state, descriptor, body_size)
+
+
+@compile_helper
+def _hash_held_records(state: PollState, workspace: Workspace) -> None:
+    records = state.stored[state.hashed_size :]
+    write_record_ids(records, state.stored_size - state.hashed_size, workspace.jobs, records, 0)
+    state.hashed_count, state.hashed_size = state.record_count, state.stored_size
+
+
+@compile_inline_helper
+def _can_hold_request(state: PollState) -> bool:
+    return bool(state.record_count < MAX_HELD_RECORDS and state.stored_size < MAX_HELD_SIZE)
 
 
 @compile_inline_helper
@@ -347,7 +371,7 @@ def _serve_request(
         return RECEIVING if body_size == INCOMPLETE else GENERAL, 0
     run, offset = state.runs[template.run], state.stored_size
     if _must_refuse(state, run, now_ns - connection.queued_ns, now_ns):
-        _add_request(state, descriptor, template, 0, 0, offset)
+        _refuse_request(state, descriptor, to_int(template.is_last))
         return SUBMITTED, 0
     if _has_used_quantum(state, run):
         connection.run = template.run
@@ -362,7 +386,9 @@ def _serve_request(
     run.round, run.spent_ns = state.round, spent_ns + run.spent_ns * (run.round == state.round)
     if record_count == 0:
         return GENERAL, 0
-    _add_request(state, descriptor, template, record_count, body_size, offset)
+    _hold_request(state, descriptor, template, record_count, body_size, offset)
+    if state.record_count - state.hashed_count >= LANE_COUNT:
+        _hash_held_records(state, workspace)
     return SUBMITTED, 0
 
 
@@ -418,15 +444,10 @@ def _serve_queue(state: PollState, workspace: Workspace, start_ns: int) -> None:
     """Continue the current round, or begin the next, until it or the poll's time ends."""
     if state.round_length == 0:
         state.round, state.round_length = state.round + 1, state.queue_length
-    max_count = state.handoff_count + MAX_POLL_REQUESTS
     now_ns = start_ns
-    while (
-        state.round_length
-        and now_ns - start_ns < _MAX_POLL_NS
-        and state.request_count + state.handoff_count < max_count
-        and state.record_count < MAX_POLL_RECORDS
-        and state.stored_size < MAX_POLL_STORED_SIZE
-    ):
+    for _ in range(min(state.round_length, MAX_POLL_REQUESTS)):
+        if now_ns - start_ns >= _MAX_POLL_NS or not _can_hold_request(state):
+            break
         descriptor = state.queue[state.queue_start]
         state.queue_length -= 1
         state.round_length -= 1
@@ -440,9 +461,14 @@ def _serve_queue(state: PollState, workspace: Workspace, start_ns: int) -> None:
         now_ns = read_clock_ns(state.scratch)
 
 
-@compile_inline_helper
-def _write_tickets(state: PollState) -> None:
-    """Fill `tickets` and `buffer_ranges` in the order of the groups."""
+@compile_kernel
+def take_groups(states: Any, workspaces: Any) -> int:
+    """End the hold of all requests, and return the number of their groups.
+
+    `groups`, and in their order `tickets` and `buffer_ranges`, last until the next poll.
+    """
+    state = states[0]
+    _hash_held_records(state, workspaces[0])
     tickets_end = buffers_end = 0
     for index in range(state.group_count):
         group = state.groups[index]
@@ -462,34 +488,38 @@ def _write_tickets(state: PollState) -> None:
         state.buffer_ranges[group[BUFFERS_END], 0] = request[STORED_OFFSET]
         state.buffer_ranges[group[BUFFERS_END], 1] = offset
         group[BUFFERS_END] += 1
+    group_count = to_int(state.group_count)
+    state.group_count = state.request_count = state.record_count = state.stored_size = 0
+    state.hashed_count = state.hashed_size = 0
+    return group_count
 
 
 @compile_kernel
 def poll_sockets(
     states: Any, workspaces: Any, unix_time: float, max_buffered_bytes: int
-) -> tuple[int, int, int, int, int, bool]:
-    """Serve the ready sockets. The rows of `groups` and `handoffs` last until the next call.
+) -> tuple[int, int, int, int, int, int, int, bool]:
+    """Serve the ready sockets. `handoffs` and `refusals` last until the next call.
 
     Returns:
-        The numbers of groups, handoffs, accepted connections and SUBMITTED connections, the errno
-        of a failed accept or 0, and whether work is left that no event will report.
+        The numbers of converted requests, refusals, handoffs, accepted connections and SUBMITTED
+        connections; the size of the held records, at least MAX_HELD_SIZE if no more can be held;
+        the errno of a failed accept or 0; and whether work is left that no event will report.
     """
     state, workspace = states[0], workspaces[0]
     state.unix_time, state.max_buffered_bytes = unix_time, max_buffered_bytes
-    state.handoff_count = state.group_count = state.request_count = 0
-    state.record_count = state.stored_size = 0
-    now_ns = read_clock_ns(state.scratch)
+    state.handoff_count = state.refusal_counts[0] = state.refusal_counts[1] = 0
+    now_ns, held_count = read_clock_ns(state.scratch), state.request_count
     _update_backlog(state, now_ns)
     event_count = _collect_events(state, now_ns)
     accepted_count, accept_errno = _accept_connections(state, now_ns)
     _serve_queue(state, workspace, read_clock_ns(state.scratch))
-    write_record_ids(state.stored, state.stored_size, workspace.jobs, state.stored, 0)
-    _write_tickets(state)
     return (
-        state.group_count,
+        state.request_count - held_count,
+        state.refusal_counts[0] + state.refusal_counts[1],
         state.handoff_count,
         accepted_count,
         state.submitted_count,
+        state.stored_size if _can_hold_request(state) else MAX_HELD_SIZE,
         accept_errno,
         state.queue_length > 0 or state.is_listener_ready or event_count == MAX_POLL_EVENTS,
     )

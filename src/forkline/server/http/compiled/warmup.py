@@ -14,6 +14,7 @@ def load_kernels() -> None:
     states["epoll"] = states["listener"] = _NO_DESCRIPTOR
     add_template(states, b"", 0, 0, False, False)
     socket_kernels.poll_sockets(states, thread_memory.workspace, 0.0, 0)
+    socket_kernels.take_groups(states, thread_memory.workspace)
     socket_kernels.send_responses(states, b"", 0, b"", False, False)
     socket_kernels.acquire_connection(states, _NO_DESCRIPTOR)
     socket_kernels.take_input(states, _NO_DESCRIPTOR)
