@@ -1,7 +1,8 @@
 """The promises, checked at every reply to a client and at every commit to the metadata store."""
 
+import contextlib
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -15,6 +16,7 @@ from forkline.errors import (
     StorageFullError,
     UnavailableError,
 )
+from forkline.metadata.history import Fact, list_facts
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.metadata.store import Entry
@@ -26,7 +28,20 @@ STREAM_STATES = ("open", "fenced", "closed", "archived")
 
 
 class PromiseViolationError(AssertionError):
-    pass
+    run_id: str | None = None  # set if a reply or a commit contradicts the history of one run
+
+
+@contextlib.contextmanager
+def attribute_violations(run_id: str) -> Iterator[None]:
+    try:
+        yield
+    except PromiseViolationError as error:
+        error.run_id = run_id
+        raise
+
+
+def list_promised_facts(run: Run | None) -> set[Fact]:
+    return list_facts(run) | ({("pinned",)} if run.is_pinned else set()) if run else set()
 
 
 def require(condition: object, message: str) -> None:
@@ -62,12 +77,14 @@ class Knowledge:
 
 @dataclass
 class RunChecker:
+    forked_names: Set[str]
     known: Knowledge = Knowledge()
     expected_workers: int | None = None
     submitted: set[bytes] = field(default_factory=set)
     may_be_deleted: bool = False
     may_be_incomplete: bool = False
     may_have_loss: bool = False  # an operator has given up disks
+    has_loss_notice: bool = False  # the store has held one for some stream
     may_lose_logs: bool = False  # with `accept-loss`
     created_at: float | None = None  # as told to the creator
     accepted_losses: set[tuple[str, str, int]] = field(default_factory=set)  # stream, node, epoch
@@ -83,6 +100,10 @@ class RunChecker:
     # Once the store has been replaced, it can hold values that no client may be told. These are
     # the seals that it has held, by result, of which a client may be told one.
     committed_seals: dict[bytes, Run] | None = None
+    late_streams: frozenset[tuple[str, float]] = frozenset()  # of any history, with `opened_at`
+    # By late record: `late_streams` when a client first learned of it. It is in one of them.
+    late_record_streams: dict[bytes, frozenset[tuple[str, float]]] = field(default_factory=dict)
+    lost_facts: set[Fact] = field(default_factory=set)  # that a replacement took from the store
     # What clients had been told before `--allow-missing-nodes`, by the time of the run's creation.
     abandoned_records: dict[float, frozenset[bytes]] = field(default_factory=dict)
     abandoned_results: dict[float, bytes] = field(default_factory=dict)
@@ -97,6 +118,7 @@ class RunChecker:
     def handle_store_replacement(self, run: Run | None) -> None:
         if self.committed_seals is None:
             self.committed_seals = {self.sealed_result: self.first_seal} if self.first_seal else {}
+        self.lost_facts |= list_promised_facts(self.stored) - list_promised_facts(run)
         self.stored = run
         if not self.is_result_published:
             self.sealed_result, self.sealed_records = None, frozenset()
@@ -115,20 +137,33 @@ class RunChecker:
             self.is_result_published = False
         if is_forgotten:
             self.abandoned_records[self.created_at] = known.records
-            self.known, self.created_at = Knowledge(), None
+            self.known, self.created_at, self.late_streams = Knowledge(), None, frozenset()
             return
         self.learn(
             is_sealed=known.is_sealed and run.state in ("sealed", "deleted"),
             is_deleted=known.is_deleted and run.is_deleted,
             is_pinned=known.is_pinned and run.is_pinned,
-            late_records=frozenset(),  # a recovery cannot know of a stream that no disk has
+            late_records=known.late_records.intersection(self._list_kept_late_records(run)),
         )
+
+    def _list_kept_late_records(self, run: Run) -> list[bytes]:
+        """Return the late records that can only be in streams which `run` has."""
+        facts = _list_late_streams(run)
+        return [record for record, streams in self.late_record_streams.items() if streams <= facts]
+
+    def _learn_late_records(self, records: Collection[bytes]) -> None:
+        for record in records:
+            self.late_record_streams.setdefault(record, self.late_streams)
+        self.learn(late_records=self.known.late_records.union(records))
 
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
         self.stored_states.add(run.state)
         require(self.may_be_deleted or not run.is_deleted, "the run was deleted without a request")
-        self._check_accepted_losses(run)
+        self.check_accepted_losses(run)
+        self.late_streams |= _list_late_streams(run)
+        if self.committed_seals is not None:  # a returning disk puts its late streams back
+            self._learn_late_records(self._list_kept_late_records(run))
         if records := self.abandoned_records.pop(run.created_at, None):  # its disks have returned
             self.learn(records=self.known.records | records)
         if self.committed_seals is not None:
@@ -194,14 +229,16 @@ class RunChecker:
         if self.sealed_result is None and self.committed_seals:  # checked once a result is told
             late_records = {r for r in records if r[:RECORD_ID_SIZE].hex() in late_record_ids}
             self.check_acknowledged(set(records) - late_records)
-            self.learn(is_sealed=True, late_records=self.known.late_records | late_records)
+            self.learn(is_sealed=True)
+            self._learn_late_records(late_records)
             return
         require(self.sealed_result is not None, "409 run_sealed before the seal")
         late_records = set(records) - self.sealed_records
         expected_ids = [record_id.hex() for record_id in list_record_ids(late_records)]
         is_exact = late_records and sorted(late_record_ids) == expected_ids
         require(is_exact, "late_record_ids disagrees with the sealed set")
-        self.learn(is_sealed=True, late_records=self.known.late_records | late_records)
+        self.learn(is_sealed=True)
+        self._learn_late_records(late_records)
 
     def check_records(self, before: Knowledge, records: list[bytes]) -> None:
         """Check the content of a result, an explanation or an export."""
@@ -241,7 +278,7 @@ class RunChecker:
         kept = before.late_records - self.forfeited_late
         require_subset(kept, records, "the export lacks durable late records")
         require(self.sealed_records.isdisjoint(records), "a sealed record was exported as late")
-        self.learn(late_records=self.known.late_records.union(records))
+        self._learn_late_records(records)
 
     def check_not_deleted(self, before: Knowledge) -> None:
         require(not before.is_deleted, "a request succeeded after the run was deleted")
@@ -265,11 +302,15 @@ class RunChecker:
         is_unsealed = self.stored.state in ("open", "sealing")
         return is_unsealed and self.is_complete(self.known.records - self.forfeited)
 
-    def _check_accepted_losses(self, run: Run) -> None:
+    def check_accepted_losses(self, run: Run) -> None:
         for stream in run.streams:
             losses = {(stream.stream_id, *item) for item in stream.accepted_losses.items()}
             require(self.may_have_loss or not losses, "a loss that no operator accepted")
-            if not losses <= self.accepted_losses:
+            self.has_loss_notice |= bool(losses)
+            # A forced recovery also reports a minority, which loses records only after a fork.
+            is_loss = len(losses) >= stream.majority or any(stream.accepted_losses.values())
+            is_loss |= not self.forked_names.isdisjoint(stream.replicas)
+            if is_loss and not losses <= self.accepted_losses:
                 self.accepted_losses |= losses
                 name = "forfeited" if stream.kind == "records" else "forfeited_late"
                 setattr(self, name, frozenset(self.submitted))
@@ -287,7 +328,7 @@ class RunChecker:
 
     def _check_loss_notice(self, expected: frozenset[bytes], document: Document) -> None:
         if document.lost_disks:
-            require(self.accepted_losses, "a loss that no operator accepted")
+            require(self.has_loss_notice, "a loss that no operator accepted")
         else:
             require_subset(expected, document.records, "records are lost without a notice")
 
@@ -310,12 +351,23 @@ class RunChecker:
             require(is_counted, "an evacuated stream looks empty once it is archived")
 
 
+def _list_late_streams(run: Run) -> frozenset[tuple[str, float]]:
+    return frozenset((stream.stream_id, stream.opened_at) for stream in run.late_streams)
+
+
 class Checker:
     def __init__(self) -> None:
-        self.runs: defaultdict[str, RunChecker] = defaultdict(RunChecker)
+        self.forked_names: set[str] = set()  # see `OldDiskOracle`
+        self.runs: defaultdict[str, RunChecker] = defaultdict(lambda: RunChecker(self.forked_names))
+
+    def handle_fork(self, node_name: str) -> None:
+        self.forked_names.add(node_name)
+        for checker in self.runs.values():
+            if checker.stored:
+                checker.check_accepted_losses(checker.stored)
 
     def handle_store_replacement(self, entries: Mapping[str, Entry]) -> None:
-        self.runs.default_factory = lambda: RunChecker(committed_seals={})
+        self.runs.default_factory = lambda: RunChecker(self.forked_names, committed_seals={})
         for run_id, checker in self.runs.items():
             entry = entries.get(RUNS_PREFIX + run_id)
             checker.handle_store_replacement(entry and decode_value(entry.value, Run))
@@ -329,14 +381,17 @@ class Checker:
         for info in infos:
             is_match = info.state == state if state else info.state != "deleted"
             require(is_match, f"a list with {state=} holds a run that is {info.state}")
-            self.runs[info.run_id].check_description(before.get(info.run_id, Knowledge()), info)
+            with attribute_violations(info.run_id):
+                self.runs[info.run_id].check_description(before.get(info.run_id, Knowledge()), info)
         for run_id, known in before.items():
             is_due = self.runs[run_id].is_due_in_list(known, state)
-            require(run_id in run_ids or not is_due, f"a list with {state=} lacks {run_id}")
+            with attribute_violations(run_id):
+                require(run_id in run_ids or not is_due, f"a list with {state=} lacks {run_id}")
 
     def check_metadata_writes(self, writes: Mapping[str, bytes | None]) -> None:
         for key, value in writes.items():
             if key.startswith(RUNS_PREFIX):
                 require(value is not None, f"the key {key} was removed")
                 run = decode_value(value, Run)
-                self.runs[run.run_id].check_transition(run)
+                with attribute_violations(run.run_id):
+                    self.runs[run.run_id].check_transition(run)

@@ -6,13 +6,11 @@ import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, LimitExceededError, RunSealedError
-from forkline.metadata.layout import Layout, Names, build_initial_layout
-from forkline.metadata.model import decode_value
-from forkline.metadata.registry import LAYOUT_KEY
+from forkline.metadata.layout import Names
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.run_mover import RunMover
 from forkline.service.runs import RunService
-from tests.simulator.checker import Knowledge, require
+from tests.simulator.checker import Knowledge, attribute_violations, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
 from tests.simulator.reducers import split_records
@@ -139,11 +137,7 @@ class RunClient:
         """A restored store's sealed run is served while a majority of its home group is down."""
         cluster = self._cluster
         up_names = {name for name, machine in cluster.nodes.items() if machine.is_listening()}
-        if entry := cluster.metadata.entries.get(LAYOUT_KEY):
-            homes = decode_value(entry.value, Layout).list_homes(self.run_id)
-        else:
-            layout = build_initial_layout(cluster.nodes, cluster.options.replication_factor)
-            homes = layout.list_homes(self.run_id)
+        homes = cluster.list_homes(self.run_id)
         has_quorum = all(len(up_names.intersection(h.names)) >= h.quorum_size for h in homes)
         return before if has_quorum else self.checker.excuse_lost_changes(before)
 
@@ -163,8 +157,12 @@ class RunClient:
                 return error.code
             return "ok"
 
-        description = f"{self.run_id} {detail}"
-        return start_request(self._cluster, machine, run_request, operation.__name__, description)
+        async def run_attributed(ingress: Ingress) -> str:
+            with attribute_violations(self.run_id):
+                return await run_request(ingress)
+
+        name, description = operation.__name__, f"{self.run_id} {detail}"
+        return start_request(self._cluster, machine, run_attributed, name, description)
 
 
 def get_knowledge(cluster: Cluster, run_id: str) -> Knowledge:

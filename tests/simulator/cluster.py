@@ -14,8 +14,10 @@ from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext, format_peer_namespace
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
+from forkline.metadata.layout import HomeGroup, Layout, build_initial_layout
 from forkline.metadata.model import Node, NodeRestartError, decode_value
-from forkline.metadata.registry import NODES_PREFIX, Registry
+from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, Registry
+from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
 from forkline.replication.messages import GetStatus
 from forkline.replication.startup import SUPERSEDED_MARKER_PATH
@@ -39,8 +41,10 @@ from tests.simulator.metadata import (
     SimulatedStore,
     SimulatedTable,
     StoreImage,
+    Writes,
 )
 from tests.simulator.network import Network, Server, SimulatedTransport
+from tests.simulator.old_disks import OldDiskOracle
 from tests.simulator.reducers import SimulatedReducer
 
 MAX_NODE_COUNT = 12
@@ -78,6 +82,7 @@ class Cluster:
         self.scheduler = Scheduler()
         self.controller = ProcessLoop(self.scheduler, "controller")
         self.checker = Checker()
+        self.old_disks = OldDiskOracle(self)
         self.network = Network(rng, self._record_message, self.notify)
         self.metadata = MetadataServer(
             ProcessLoop(self.scheduler, METADATA_NAME), rng, self._observe_writes
@@ -86,6 +91,7 @@ class Cluster:
         self.nodes: dict[str, Machine] = {}  # the newest machine of each node that is not removed
         # Each is called once, with the machine on which the named event next occurs.
         self.triggers: dict[str, Callable[[Machine], None]] = {}
+        self.operator_step: asyncio.Task[None] | None = None  # the last of `give_up_lost_data`
         self.volume_labels: list[str] = []  # of each replica process, by its ID
         self.event_counts: Counter[str] = Counter()
         self.trace_digest = 0
@@ -130,6 +136,11 @@ class Cluster:
         self.metadata.load_image(image)
         self.checker.handle_store_replacement(image.entries)
 
+    def list_homes(self, run_id: str) -> list[HomeGroup]:
+        if entry := self.metadata.entries.get(LAYOUT_KEY):
+            return decode_value(entry.value, Layout).list_homes(run_id)
+        return build_initial_layout(self.nodes, self.options.replication_factor).list_homes(run_id)
+
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
@@ -160,7 +171,8 @@ class Cluster:
     def list_loops(self) -> list[ProcessLoop]:
         return [*(loop for m in self.machines for loop in m.list_loops()), self.controller]
 
-    def _observe_writes(self, writes: Mapping[str, bytes | None]) -> None:
+    def _observe_writes(self, writes: Writes, replaced: Mapping[str, Entry]) -> None:
+        self.old_disks.observe_writes(writes, replaced)
         stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
         self.checker.check_metadata_writes(writes)
         for run_id, checker in self.checker.runs.items():
@@ -238,6 +250,7 @@ class Machine:
             return
         if self.replica_loop is None:
             self._cluster.record_event("start", self.host)
+            self._cluster.old_disks.observe_start(self)
             loop = self.replica_loop = self._create_loop(self.replica_name)
             self._stop = asyncio.Event()
             loop.create_task(self._run_replica(loop, self._stop))
@@ -394,7 +407,7 @@ class Machine:
                 self.kernel,
                 self._node,
                 log,
-                SimulatedTable(disk),
+                SimulatedTable(disk, cluster.old_disks.witness_writes[self.node_name]),
                 ReducerClient(context),
                 serve,
                 stop,

@@ -2,20 +2,16 @@
 
 from collections.abc import Collection
 
-import msgspec
-
 from forkline.batch_sets import BatchSet, add_batch, subtract_batches
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream, decode_value
 from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.disk_history import Checkpoint, DiskHistory, hash_stream_id
-from forkline.replication.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ArchiveStore
-from forkline.storage.identity import IDENTITY_PATH, Identity
-from forkline.storage.log import Segment
 from forkline.storage.segment import scan_segment
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import File, Volume
+from tests.simulator.old_disks import reaches_checkpoint
 from tests.simulator.reducers import decode_archive
 
 
@@ -33,7 +29,6 @@ class DamageBudget:
         self.allows_majority = False
         self.is_cumulative = False
         self.has_only_empty_disks = True  # every damage so far has left an empty disk
-        self.has_older_copy = False  # a disk's copy of the metadata has been rolled back
         self._cluster = cluster
         # By node name: the flipped files. Such a node stays damaged until it has replaced them.
         self._damaged_nodes: dict[str, list[tuple[str, File]]] = {}
@@ -66,20 +61,9 @@ class DamageBudget:
     def exceeds_minority(self) -> bool:
         return len(self._damaged_nodes) > self._cluster.options.replication_factor // 2
 
-    def is_majority(self, machines: list[Machine]) -> bool:
-        """Whether `machines`, the offline nodes and the damaged ones can be a group's majority."""
-        machines = machines + [machine for machine in self._cluster.machines if machine.is_offline]
-        names = {*self._damaged_nodes, *(machine.node_name for machine in machines)}
-        return len(names) > self._cluster.options.replication_factor // 2
-
     def try_swap(self, machine: Machine, volume: Volume) -> bool:
         """Like `try_damage`, for putting `volume` in the place of the machine's disk."""
         cluster, name = self._cluster, machine.node_name
-        current_copy = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
-        is_older_copy = volume.files.get(WITNESS_FILE_NAME) not in (None, current_copy)
-        is_offline = any(m.is_offline for m in cluster.machines)
-        if self.is_cumulative and is_older_copy and is_offline and self.is_majority([machine]):
-            return False  # once the store is lost too, only the offline nodes could tell
         if not self.is_cumulative:
             is_provable = is_provable_swap(cluster, name, volume)
         elif not volume.files:
@@ -88,7 +72,6 @@ class DamageBudget:
             is_provable = cluster.metadata.was_replaced and _has_lost_log(cluster, machine, volume)
         if is_allowed := self.try_damage(machine, is_provable=is_provable):
             self.has_only_empty_disks &= not volume.files
-            self.has_older_copy |= is_older_copy
         return is_allowed
 
     def is_empty_disk_provable(self) -> bool:
@@ -126,7 +109,7 @@ def is_provable_swap(cluster: Cluster, node_name: str, volume: Volume) -> bool:
     return all(
         checkpoint.is_final
         or _get_label(cluster, checkpoint) == volume.label
-        or not _reaches_checkpoint(volume, checkpoint)
+        or not reaches_checkpoint(volume, checkpoint)
         for checkpoint in checkpoints
     )
 
@@ -173,8 +156,8 @@ def _has_lost_log(cluster: Cluster, machine: Machine, volume: Volume) -> bool:
     ):
         return False
     checkpoint = decode_value(entry.value, Checkpoint)
-    is_intact = _reaches_checkpoint(machine.file_system.export_volume(), checkpoint)
-    return is_intact and not _reaches_checkpoint(volume, checkpoint)
+    is_intact = reaches_checkpoint(machine.file_system.export_volume(), checkpoint)
+    return is_intact and not reaches_checkpoint(volume, checkpoint)
 
 
 def _is_archive(file: File | None) -> bool:
@@ -203,16 +186,3 @@ def _read_history(cluster: Cluster, node_name: str) -> DiskHistory:
 
 def _get_label(cluster: Cluster, checkpoint: Checkpoint) -> str | None:
     return checkpoint.process and cluster.volume_labels[checkpoint.process.pid]
-
-
-def _reaches_checkpoint(volume: Volume, checkpoint: Checkpoint) -> bool:
-    identity = volume.files.get(IDENTITY_PATH)
-    if not identity or msgspec.json.decode(identity, type=Identity).directory_id != (
-        checkpoint.directory_id
-    ):
-        return False
-    for position in checkpoint.positions:
-        content = volume.files.get(Segment(position.number, position.salt).get_path(), b"")
-        if sum(map(len, scan_segment(position.salt, content))) < position.entry_count:
-            return False
-    return True

@@ -25,13 +25,13 @@ class SimulatedHost:
         self._volume_labels.append(self._file_system.label)
         return ProcessIdentity(
             supervisor_id=f"{self._file_system.name} {self._supervisor_count}",
-            boot_id=self._get_boot_id(),
+            boot_id=self.get_boot_id(),
             directory_inode=self._file_system.inode,
             pid=len(self._volume_labels) - 1,
         )
 
     def has_exited(self, process: ProcessIdentity) -> bool:
-        return process.boot_id == self._get_boot_id()  # a machine runs one replica at a time
+        return process.boot_id == self.get_boot_id()  # a machine runs one replica at a time
 
-    def _get_boot_id(self) -> str:
+    def get_boot_id(self) -> str:
         return f"{self._file_system.name} {self._boot_count}"

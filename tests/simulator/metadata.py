@@ -29,8 +29,13 @@ class StoreImage(NamedTuple):
 
 
 class MetadataServer:
+    """`observe` receives the writes of each commit, and the entries that they replaced."""
+
     def __init__(
-        self, loop: ProcessLoop, rng: random.Random, observe: Callable[[Writes], None]
+        self,
+        loop: ProcessLoop,
+        rng: random.Random,
+        observe: Callable[[Writes, Mapping[str, Entry]], None],
     ) -> None:
         self.loop = loop
         self.entries: dict[str, Entry] = {CLUSTER_ID_KEY: Entry(CLUSTER_ID_KEY, CLUSTER_ID, 2)}
@@ -67,12 +72,13 @@ class MetadataServer:
             if (self.entries[key].revision if key in self.entries else 0) != revision:
                 return None
         self.revision += 1
+        replaced = {key: self.entries[key] for key in writes if key in self.entries}
         for key, value in writes.items():
             if value is None:
                 self.entries.pop(key, None)
             else:
                 self.entries[key] = Entry(key, value, self.revision)
-        self._observe(writes)
+        self._observe(writes, replaced)
         if self._rng.random() < self.ambiguity_probability:
             return self._rng.choice((None, UnavailableError("the metadata leader changed")))
         return self.revision
@@ -131,7 +137,8 @@ class SimulatedStore:
 class SimulatedTable:
     """A `SortedTable` in one file of the simulated disk, which each write replaces atomically."""
 
-    def __init__(self, disk: SimulatedDisk) -> None:
+    def __init__(self, disk: SimulatedDisk, write_history: list[Writes]) -> None:
+        self._write_history = write_history
         self._disk = disk
         self._entries: dict[str, bytes] | None = None
 
@@ -152,6 +159,7 @@ class SimulatedTable:
         self._disk.rename(temporary_path, WITNESS_FILE_NAME)
         self._disk.sync(".")
         self._entries = entries
+        self._write_history.append(changes)
 
     def discard(self) -> None:
         raise AssertionError("the simulator does not corrupt the table")

@@ -95,12 +95,16 @@ async def complete_membership_changes(cluster: Cluster, removed_names: list[str]
 
 
 def list_needed_nodes(cluster: Cluster) -> list[str]:
-    """Return the destroyed nodes that are a majority of a stream that has yet to be archived."""
+    """Return the destroyed nodes without which a stream cannot be archived.
+
+    They leave it no majority, or a forced recovery has forgotten them, so none can be removed.
+    """
     needed_names = []
-    for stream in list_streams(cluster):
+    for stream in (stream for stream in list_streams(cluster) if stream.state != "archived"):
         names = [name for name in stream.replicas if name not in cluster.nodes]
-        if stream.state != "archived" and len(names) >= stream.majority:
-            needed_names += names
+        if len(stream.replicas) - len(names) >= stream.majority:
+            names = [name for name in names if NODES_PREFIX + name not in cluster.metadata.entries]
+        needed_names += names
     return needed_names
 
 
@@ -150,8 +154,8 @@ async def give_up_lost_data(
     for machine in cluster.machines:
         if cluster.nodes.get(machine.node_name) is not machine:
             machine.lose_power()
-    while True:
-        await asyncio.sleep(0.3)
+
+    async def repair_runs() -> None:
         for client in clients:
             run, machine = client.checker.stored, choose_machine(cluster)
             streams = run.streams if run and not run.is_deleted else ()
@@ -165,6 +169,11 @@ async def give_up_lost_data(
         if names := list_needed_nodes(cluster):  # a removal has overtaken the opening of a stream
             await asyncio.gather(*(check_status(cluster, client) for client in clients))
             revive_node(cluster, names[0])
+
+    while True:
+        await asyncio.sleep(0.3)
+        cluster.operator_step = cluster.start_task(repair_runs())
+        await cluster.operator_step
 
 
 async def scrub_flipped_disks(cluster: Cluster) -> None:
@@ -270,6 +279,9 @@ async def _repeat_request(
         if outcome not in RETRYABLE_OUTCOMES:
             break
         await asyncio.sleep(0.2)
+        if step := cluster.operator_step:  # a run is refused until its loss has been accepted
+            await asyncio.wait([step], timeout=PROGRESS_TIMEOUT_SECONDS)
+            require(step.done(), "no progress: a request of the operator does not end")
     is_expected = outcome in ("ok", "run_sealed", "run_deleted")
     require(is_expected, f"no progress: a request for {subject} ends with {outcome}")
     return outcome

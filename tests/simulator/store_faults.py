@@ -3,16 +3,15 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Collection
 
-import msgspec
 from msgspec.structs import replace
 
 from forkline.replication import metadata_recovery
-from forkline.replication.witness_store import HEADER_KEY, WITNESS_FILE_NAME, WitnessHeader
 from tests.simulator import progress
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
 from tests.simulator.metadata import METADATA_NAME, StoreImage
+from tests.simulator.old_disks import read_witness_header
 from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
@@ -37,6 +36,7 @@ class StoreFaults:
             self.restore_after_creation: 3,
             self.replace_store_without_majority: 3,
             self.replace_store_during_start: 1,
+            self.replace_store_and_roll_back_disk: 1,
             self.replace_store_and_damage_majority: 8 * self._faults.budget.allows_majority,
         }
 
@@ -106,6 +106,26 @@ class StoreFaults:
 
         self._start_task(submit_and_replace)
 
+    def replace_store_and_roll_back_disk(self, _: Machine) -> None:
+        """Lose the store, roll back one disk of a bare majority, and perhaps stop the others."""
+
+        async def change_and_replace() -> None:
+            rng, faults = self._rng, self._faults
+            client, (old, *holders), others = self._choose_majority()
+            self._take_offline(others)
+            images = [EMPTY_IMAGE, self._cluster.metadata.take_image()]
+            faults.take_snapshot(old)
+            faults.inject(rng.choice((faults.restart_replica, faults.take_snapshot)), old)
+            await asyncio.sleep(rng.choice((0, 0.1, 0.4)))
+            images.append(self._cluster.metadata.take_image())
+            await self._workload.repeat_job(client, rng.choice(holders))
+            bring_online(others)
+            if self._try_replace_store(rng.choice(images)):
+                faults.inject(faults.roll_back_disk, old)
+                self._take_offline(rng.choice(([], holders, holders)))
+
+        self._start_task(change_and_replace)
+
     def replace_store_during_start(self, machine: Machine) -> None:
         """Delay a start's first commit until the store is stale or under recovery."""
         self._faults.restart_replica(machine)
@@ -168,8 +188,6 @@ class StoreFaults:
 
     def _take_offline(self, machines: list[Machine]) -> None:
         """Keep `machines` down, also after the faults end. Some other machine stays online."""
-        if self._faults.budget.has_older_copy and self._faults.budget.is_majority(machines):
-            return  # see `DamageBudget.try_swap`
         if set(self._cluster.list_online_machines()) - set(machines):
             for machine in machines:
                 self._cluster.record_event("offline", machine.host)
@@ -206,13 +224,10 @@ def restart_to_recover(machine: Machine) -> None:
 
 def list_unfilled_names(cluster: Cluster) -> list[str]:
     """Return the nodes whose disks have no copy of the metadata yet. They count as missing."""
-    names = []
-    for name, machine in cluster.nodes.items():
-        content = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
-        header = content and msgspec.msgpack.decode(content)[HEADER_KEY]
-        if not (header and msgspec.msgpack.decode(header, type=WitnessHeader).is_complete):
-            names.append(name)
-    return names
+    headers = {
+        n: read_witness_header(m.file_system.take_snapshot()) for n, m in cluster.nodes.items()
+    }
+    return [name for name, header in headers.items() if not (header and header.is_complete)]
 
 
 def is_store_accepted(cluster: Cluster) -> bool:

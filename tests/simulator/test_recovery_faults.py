@@ -138,7 +138,7 @@ async def recover_from_third_node(cluster):
     assert cluster.metadata.is_in_order()
 
 
-async def assert_blocked_until_volumes_return(cluster, volumes):
+async def assert_blocked_until_volumes_return(cluster, volumes, lost_disks=()):
     first, second, third = cluster.machines
     with pytest.raises(UnavailableError, match="disks of nodes n0, n1 are empty, old or damaged"):
         await seal_run(third)
@@ -147,7 +147,7 @@ async def assert_blocked_until_volumes_return(cluster, volumes):
         machine.file_system.mount_volume(volume)
     await start_machines(cluster.machines)
     document = await seal_run(third)
-    assert (len(document.records), document.lost_disks) == (10, [])
+    assert (len(document.records), document.lost_disks) == (10, list(lost_disks))
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])
@@ -334,7 +334,11 @@ def test_recovery_detects_disks_from_an_earlier_epoch():
         for machine, volume in zip((first, second), old_volumes, strict=True):
             machine.file_system.mount_volume(volume)
         await recover_store(cluster, EMPTY_STORE)
-        await assert_blocked_until_volumes_return(cluster, volumes)
+        assert not cluster.metadata.is_in_order()
+        assert "incomplete disks (n0, n1)" in str(first.exit_error)
+        first.settings = replace(first.settings, allow_missing_nodes=True)
+        await start_machines(cluster.machines)
+        await assert_blocked_until_volumes_return(cluster, volumes, ["n0", "n1"])
 
     run_steps(steps)
 

@@ -10,14 +10,15 @@ from forkline.metadata.model import Run, Stream
 
 
 def mark_lost_disks(run: Run, missing_names: Set[str]) -> Run:
-    """Make each unfinished stream whose majority is in `missing_names` report those nodes.
+    """Make each unfinished stream with a replica in `missing_names` report those nodes.
 
-    They may have closed the stream and freed its batches, which no checkpoint would show.
+    A majority may have closed the stream and freed its batches. A minority may have the only copy
+    of a batch, since the checkpoints that would prove another replica's disk current are lost.
     """
     marked = run
     for stream in () if run.is_deleted else run.streams:
         lost_names = [name for name in stream.replicas if name in missing_names]
-        if not stream.is_final and len(lost_names) >= stream.majority:
+        if lost_names and not stream.is_final:
             # Epoch 0 precedes every disk, so a damaged one still waits for `accept-loss`.
             losses = dict.fromkeys(lost_names, 0) | stream.accepted_losses
             marked = marked.replace_stream(stream.stream_id, accepted_losses=losses)

@@ -81,9 +81,8 @@ class Handoffs:
         witness, name = self._witness, self._replica.name
         if witness.is_admitted or witness.may_vote:
             return
-        layout = witness.layout
-        has_voted = layout.has_homes and self._replica.epoch > 1
-        for group in layout.list_groups() if has_voted else ():
+        layout = witness.layout if witness.layout.version else await self._homes.read_layout()
+        for group in layout.list_groups():
             if name in group.names:
                 await self._require_peer_checks(group)
         witness.is_admitted = True
@@ -94,8 +93,7 @@ class Handoffs:
         peers = sorted(set(group.names) - {name, *context.directory.list_removed_names()})
         requests = dict.fromkeys(peers, CheckStore({name: self._replica.epoch}))
         replies = await call_replicas(context.transport, requests, bool, STEP_TIMEOUT_SECONDS)
-        voter_count = sum(replies.values())
-        if len(replies) < len(peers) and voter_count <= len(group.names) - group.quorum_size:
+        if len(replies) < len(peers) and sum(replies.values()) < group.quorum_size:
             silent_names = ", ".join(peer for peer in peers if peer not in replies)
             raise UnavailableError(f"the new disk does not vote until {silent_names} answers")
 

@@ -11,7 +11,7 @@ from xxhash import xxh3_64_intdigest
 
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.disk_history import Checkpoint
-from forkline.replication.hosts import ProcessIdentity
+from forkline.replication.hosts import Host, ProcessIdentity
 from forkline.storage.disk import Disk
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
@@ -22,7 +22,7 @@ _HEADER = struct.Struct("<QI")  # the checksum and the size of the value
 logger = logging.getLogger(__name__)
 
 
-class _Slot(msgspec.Struct, frozen=True):
+class CheckpointSlot(msgspec.Struct, frozen=True):
     sequence: int
     checkpoint: Checkpoint
     # The disk may have begun the epochs up to this one, but has not served in any of them.
@@ -39,13 +39,19 @@ class LocalCheckpoint:
     """
 
     def __init__(self, disk: Disk) -> None:
+        # The process from whose directory this one was copied, if it may have written more since.
+        self.original: ProcessIdentity | None = None
         self._disk = disk
-        self._slot: _Slot | None = None
+        self._slot: CheckpointSlot | None = None
         self._verified_processes: list[ProcessIdentity] = []
 
-    async def load(self) -> None:
+    async def load(self, host: Host) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
         self._slot = max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
+        last = self._slot.checkpoint if self._slot else None
+        if last and last.process and not (last.is_final or host.has_exited(last.process)):
+            is_copy = last.process.directory_inode != host.identify_process().directory_inode
+            self.original = last.process if is_copy else None
 
     async def write(self, checkpoint: Checkpoint) -> None:
         await self._write_slot(checkpoint, checkpoint.epoch)
@@ -81,6 +87,10 @@ class LocalCheckpoint:
             min(slot.checkpoint.epoch, last_epoch) <= epoch <= slot.claimed_epoch
         )
 
+    def is_old_disk(self, last_epoch: int) -> bool:
+        """Whether the disk is a running node's copy, or did not run the node's `last_epoch`."""
+        return self.original is not None or self.has_missed_epoch(last_epoch, last_epoch)
+
     def update_positions(self, stored: Checkpoint) -> Checkpoint:
         """Return `stored` with the disk's positions, and without the segments that it has freed."""
         if self._slot is None:
@@ -106,7 +116,7 @@ class LocalCheckpoint:
 
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
         sequence = self._slot.sequence + 1 if self._slot else 0
-        self._slot = _Slot(sequence, checkpoint, claimed_epoch, self._verified_processes)
+        self._slot = CheckpointSlot(sequence, checkpoint, claimed_epoch, self._verified_processes)
         value = encode_value(self._slot)
         content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
         content += bytes(-len(content) % BLOCK_BYTES)
@@ -129,11 +139,16 @@ class LocalCheckpoint:
             if is_new:
                 self._disk.sync(".")
 
-    def _read_slot(self, path: str) -> _Slot | None:
+    def _read_slot(self, path: str) -> CheckpointSlot | None:
         if not (size := self._disk.list_files(".").get(path, 0)):
             return None
         self._disk.sync(path)  # the previous process may have died before its fsync
         [content] = self._disk.read_ranges(path, [(0, size)])
-        checksum, value_size = _HEADER.unpack_from(content.ljust(_HEADER.size))
-        value = content[_HEADER.size : _HEADER.size + value_size]
-        return decode_value(value, _Slot) if xxh3_64_intdigest(value) == checksum else None
+        return decode_slot(content)
+
+
+def decode_slot(content: bytes) -> CheckpointSlot | None:
+    """Return None if `content` is torn."""
+    checksum, value_size = _HEADER.unpack_from(content.ljust(_HEADER.size))
+    value = content[_HEADER.size : _HEADER.size + value_size]
+    return decode_value(value, CheckpointSlot) if xxh3_64_intdigest(value) == checksum else None

@@ -84,8 +84,7 @@ class MetadataPoller:
                 raise UnavailableError(f"epoch {epoch} of {name} has ended")
             header = self._witness.copies.header
             if stored and 0 < header.noticed_revision < stored.revision:
-                with suppress(StorageFullError):
-                    await self._witness.mark_outdated()
+                await self._witness.mark_incomplete()
             # A restored store can hold the cursor of another process that had this epoch.
             is_inherited = stored is not None and (
                 stored.epoch < epoch or not self._cursor.revision

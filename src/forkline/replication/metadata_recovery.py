@@ -48,6 +48,7 @@ from forkline.metadata.registry import (
 )
 from forkline.metadata.store import Entry
 from forkline.replication.forced_recovery import mark_lost_disks, merge_returning_copy
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import CopyPage, ListCopies, StaleMetadataError
 from forkline.replication.witness_store import Completeness, WitnessHeader, WitnessStore
@@ -78,7 +79,12 @@ class MissingWitnessError(UnavailableError):
 
 
 async def open_witness(
-    context: NodeContext, node: Node, table: SortedTable, archives: ArchiveStore, serve: Serve
+    context: NodeContext,
+    node: Node,
+    table: SortedTable,
+    archives: ArchiveStore,
+    local_checkpoint: LocalCheckpoint,
+    serve: Serve,
 ) -> Witness:
     """Return the node's witness, once the store includes everything on its disk.
 
@@ -90,7 +96,8 @@ async def open_witness(
     copies = WitnessStore(archives.disk, table, header)
     await copies.load()
     witness = Witness(context, copies)
-    await retry_until_available(_Recovery(context, node, witness, archives, serve).admit_store)
+    recovery = _Recovery(context, node, witness, archives, local_checkpoint, serve)
+    await retry_until_available(recovery.admit_store)
     return witness
 
 
@@ -101,8 +108,10 @@ class _Recovery:
         node: Node,
         witness: Witness,
         archives: ArchiveStore,
+        local_checkpoint: LocalCheckpoint,
         serve: Serve,
     ) -> None:
+        self._local_checkpoint = local_checkpoint
         self._context = context
         self._registry = context.registry
         self._node = node
@@ -130,7 +139,8 @@ class _Recovery:
                     logger.warning("the start waits for disk space: %s", error)
                     raise UnavailableError(str(error)) from None
                 raise NodeRestartError("the metadata store has been recovered")
-        await self._detect_old_disk()
+        if is_same_cluster:
+            await self._detect_old_disk()
         try:
             await self._witness.require_healthy()
         except StaleMetadataError as error:
@@ -153,6 +163,8 @@ class _Recovery:
     def _get_completeness(self) -> Completeness:
         node = self._context.directory.nodes.get(self._node.name, self._node)
         header, epoch = self._copies.header, self._witness.get_stored_epoch()
+        if self._local_checkpoint.is_old_disk(node.epoch):
+            return "partial"
         if header.is_complete and 0 < epoch < node.epoch and epoch != header.epoch_before_start:
             return "outdated"
         return header.completeness
@@ -280,7 +292,7 @@ class _Recovery:
             self._require_permission(
                 f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
                 f"which can be a majority of a group of {replica_count}; start them on their "
-                "disks, or add --allow-missing-nodes to give up what only they hold"
+                "latest disks, or add --allow-missing-nodes to give up what only they hold"
             )
 
     def _require_permission(self, problem: str) -> None:

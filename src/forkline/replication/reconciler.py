@@ -78,6 +78,7 @@ class Reconciler:
         self._unsettled: dict[str, int] = {}
         self._missing_archives: set[str] = set()  # those of `_unsettled` that lack stored records
         self._reported_runs: set[str] = set()  # those of `_missing_archives` that were logged
+        self._inactive_stream_ids: dict[str, list[str]] = {}  # of the replayed log, by run ID
         self._has_swept = False
         # The damage may have interrupted a scrub, and is a reason for one in any case.
         self._requested_sweeps: list[_Sweep] = [
@@ -124,6 +125,7 @@ class Reconciler:
         for stream_id in self._replica.store.streams:
             if stream_id not in self._replica.streams.states:
                 self._unsettled.setdefault(get_run_id(stream_id), 0)
+                self._inactive_stream_ids.setdefault(get_run_id(stream_id), []).append(stream_id)
 
     async def _load_nodes(self) -> None:
         replica = self._replica
@@ -284,8 +286,13 @@ class Reconciler:
                 RECOVERY_INTERVAL_SECONDS if is_recovering else REPAIR_INTERVAL_SECONDS
             )
 
+    def _list_streams(self, run: Run) -> list[Stream]:
+        """After a recovery of the store, a tombstone can lack a stream that the log has."""
+        stream_ids = self._inactive_stream_ids.get(run.run_id, ()) if run.is_deleted else ()
+        return [*run.streams, *(replace(run.streams[0], stream_id=key) for key in stream_ids)]
+
     def _has_work(self, run: Run) -> bool:
-        return any(self._archiver.needs_work(run, stream) for stream in run.streams)
+        return any(self._archiver.needs_work(run, stream) for stream in self._list_streams(run))
 
     def _follow_run(self, run: Run) -> None:
         self._mark_if_unsettled(run)
@@ -336,7 +343,7 @@ class Reconciler:
         run = None
         try:
             run = await self._read_unsettled_run(run_id)
-            for stream in run.streams:
+            for stream in self._list_streams(run):
                 await self._archiver.settle_stream(run, stream)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING

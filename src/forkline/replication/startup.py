@@ -31,6 +31,7 @@ from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.messages import GetStatus
 from forkline.replication.replica import Replica
 from forkline.replication.streams import StreamTable
+from forkline.replication.witness import Witness
 from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
@@ -45,6 +46,8 @@ PROBE_TIMEOUT_SECONDS = 1.0
 # A recovery without some disks can forget epochs that those disks' runs name. Later epochs start
 # above them, or an empty disk would count as the one that ran such an epoch.
 EPOCHS_PER_FORCED_RECOVERY = 100_000
+# A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
+FIRST_WITNESS_PROTOCOL_VERSION = 2
 
 logger = logging.getLogger(__name__)
 
@@ -62,7 +65,13 @@ async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore,
 
 
 async def begin_epoch(
-    context: NodeContext, host: Host, node: Node, store: BatchStore, archives: ArchiveStore
+    context: NodeContext,
+    host: Host,
+    node: Node,
+    store: BatchStore,
+    archives: ArchiveStore,
+    witness: Witness,
+    local_checkpoint: LocalCheckpoint,
 ) -> tuple[Replica, Checkpointer]:
     """Register `node` under a new epoch, waiting for as long as the store is unavailable.
 
@@ -70,9 +79,7 @@ async def begin_epoch(
         SupersededError: another process has the node's name, and this one must leave it there.
         NodeRestartError: the store's generation has changed, so no commit can succeed.
     """
-    local_checkpoint = LocalCheckpoint(store.log.disk)
-    await local_checkpoint.load()
-    start = _Start(context, host, node, store.log, local_checkpoint)
+    start = _Start(context, host, node, store.log, witness, local_checkpoint)
     while (committed := await retry_until_available(start.try_commit)) is None:
         pass
     checkpoint, history = committed
@@ -81,6 +88,7 @@ async def begin_epoch(
         host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
     )
     await local_checkpoint.write(checkpoint)
+    await witness.adopt_epoch(checkpoint.epoch)
     streams = StreamTable(node.name, checkpoint.epoch, history, store)
     checkpointer = Checkpointer(context, store.log, streams, checkpoint, local_checkpoint)
     return Replica(context, checkpoint.epoch, streams, store, archives), checkpointer
@@ -104,8 +112,10 @@ class _Start:
         host: Host,
         node: Node,
         log: Log,
+        witness: Witness,
         local_checkpoint: LocalCheckpoint,
     ) -> None:
+        self._witness = witness
         self._local_checkpoint = local_checkpoint
         self._last_epoch = 0  # of the node, in the store
         self._context = context
@@ -133,8 +143,11 @@ class _Start:
         history = advance_history(history, last, epoch, self._judge_disk)
         trust, _ = self._judge_disk(last)
         self._local_checkpoint.record_verdict(is_damaged=trust == Trust.DAMAGED)
+        if trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch):
+            await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
         if trust > Trust.DAMAGED:
             await self._local_checkpoint.claim_epoch(epoch)
+        self._witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
         checkpoint = Checkpoint(
             epoch=epoch,
             directory_id=self._node.directory_id,
@@ -183,8 +196,11 @@ class _Start:
         else:
             derived_history, last = derive_history(previous)
             history = replace(derived_history, lost_batches=history.lost_batches)
+            last = replace(last, process=self._local_checkpoint.original)
             # A disk of 0.2.0 cannot tell which segments it has freed since a restored checkpoint.
-            if stored and stored.last_segment_number is not None:
+            # A disk that did not run the epoch can reach it, and yet lack all that followed.
+            has_run_epoch = not self._local_checkpoint.has_missed_epoch(last.epoch, last.epoch)
+            if stored and stored.last_segment_number is not None and has_run_epoch:
                 last = replace(last, positions=stored.positions)
         update_positions = self._local_checkpoint.update_positions
         last = self._local_checkpoint.add_later_positions(update_positions(last))

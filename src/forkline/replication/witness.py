@@ -70,6 +70,8 @@ class Witness:
         self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
         self._epoch = 0
+        # No value that has taken a run off this disk is newer, unless its notice is still to come.
+        self._departure_revision = copies.header.noticed_revision
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
@@ -127,10 +129,15 @@ class Witness:
         self._pending_fields |= fields
         await self._commits.get(None)
 
-    async def mark_outdated(self) -> None:
-        """The disk has lost writes, so it does not vote until it is filled again."""
+    async def mark_incomplete(self) -> None:
+        """The disk has provably lost writes, so it counts as empty until it is filled again."""
         if self.copies.header.is_complete:
-            await self.update_header(completeness="outdated")
+            try:
+                await self.update_header(completeness="partial")
+            except StorageFullError:  # the next write stores it
+                self.copies.header = replace(self.copies.header, completeness="partial")
+            finally:
+                self.raise_fatal_error()
 
     async def check_store(self) -> None:
         """Compare the store with the disk now, and record the nodes' entries."""
@@ -257,6 +264,8 @@ class Witness:
         if changes or fields:
             await self._write(changes, latest.values(), nodes, fields)
         for run_id, copy in copies.items():
+            if copy is None:
+                self._departure_revision = max(self._departure_revision, latest[run_id].revision)
             is_polled = latest[run_id].is_active and latest[run_id].has_replica(self._name)
             self.copies.cache_copy(run_id, copy, is_polled=is_polled)
             for listener in self.listeners if copy != stored.get(run_id) else ():
@@ -272,7 +281,7 @@ class Witness:
         runs = {
             run.run_id: run
             for run in first_values
-            if run.version > 1
+            if run.revision <= self._departure_revision
             and run.has_replica(name)
             and not self.layout.is_home(name, run.run_id)
         }

@@ -26,8 +26,8 @@ from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
 
 T = TypeVar("T")
-# partial: the table has yet to be filled with every run of this node. outdated: it was, but has
-# missed an epoch of the node since, so the disk may have been rolled back.
+# partial: the table has yet to be filled with every run of this node, or the disk is provably old.
+# outdated: the table has missed an epoch or a removal of the node, as a full disk does too.
 Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"

@@ -70,13 +70,19 @@ class ClusterService:
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems = refusals[:1] + await self._describe_obstacles(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
+        replication_factor = get_replication_factor(self._context.settings, nodes)
+        if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
+            problems.append(
+                f"only {member_count} of the {replication_factor} nodes that the replication "
+                "factor needs have joined, so no run can be created; start more nodes"
+            )
         problems += describe_handoff(self._context, layout) if is_metadata_available else []
         is_metadata_available &= not refusals
         is_ready = all(status.state == "ready" for status in statuses)
         return ClusterStatus(
             nodes=statuses,
             problems=problems,
-            replication_factor=get_replication_factor(self._context.settings, nodes),
+            replication_factor=replication_factor,
             is_metadata_available=is_metadata_available,
             is_healthy=is_metadata_available and is_ready and not problems,
         )

@@ -15,6 +15,7 @@ from forkline.replication.archiver import Archiver
 from forkline.replication.checkpoints import Checkpointer
 from forkline.replication.handoff import Handoffs
 from forkline.replication.hosts import Host
+from forkline.replication.local_checkpoint import LocalCheckpoint
 from forkline.replication.metadata_recovery import open_witness
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.reducers import Reducers
@@ -57,11 +58,14 @@ async def run_replica_node(
     """
     directory_id, store, archives = await load_storage(context, log)
     node = replace(node, directory_id=directory_id)
-    opening = open_witness(context, node, witness_table, archives, serve)
+    local_checkpoint = LocalCheckpoint(log.disk)
+    await local_checkpoint.load(host)
+    opening = open_witness(context, node, witness_table, archives, local_checkpoint, serve)
     if (witness := await wait_unless_stopped(opening, stop)) is None:
         return
-    replica, checkpointer = await begin_epoch(context, host, node, store, archives)
-    await witness.adopt_epoch(replica.epoch)
+    replica, checkpointer = await begin_epoch(
+        context, host, node, store, archives, witness, local_checkpoint
+    )
     try:
         async with asyncio.TaskGroup() as group:
             writer = group.create_task(log.run_writer())
