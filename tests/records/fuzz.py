@@ -58,7 +58,10 @@ CODED_BATCHES = pack_coded_batch(RECORDS) * 2
 BATCH_SEEDS = [
     pack_raw_batch(RECORDS),
     pack_coded_batch(RECORDS * 2) * 2,
-    (Path(__file__).parent / "fixtures/batches-v1.bin").read_bytes(),
+    *(
+        (Path(__file__).parent / f"fixtures/batches-v{number}.bin").read_bytes()
+        for number in (1, 2)
+    ),
 ]
 FRAGMENTS = [
     *b'" , : [ ] { } \\ null true 0 1 - . e E+ 1e30'.split(),

@@ -1,21 +1,22 @@
 """Batches and dictionary coding."""
 
 import random
+from itertools import pairwise
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
+from forkline.pooling.record_chunk import iterate_chunks
 from forkline.records.batch import pack_batch, pack_coded_batch, pack_raw_batch, unpack_batches
-from forkline.records.block_decoder import BlockDecoder
-from forkline.records.block_encoder import BlockEncoder
-from forkline.records.block_format import BLOCK_VERSION
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import encode_record
+from forkline.records.identifiers import compute_name_key
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
     PROPERTY_SETTINGS,
+    make_fields,
     make_full_size_fields,
     make_stored_records,
     valid_fields,
@@ -57,41 +58,51 @@ def test_unknown_version_is_refused():
         unpack_batches(batch + b"FB\x02" + batch[3:])
 
 
-def test_full_dictionary_starts_again():
-    records = make_stored_records(60, shared_count=10, unique_count=5, group_count=3)
-    encoder, decoder = BlockEncoder(100, 1000), BlockDecoder(100, 1000, BLOCK_VERSION)
-    assert [decoder.decode(encoder.encode(stored)) for stored in records] == records
-
-
-def test_block_without_its_predecessor_is_refused():
-    encoder = BlockEncoder(100, 1000)
-    _, second = map(encoder.encode, make_stored_records(2, shared_count=10, unique_count=1))
-    with pytest.raises(CorruptDataError):
-        BlockDecoder(100, 1000, BLOCK_VERSION).decode(second)
-
-
 @pytest.mark.parametrize("shape", FULL_SIZE_SHAPES)
 def test_repeated_names_and_tags_are_stored_once(shape):
     fields = make_full_size_fields(shape, random.Random(0)) | {"metadata": None}
     records = [encode_record(fields | {"worker_id": f"w-{index}"}) for index in range(11)]
     batches = pack_batch(records), pack_coded_batch(records[:1])
     scores_size = len(split_sections(records[0]).scores)
-    assert (len(batches[0]) - len(batches[1])) / 10 < 550 + scores_size
+    assert (len(batches[0]) - len(batches[1])) / 10 < 150 + scores_size
     assert unpack_batches(batches[0]) == b"".join(records)
 
 
-def test_keys_of_scored_names_are_not_stored():
-    rng = random.Random(0)
-    records = [encode_record(make_full_size_fields("pass-fail", rng)) for _ in range(2)]
-    batch = pack_batch(records)
-    assert len(batch) < sum(len(stored) - 200 * 30 for stored in records)
-    assert unpack_batches(batch) == b"".join(records)
+@pytest.mark.parametrize("field", ["scores", "evidence"])
+def test_keys_of_names_are_not_stored_even_for_one_record(field):
+    names = [f"test-{index}" for index in range(200)]
+    stored = encode_record(
+        make_fields(**{field: dict.fromkeys(names, 1) if field == "scores" else names})
+    )
+    batch = pack_batch([stored])
+    assert len(batch) < len(stored) - 200 * 30
+    assert unpack_batches(batch) == stored
 
 
-def test_dictionary_full_of_tags_starts_again():
+def test_key_keeps_the_name_that_each_record_gave_it():
+    key = compute_name_key("a").hex()
     records = [
-        encode_record({"worker_id": "w", "scores": {"a": 1}, "tags": {"a": {"t": "x" * size}}})
-        for size in [*range(1, 400, 7)] * 2
+        encode_record(make_fields(**fields))
+        for name in ("a", key, "a", key)
+        for fields in ({"evidence": [name, "b"]}, {"evidence": None, "scores": {name: 1, "b": 0}})
     ]
-    encoder, decoder = BlockEncoder(100, 1000), BlockDecoder(100, 1000, BLOCK_VERSION)
-    assert [decoder.decode(encoder.encode(stored)) for stored in records] == records
+    assert unpack_batches(pack_coded_batch(records)) == b"".join(records)
+
+
+def test_chunk_has_only_the_names_of_scored_records():
+    means = encode_record(make_fields(evidence=["a", "shared"]))
+    scored = encode_record(
+        {"worker_id": "w", "scores": {"shared": 1}, "tags": {"shared": {"t": "v"}}}
+    )
+    [chunk] = iterate_chunks(pack_coded_batch([means, scored, means]) * 2, has_batches=True)
+    bounds = chunk.entry_bounds.tolist()
+    texts = [chunk.entry_texts[start:end].tobytes() for start, end in pairwise(bounds)]
+    entries = [texts[2 * entry : 2 * entry + 2] for entry in chunk.references[:10].tolist()]
+    unnamed = [[b"", b""]] * 2
+    assert entries == [*unnamed, [b"\xa6shared", b"\x81\xa1t\xa1v"], *unnamed] * 2
+
+
+def test_runs_of_every_length_round_trip():
+    ids = [f"{index:064x}" for index in range(100)]
+    records = [encode_record(make_fields(evidence=ids[:count])) for count in range(100, 0, -1)]
+    assert unpack_batches(pack_coded_batch(records)) == b"".join(records)

@@ -13,6 +13,7 @@ import pytest
 from forkline.errors import InvalidRecordError
 from forkline.records import canonical, limits
 from forkline.records.compiled.json_tokens import NORMALIZED_RANGES
+from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import encode_record
 from forkline.records.export import render_ordinary_records
 from forkline.records.ingest import encode_records, parse_body
@@ -62,6 +63,42 @@ def test_names_that_are_prefixes_of_each_other_are_sorted():
     assert_kernels_accept([make_fields(evidence=ids + [name[:-1] + "\0z" for name in ids])])
 
 
+def test_every_number_of_names_is_sorted():
+    rng = random.Random(0)
+    for count in [*range(1, 140), 255, 256, 257, 1000]:
+        assert_kernels_accept([make_fields(evidence=[f"n{rng.random()}" for _ in range(count)])])
+
+
+def test_cached_names_give_the_same_records_in_any_order_and_spelling():
+    rng = random.Random(0)
+    names = [f"{'cached' * length}-{index}" for length in (1, 10, 11, 100) for index in range(12)]
+    names += ["cached\\", 'cached"', "cached\\n", "cached\n-", "cachéd", "0xCAC4ED00", "cac4ed00"]
+    for _ in range(12):
+        ids = rng.sample(names, 40) if rng.random() < 0.5 else names
+        scores = {name: 1 for name in ids if not name.startswith("0x")}
+        assert_kernels_accept([make_fields(evidence=ids), make_fields(evidence=ids, scores=scores)])
+    assert thread_memory.workspace["cache_count"] >= 36
+
+
+@pytest.mark.parametrize("name", ['a"b', "a\\", "a\tb"])
+def test_cached_name_does_not_make_its_unescaped_spelling_valid(name):
+    text = json.dumps(make_fields(evidence=[name]))
+    for _ in range(4):
+        parse_body(text.encode())
+    with pytest.raises(InvalidRecordError, match="malformed"):
+        parse_body(text.replace(json.dumps(name), f'"{name}"').encode())
+
+
+@pytest.mark.parametrize("name_size", [1, 400])
+def test_full_name_cache_is_emptied(name_size):
+    counts = []
+    for start in range(0, 44_000 if name_size == 1 else 12_000, 4000):
+        fields = make_fields(evidence=[f"{'n' * name_size}{start + i}" for i in range(4000)])
+        assert set(encode_records([fields] * 4)) == {encode_record(fields)}
+        counts.append(int(thread_memory.workspace["cache_count"][0]))
+    assert counts != sorted(counts)
+
+
 def test_largest_ordinary_records_are_accepted():
     ids = [f"test-{index}" for index in range(limits.MAX_IDS_PER_RECORD)]
     metrics = {f"m{index}": [1, 0] for index in range(limits.MAX_METRICS_PER_RECORD)}
@@ -103,7 +140,7 @@ import ctypes, _hashlib
 _hashlib.__file__ = "libm.so.6"
 import numba, numpy
 from forkline.records import sha256_kernels
-assert sha256_kernels._function is sha256_kernels.hash_with_hashlib
+assert sha256_kernels._functions == sha256_kernels.HASHLIB_FUNCTIONS
 digest = numpy.zeros(32, numpy.uint8)
 numba.njit(lambda a, b: sha256_kernels.hash_message(a, b), nogil=True)(digest[:5].copy(), digest)
 print(digest.tobytes().hex())

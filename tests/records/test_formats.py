@@ -4,9 +4,14 @@ import hashlib
 import struct
 from pathlib import Path
 
+import msgspec
+import pytest
+
+from forkline.errors import CorruptDataError
 from forkline.records import Record
 from forkline.records.archive import iterate_archive, read_description, verify_archive
 from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
+from forkline.records.block_decoder import BlockDecoder
 from forkline.records.encoding import deduplicate_records, encode_record
 from forkline.records.ingest import decode_partial
 from forkline.records.partial_format import encode_partial
@@ -57,7 +62,22 @@ def test_scored_record_id_follows_the_documented_encoding():
 def test_batches_of_version_2():
     content = (FIXTURE_DIRECTORY / "batches-v2.bin").read_bytes()
     assert unpack_batches(content) == b"".join(ALL_RECORDS * 3)
-    assert pack_raw_batch(ALL_RECORDS) + pack_coded_batch(ALL_RECORDS * 2) == content
+    assert content.startswith(pack_raw_batch(ALL_RECORDS))
+
+
+def test_blocks_of_version_2_share_a_dictionary():
+    """A block holds one record, and the last starts a new dictionary and holds all."""
+    blocks = msgspec.msgpack.decode((FIXTURE_DIRECTORY / "blocks-v2.bin").read_bytes())
+    decoder = BlockDecoder(2)
+    assert list(map(decoder.decode, blocks)) == [*ALL_RECORDS * 2, b"".join(ALL_RECORDS)]
+    with pytest.raises(CorruptDataError):
+        BlockDecoder(2).decode(blocks[1])
+
+
+def test_batches_of_version_3():
+    content = (FIXTURE_DIRECTORY / "batches-v3.bin").read_bytes()
+    assert unpack_batches(content) == b"".join(ALL_RECORDS * 2)
+    assert pack_coded_batch(ALL_RECORDS * 2) == content
 
 
 def test_partial_with_records_of_version_2():

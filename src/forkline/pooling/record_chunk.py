@@ -18,12 +18,18 @@ from forkline.pooling.key_table import KEY_WORDS, TABLE_SEED, hash_text
 from forkline.records.batch import BATCH_HEADER_SIZE, read_batch_header, unpack_batches
 from forkline.records.block_decoder import (
     hash_names,
+    measure_coded_record,
     read_block_header,
     read_entries,
-    read_entry,
-    read_token,
+    read_tokens,
 )
-from forkline.records.block_format import BLOCK_VERSION, HAS_NAME, allocate_dictionary
+from forkline.records.block_format import (
+    BLOCK_VERSION,
+    HAS_NAME,
+    IS_UNSCORED,
+    MAX_RUN_LENGTH,
+    allocate_dictionary,
+)
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
     are_texts_equal,
@@ -41,7 +47,6 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     PATH_SIZE_OFFSET,
-    TAIL_HEADER_SIZE,
     TAIL_SIZE_OFFSET,
     UNSCORED_VERSION,
     VERSION_OFFSET,
@@ -168,7 +173,7 @@ def _measure_chunk(data: Any, cursor: Any) -> Any:
             break
         stream_size = load_uint32(block, 12)
         record_count += stream_size // KEYS_OFFSET + 1
-        reference_count += min(stream_size, decoded_size // (KEY_SIZE + 1))
+        reference_count += min(stream_size * MAX_RUN_LENGTH, decoded_size // (KEY_SIZE + 1))
         entry_count, text_size, offset = entry_count + new_count, text_size + new_size, next_offset
     return (offset, raw_end), (record_count, reference_count, entry_count, text_size)
 
@@ -230,12 +235,28 @@ def _hash_distinct_names(
             and bounds[2 * other + 2] - bounds[2 * other] == size
             and are_texts_equal(texts, start, texts, bounds[2 * other], size)
         ):
-            sources[entry], descriptors[entry], has_copies = other, 0, True
+            sources[entry], has_copies = other, True
+            descriptors[entry] &= IS_UNSCORED
         else:
             slots[slot] = entry
     for i in range(len(references) if has_copies else 0):
         references[i] = sources[references[i]]
     hash_names(dictionary, 0, len(descriptors))
+    _drop_unscored_names(descriptors, bounds, texts)
+
+
+@compile_inline_helper
+def _drop_unscored_names(descriptors: Any, bounds: Any, texts: Any) -> None:
+    """The names of a record without scores are not indexed, whether its batch is raw or coded."""
+    dropped_size, end = 0, bounds[0]
+    for entry in range(len(descriptors)):
+        start, middle, end = end, bounds[2 * entry + 1], bounds[2 * entry + 2]
+        if descriptors[entry] & IS_UNSCORED:
+            dropped_size, middle = dropped_size + end - start, end
+        elif dropped_size:
+            for offset in range(start, end):
+                texts[offset - dropped_size] = texts[offset]
+        bounds[2 * entry + 1], bounds[2 * entry + 2] = middle - dropped_size, end - dropped_size
 
 
 @compile_inline_helper
@@ -326,43 +347,23 @@ def _read_block(
     position, count, successors[0] = len(data) - load_uint32(data, start + 12), 0, 0
     while position < len(data):
         header_offset, first = position, _get_references_end(output[0], row)
-        size, key_count = read_record_sizes(data, position, remaining_size)
-        position += KEYS_OFFSET
-        if size == 0 or position + key_count > len(data):
+        size, key_count, position, sizes = measure_coded_record(data, position, remaining_size)
+        references, masks = output[2][first : first + key_count], output[3][first:]
+        if size == 0 or len(references) < key_count:
             return _MALFORMED
-        tail_size = load_uint32(data, header_offset + TAIL_SIZE_OFFSET)
         is_scored = load_uint32(data, header_offset + VERSION_OFFSET) != UNSCORED_VERSION
-        scores_size = tags_size = 0
-        if is_scored:
-            if position + TAIL_HEADER_SIZE + key_count > len(data):
-                return _MALFORMED
-            tags_size = load_uint32(data, position + 4)
-            scores_size = tail_size - TAIL_HEADER_SIZE - load_uint32(data, position) - tags_size
-            position += TAIL_HEADER_SIZE
-        references, masks, previous = output[2][first:], output[3][first:], 0
-        for i in range(key_count):
-            index, position, count, previous = read_entry(
-                data, position, successors, count, final_count, previous
-            )
-            if index < 0:
-                return _MALFORMED
-            references[i] = first_entry + index
-            masks[i] = load_byte(descriptors, index) & ALL_KINDS_MASK
-        if tail_size and not is_scored:
-            name_count, position = read_token(data, position)
-            for _ in range(name_count):
-                index, position, count, previous = read_entry(
-                    data, position, successors, count, final_count, previous
-                )
-                if index < 0:
-                    return _MALFORMED
-        path_size = load_uint32(data, header_offset + PATH_SIZE_OFFSET)
-        scores_offset = position + path_size
-        offsets = header_offset, position, scores_offset, scores_offset + scores_size
-        canonical_size = KEYS_OFFSET + key_count * (KEY_SIZE + 1) + path_size + tail_size
-        position = scores_offset + scores_size + size - canonical_size
-        if scores_size < 0 or position > len(data):
+        tags_size = load_uint32(data, position - 4) if is_scored else 0
+        path_offset, count, _ = read_tokens(
+            data, (position, count, 0), BLOCK_VERSION, dictionary, final_count, references
+        )
+        scores_offset = path_offset + sizes[0]
+        position = scores_offset + sizes[1] + sizes[2]
+        if path_offset < 0 or position > len(data):
             return _MALFORMED
+        for i in range(key_count):
+            masks[i] = load_byte(descriptors, references[i]) & ALL_KINDS_MASK
+            references[i] += first_entry
+        offsets = header_offset, path_offset, scores_offset, scores_offset + sizes[1]
         if not _finish_record(data, offsets, key_count, tags_size, output, row):
             return _MALFORMED
         row, remaining_size = row + 1, remaining_size - size

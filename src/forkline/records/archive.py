@@ -10,6 +10,7 @@ Every reader raises `CorruptDataError` for a damaged file.
 
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import zstandard
@@ -23,9 +24,6 @@ from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.records.span_dictionary import MAX_SPAN_BYTES, SpanDecoder
-
-# Of the dictionary that the blocks of versions 1 and 2 share.
-_DICTIONARY_CAPACITY, _TEXT_CAPACITY = 2**20, 64 * 2**20
 
 
 def read_archive_info(path: str | Path) -> ArchiveInfo:
@@ -72,32 +70,34 @@ def _decode_chunks(
 
 def _create_record_decoder(version: int) -> Callable[[bytes], memoryview]:
     if version < 3:
-        return BlockDecoder(_DICTIONARY_CAPACITY, _TEXT_CAPACITY, version).decode
+        return BlockDecoder(version).decode
     decoder = SpanDecoder()
     return lambda chunk: unpack_batches(decoder.decode(chunk))
+
+
+def _remove_records(buffer: memoryview, offsets: Any, rows: Any) -> memoryview:
+    """Move the other records forward within `buffer`. `offsets` has each start and the end."""
+    starts, ends = [0, *offsets[rows + 1].tolist()], [*offsets[rows].tolist(), len(buffer)]
+    size = ends[0]
+    for start, end in zip(starts[1:], ends[1:], strict=True):
+        buffer[size : size + end - start] = buffer[start:end]
+        size += end - start
+    return buffer[:size]
 
 
 def _iterate_buffers(reader: FrameReader) -> Iterator[memoryview]:
     encoded_ordinals = reader.read_superseded()
     if len(encoded_ordinals) % ORDINAL.itemsize:
         raise reader.build_error("the list of superseded ordinals is truncated")
-    superseded, first_ordinal = np.sort(np.frombuffer(encoded_ordinals, ORDINAL)), 0
+    # Counted from the first record of the current buffer.
+    superseded = np.unique(np.frombuffer(encoded_ordinals, ORDINAL))
     for buffer in _decode_chunks(reader, _create_record_decoder(reader.version)):
         if len(superseded):
             offsets = np.cumsum([0, *(size for _, size, _ in list_records(buffer))])
-            count = np.searchsorted(superseded, np.uint64(first_ordinal + len(offsets) - 1))
-            rows, superseded = (
-                superseded[:count].astype(np.int64) - first_ordinal,
-                superseded[count:],
-            )
-            first_ordinal += len(offsets) - 1
-            # The buffer is this reader's own, so the kept records move forward within it.
-            size = int(offsets[rows[0]]) if count else len(buffer)
-            starts, ends = offsets[rows + 1].tolist(), [*offsets[rows[1:]].tolist(), len(buffer)]
-            for start, end in zip(starts, ends, strict=False):
-                buffer[size : size + max(0, end - start)] = buffer[start:end]
-                size += max(0, end - start)
-            buffer = buffer[:size]
+            record_count = np.uint64(len(offsets) - 1)
+            rows = superseded[superseded < record_count].astype(np.int64)
+            superseded = superseded[len(rows) :] - record_count
+            buffer = _remove_records(buffer, offsets, rows)
         yield buffer
 
 

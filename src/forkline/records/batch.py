@@ -12,19 +12,22 @@ import numpy as np
 
 from forkline.errors import CorruptDataError
 from forkline.records.block_decoder import decode_block, read_block_header
-from forkline.records.block_encoder import BlockEncoder, count_entries
+from forkline.records.block_encoder import allocate_scratch, encode_block
 from forkline.records.block_format import BLOCK_VERSION, Dictionary, allocate_dictionary
+from forkline.records.compiled.workspace import Workspace, thread_memory
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
     Bytes,
+    cast_to_array,
     compile_kernel,
     copy_bytes,
     load_uint32,
-    load_word,
+    store_uint32,
+    store_word,
     view_bytes,
 )
 from forkline.records.kernel_helpers import compile_inline_helper
-from forkline.records.layout import ALIGNMENT, EVIDENCE_COUNT_OFFSET, KEY_SIZE, KEYS_OFFSET
+from forkline.records.layout import ALIGNMENT, KEY_SIZE, KEYS_OFFSET
 from forkline.records.score_access import locate_tail
 from forkline.records.structure import is_record_buffer, read_record_sizes
 
@@ -36,34 +39,52 @@ _CODING_SHIFT = 24
 _DICTIONARY_CODED = _RAW | BLOCK_VERSION << _CODING_SHIFT
 
 # Coding costs more CPU time than it saves below these values: see journal/batch-coding.md.
-_MIN_CODED_RECORD_COUNT = 2
-_MIN_REPEATED_KEY_FRACTION = 0.2
+_MIN_OMITTED_KEY_FRACTION = 0.2
+_MIN_MEAN_NAME_SIZE = 2  # bytes of a record's names for each of its keys
 _SAMPLED_KEY_COUNT = 4  # of each record
 _SAMPLE_SLOT_COUNT = 2048
 
 
-@compile_kernel
-def _is_worth_coding(buffer: Bytes, sampled_keys: Any) -> bool:
+@compile_inline_helper
+def _is_worth_coding(buffer: Bytes, workspace: Workspace) -> bool:
     """Estimate whether a block of a record buffer would omit many of its keys."""
-    offset = record_count = sample_count = repeat_count = 0
+    sampled_keys = workspace.key_slots[:_SAMPLE_SLOT_COUNT]
+    for slot in range(len(sampled_keys)):
+        sampled_keys[slot] = 0
+    offset = sample_count = omitted_count = 0
     while offset < len(buffer):
         size, key_count = read_record_sizes(buffer, offset, len(buffer) - offset)
         if size == 0:
             return False
+        # A block omits the key of a name, even if no other record has it.
+        names_offset, names_end, _, _ = locate_tail(buffer, offset)
+        has_names = names_end - names_offset > _MIN_MEAN_NAME_SIZE * key_count
         # Keys are sorted hashes, so a record's first keys are a MinHash sample of its evidence.
         for row in range(min(key_count, _SAMPLED_KEY_COUNT)):
-            word = load_word(buffer, offset + KEYS_OFFSET + row * KEY_SIZE + 8)
-            slot = word % np.uint64(_SAMPLE_SLOT_COUNT)
-            repeat_count += sampled_keys[slot] == word
-            sampled_keys[slot], sample_count = word, sample_count + 1
-        offset, record_count = offset + size, record_count + 1
-    if record_count < _MIN_CODED_RECORD_COUNT:
-        return False
-    # A block omits the key of a scored name, even if no other record has it.
-    names_offset, names_end, tags_end, scores_end = locate_tail(buffer, 0)
-    has_names = names_end - names_offset > 2 * load_uint32(buffer, EVIDENCE_COUNT_OFFSET)
-    is_repetitive = repeat_count >= _MIN_REPEATED_KEY_FRACTION * sample_count
-    return is_repetitive or (has_names and tags_end < scores_end)
+            key_offset = offset + KEYS_OFFSET + row * KEY_SIZE
+            slot = load_uint32(buffer, key_offset + 8) % _SAMPLE_SLOT_COUNT
+            sample = load_uint32(buffer, key_offset + 12) >> 1
+            omitted_count += has_names | (sampled_keys[slot] == sample)
+            sampled_keys[slot], sample_count = sample, sample_count + 1
+        offset += size
+    return omitted_count >= _MIN_OMITTED_KEY_FRACTION * max(sample_count, 1)
+
+
+@compile_kernel
+def _encode_batch(
+    buffer: bytes, may_decline: bool, workspaces: Any, rows: Any, slots: Any, output: Bytes
+) -> int:
+    """Return the size of the coded batch in `output`: 0 if declined, -1 if malformed."""
+    records, workspace = cast_to_array(buffer), workspaces[0]
+    if may_decline and not _is_worth_coding(records, workspace):
+        return 0
+    size = encode_block(records, rows, slots, workspace, output[BATCH_HEADER_SIZE:])
+    if size < 0:
+        return -1
+    store_uint32(output, 0, _DICTIONARY_CODED)
+    store_uint32(output, 4, size)
+    store_word(output, BATCH_HEADER_SIZE + size, 0)
+    return BATCH_HEADER_SIZE + size + ALIGNMENT - 1 & -ALIGNMENT
 
 
 def pack_raw_batch(buffers: list[bytes]) -> bytes:
@@ -71,19 +92,23 @@ def pack_raw_batch(buffers: list[bytes]) -> bytes:
     return b"".join((_HEADER.pack(_RAW, sum(map(len, buffers))), *buffers))
 
 
+def _pack_buffers(buffers: list[bytes], may_decline: bool) -> bytes:
+    buffer = b"".join(buffers)
+    rows, slots, output = allocate_scratch(len(buffer))
+    size = _encode_batch(buffer, may_decline, thread_memory.workspace, rows, slots, output)
+    if size < 0:
+        raise CorruptDataError("a record buffer holds a malformed stored record")
+    return output[:size].tobytes() if size else pack_raw_batch([buffer])
+
+
 def pack_coded_batch(buffers: list[bytes]) -> bytes:
     """Return a batch that holds each distinct key, name and set of tags of `buffers` once."""
-    buffer = b"".join(buffers)
-    block = BlockEncoder(count_entries(buffer), len(buffer)).encode(buffer)
-    padding = bytes(-len(block) % ALIGNMENT)
-    return b"".join((_HEADER.pack(_DICTIONARY_CODED, len(block)), block, padding))
+    return _pack_buffers(buffers, may_decline=False)
 
 
 def pack_batch(buffers: list[bytes]) -> bytes:
     """Return one batch of record buffers, dictionary-coded if that makes it much smaller."""
-    buffer = b"".join(buffers)
-    is_coded = _is_worth_coding(view_bytes(buffer), np.zeros(_SAMPLE_SLOT_COUNT, np.uint64))
-    return pack_coded_batch([buffer]) if is_coded else pack_raw_batch([buffer])
+    return _pack_buffers(buffers, may_decline=True)
 
 
 @compile_inline_helper
@@ -127,7 +152,7 @@ def _measure_batches(batches: Bytes) -> tuple[int, int, int, int]:
 
 
 @compile_kernel
-def _decode_batches(batches: Bytes, dictionary: Dictionary, output: Bytes) -> int:
+def _decode_batches(batches: Bytes, dictionary: Dictionary, workspaces: Any, output: Bytes) -> int:
     """Decode batches that `_measure_batches` accepted; return the end of the valid ones."""
     offset = start = 0
     while offset < len(batches):
@@ -136,7 +161,9 @@ def _decode_batches(batches: Bytes, dictionary: Dictionary, output: Bytes) -> in
         size = read_block_header(payload, coding)[0] if coding else len(payload)
         if coding == 0:
             copy_bytes(payload, 0, output, start, size)
-        elif not decode_block(payload, coding, dictionary, output[start : start + size]):
+        elif not decode_block(
+            payload, coding, dictionary, workspaces[0], output[start : start + size]
+        ):
             break
         start, offset = start + size, next_offset
     return offset
@@ -152,7 +179,8 @@ def unpack_batches(buffer: Buffer) -> memoryview:
     valid_size, decoded_size, capacity, text_capacity = _measure_batches(batches)
     if valid_size == len(batches):
         output = np.empty(decoded_size, np.uint8)
-        valid_size = _decode_batches(batches, allocate_dictionary(capacity, text_capacity), output)
+        dictionary = allocate_dictionary(capacity, text_capacity)
+        valid_size = _decode_batches(batches, dictionary, thread_memory.workspace, output)
         if valid_size == len(batches):
             return output.data
     raise CorruptDataError(f"the batch at offset {valid_size} is malformed or of another version")

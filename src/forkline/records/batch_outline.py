@@ -7,7 +7,7 @@ import numpy as np
 
 from forkline.errors import CorruptDataError
 from forkline.records.batch import BATCH_HEADER_SIZE, read_batch_header
-from forkline.records.block_decoder import read_block_header, read_token
+from forkline.records.block_decoder import measure_coded_record, read_block_header, skip_tokens
 from forkline.records.block_format import BLOCK_VERSION, HAS_NAME, HAS_VALUE, HEADER_SIZES
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
@@ -23,16 +23,10 @@ from forkline.records.layout import (
     KEY_SIZE,
     KEYS_OFFSET,
     METADATA_SIZE_OFFSET,
-    PATH_SIZE_OFFSET,
     RECORD_ID_SIZE,
-    TAIL_HEADER_SIZE,
-    TAIL_SIZE_OFFSET,
-    UNSCORED_VERSION,
-    VERSION_OFFSET,
 )
 from forkline.records.message_pack import skip_element
 from forkline.records.span_dictionary import MIN_SPAN_SIZE
-from forkline.records.structure import read_record_sizes
 
 _MALFORMED = -1
 
@@ -87,44 +81,6 @@ def _list_entries(data: Bytes, start: int, end: int, spans: Any, count: int) -> 
     return count
 
 
-@compile_inline_helper
-def _skip_tokens(stream: Bytes, position: int, count: int) -> int:
-    """Return the position after `count` tokens, or one past the end of `stream`."""
-    while count > 0:
-        end = position + count  # each token has one byte without the continuation bit
-        if end > len(stream):
-            return len(stream) + 1
-        for offset in range(position, end):
-            count -= load_byte(stream, offset) < 0x80
-        position = end
-    return position
-
-
-@compile_inline_helper
-def _skip_record(stream: Bytes, start: int) -> tuple[int, int]:
-    """Return the offset of a coded record's metadata and its end, which can be past `stream`."""
-    size, key_count = read_record_sizes(stream, start, 2**31)
-    position = start + KEYS_OFFSET
-    if size == 0 or position >= len(stream):
-        return 0, len(stream) + 1
-    tail_size, scores_size = load_uint32(stream, start + TAIL_SIZE_OFFSET), 0
-    is_scored = load_uint32(stream, start + VERSION_OFFSET) != UNSCORED_VERSION
-    if is_scored:
-        if position + TAIL_HEADER_SIZE > len(stream):
-            return 0, len(stream) + 1
-        coded_size = load_uint32(stream, position) + load_uint32(stream, position + 4)
-        scores_size = max(0, tail_size - TAIL_HEADER_SIZE - coded_size)
-        position += TAIL_HEADER_SIZE
-    position = _skip_tokens(stream, position, key_count)
-    if tail_size and not is_scored:
-        name_count, position = read_token(stream, position)
-        position = _skip_tokens(stream, position, name_count)
-    path_size = load_uint32(stream, start + PATH_SIZE_OFFSET)
-    canonical_size = KEYS_OFFSET + key_count * (KEY_SIZE + 1) + path_size + tail_size
-    metadata_offset = position + path_size + scores_size
-    return metadata_offset, metadata_offset + size - canonical_size
-
-
 @compile_kernel
 def _outline_batches(
     data: Bytes, entry_spans: Any, record_ids: Bytes, metadata_spans: Any
@@ -141,8 +97,13 @@ def _outline_batches(
         span_count = _list_entries(data, start, end, entry_spans, span_count)
         position = end - load_uint32(data, start + 12)
         while position < end:
-            metadata_offset, record_end = _skip_record(data[:end], position)
-            if record_end > end:
+            size, key_count, tokens_offset, sizes = measure_coded_record(
+                data[:end], position, 2**31
+            )
+            path_offset = skip_tokens(data[:end], tokens_offset, key_count)
+            metadata_offset = path_offset + sizes[0] + sizes[1]
+            record_end = metadata_offset + sizes[2]
+            if size == 0 or path_offset < 0 or record_end > end:
                 return _MALFORMED, 0
             copy_key(data, position, record_ids, record_count * RECORD_ID_SIZE)
             metadata_spans[record_count, 0] = metadata_offset

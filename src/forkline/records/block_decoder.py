@@ -1,4 +1,4 @@
-"""Decoding of dictionary-coded blocks of either version. See `block_format`."""
+"""Decoding of dictionary-coded blocks of every version. See `block_format`."""
 
 from typing import Any
 
@@ -14,6 +14,14 @@ from forkline.records.block_format import (
     TEXT_MARGIN,
     Dictionary,
     allocate_dictionary,
+)
+from forkline.records.compiled.span_sort import sort_spans
+from forkline.records.compiled.workspace import (
+    MAX_ENTRY_COUNT,
+    OFFSET,
+    SIZE,
+    Workspace,
+    thread_memory,
 )
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
@@ -34,6 +42,7 @@ from forkline.records.layout import (
     KEYS_OFFSET,
     PATH_SIZE_OFFSET,
     TAIL_HEADER_SIZE,
+    TAIL_SIZE_OFFSET,
     UNSCORED_VERSION,
     VERSION_OFFSET,
 )
@@ -49,6 +58,7 @@ from forkline.records.structure import has_valid_columns, read_record_sizes
 
 _MAX_DECODED_SIZE = 2**30
 _MALFORMED = -1
+_SHARED_CAPACITY, _SHARED_TEXT_CAPACITY = 2**20, 64 * 2**20  # part of those archive formats
 
 
 @compile_helper
@@ -140,49 +150,115 @@ def read_token(block: Bytes, position: int) -> tuple[int, int]:
 
 
 @compile_inline_helper
-def read_entry(
-    block: Bytes, position: int, successors: Any, count: int, final_count: int, previous: int
-) -> tuple[int, int, int, int]:
-    """Return the next token's entry or _MALFORMED, and the new `position`, `count` and `previous`.
+def read_tokens(
+    block: Bytes, cursor: Any, version: int, dictionary: Dictionary, final_count: int, indexes: Any
+) -> tuple[int, int, int]:
+    """Fill `indexes` with the next entries, and return the cursor after them.
 
-    `count` entries are in use so far. `previous` indexes `successors`, and is 0 in a new record.
+    A cursor is the position in `block` or _MALFORMED, the number of entries in use so far, and the
+    index of the prediction in the successors, which is 0 in a new record.
     """
-    index = to_int(successors[np.uint64(previous)])
-    if position < len(block) and load_byte(block, position) == FIRST_REFERENCE_TOKEN:
-        return index if index < count else _MALFORMED, position + 1, count, index + 1
-    token, position = read_token(block, position)
-    if token >= FIRST_REFERENCE_TOKEN:
-        token -= FIRST_REFERENCE_TOKEN
-        index += (token >> 1) ^ -(token & 1)
-        if 0 <= index < count:
-            successors[np.uint64(previous)] = index
-            return index, position, count, index + 1
-    elif token >= 0 and count < final_count:
-        successors[np.uint64(count + 1)] = count + 1
-        return count, position, count + 1, previous
-    return _MALFORMED, position, count, previous
+    (position, count, previous), descriptors, successors = cursor, dictionary[1], dictionary[2]
+    row = 0
+    while row < len(indexes):
+        token, position = read_token(block, position)
+        if token >= FIRST_REFERENCE_TOKEN:
+            token -= FIRST_REFERENCE_TOKEN
+            index = successors[np.uint64(previous)] + ((token >> 1) ^ -(token & 1))
+            if not 0 <= index < count:
+                return _MALFORMED, count, 0
+            indexes[np.uint64(row)] = successors[np.uint64(previous)] = index
+            row, previous = row + 1, index + 1
+        elif token > 0 and version >= 3:
+            if row + token >= len(indexes):
+                return _MALFORMED, count, 0
+            for _ in range(token + 1):
+                indexes[np.uint64(row)] = index = to_int(successors[np.uint64(previous)])
+                if index >= count:
+                    return _MALFORMED, count, 0
+                row, previous = row + 1, index + 1
+        elif token >= 0 and count < final_count:
+            if version == 1:
+                store_byte(descriptors, count, token)
+            indexes[np.uint64(row)] = count
+            row, count = row + 1, count + 1
+            successors[np.uint64(count)] = count
+        else:
+            return _MALFORMED, count, 0
+    return position, count, previous
 
 
 @compile_inline_helper
-def _write_element(dictionary: Dictionary, boundary: int, section: Bytes, offset: int) -> int:
-    """Append a name, a value or nil to `section`; return its end, which can be too large."""
-    boundaries, texts = dictionary[3], dictionary[4]
-    start = boundaries[np.uint64(boundary)]
-    size = to_int(boundaries[np.uint64(boundary + 1)] - start)
-    if offset + max(size, 1) > len(section):
-        return len(section) + 1
+def skip_tokens(block: Bytes, position: int, entry_count: int) -> int:
+    """Return the position after the tokens of `entry_count` entries, or _MALFORMED."""
+    while entry_count > 0:
+        token, position = read_token(block, position)
+        if token == _MALFORMED:
+            return _MALFORMED
+        entry_count -= token + 1 if token < FIRST_REFERENCE_TOKEN else 1
+    return position
+
+
+@compile_inline_helper
+def measure_coded_record(block: Bytes, position: int, max_size: int) -> tuple[int, int, int, Any]:
+    """Describe the record at `position` of a stream of BLOCK_VERSION.
+
+    Returns:
+        Its stored size, which is 0 if it is malformed or over `max_size`; its number of keys; the
+        position of its tokens; and the sizes of what follows those: the path, the scores, and the
+        metadata with the padding.
+    """
+    size, key_count = read_record_sizes(block, position, max_size)
+    tokens_offset, scores_size = position + KEYS_OFFSET, 0
     if size == 0:
-        store_byte(section, offset, NIL)
-        return offset + 1
-    return copy_text(texts, start, section, offset, size)
+        return 0, 0, 0, (0, 0, 0)
+    path_size = load_uint32(block, position + PATH_SIZE_OFFSET)
+    tail_size = load_uint32(block, position + TAIL_SIZE_OFFSET)
+    if load_uint32(block, position + VERSION_OFFSET) != UNSCORED_VERSION:
+        tokens_offset += TAIL_HEADER_SIZE
+        if tokens_offset > len(block):
+            return 0, 0, 0, (0, 0, 0)
+        coded_size = load_uint32(block, tokens_offset - 8) + load_uint32(block, tokens_offset - 4)
+        scores_size = tail_size - TAIL_HEADER_SIZE - coded_size
+    rest_size = size - KEYS_OFFSET - key_count * (KEY_SIZE + 1) - path_size - tail_size
+    return size * (scores_size >= 0), key_count, tokens_offset, (path_size, scores_size, rest_size)
+
+
+@compile_helper
+def _fill_section(dictionary: Dictionary, indexes: Any, field: int, section: Bytes) -> bool:
+    """Write an array of the entries' names (`field` 0) or values (1); return whether it fits."""
+    boundaries, texts = dictionary[3], dictionary[4]
+    if not 0 < len(indexes) < len(section):
+        return len(section) == 0
+    offset = write_array_header(section, 0, len(indexes))
+    for index in indexes:
+        start = boundaries[np.uint64(2 * to_int(index) + field)]
+        size = to_int(boundaries[np.uint64(2 * to_int(index) + field + 1)] - start)
+        if offset + max(size, 1) > len(section):
+            return False
+        if size:
+            offset = copy_text(texts, start, section, offset, size)
+        else:
+            store_byte(section, offset, NIL)
+            offset += 1
+    return offset == len(section)
 
 
 @compile_inline_helper
-def _start_section(section: Bytes, length: int) -> int:
-    """Write the header of a names or tags section, unless it is empty or too short."""
-    if not 0 < length < len(section):
-        return 0
-    return write_array_header(section, 0, length)
+def _sort_named_entries(dictionary: Dictionary, indexes: Any, workspace: Workspace) -> int:
+    """Move the `indexes` that have a name to the front, sorted by it, and return their number."""
+    boundaries, texts, count = dictionary[3], dictionary[4], 0
+    for index in indexes:
+        start, end = boundaries[np.uint64(2 * index)], boundaries[np.uint64(2 * index + 1)]
+        if start < end:
+            start, span = read_string(texts, start, end)[0], workspace.spans[np.uint64(count)]
+            span[OFFSET], span[SIZE] = start, end - start
+            workspace.distinct_entries[np.uint64(count)] = index
+            count += 1
+    sort_spans(texts, workspace, count)
+    for row in range(count):
+        indexes[row] = workspace.distinct_entries[np.uint64(workspace.order[row])]
+    return count
 
 
 @compile_helper
@@ -193,12 +269,13 @@ def _decode_record(
     dictionary: Dictionary,
     count: int,
     final_count: int,
+    workspace: Workspace,
     output: Bytes,
 ) -> tuple[int, int, int]:
     """Return the next position in `block` or _MALFORMED, the record's size and the new `count`."""
-    keys, descriptors, successors, _, _, _ = dictionary
+    keys, descriptors = dictionary[0], dictionary[1]
     size, key_count = read_record_sizes(block, position, len(output))
-    if size == 0:
+    if size == 0 or key_count > MAX_ENTRY_COUNT:
         return _MALFORMED, 0, 0
     copy_text(block, position, output, 0, KEYS_OFFSET)
     position += KEYS_OFFSET
@@ -216,37 +293,29 @@ def _decode_record(
         names_end = tags_end = names_offset
     if tags_end > scores_end:
         return _MALFORMED, 0, 0
-    names, tags = output[names_offset:names_end], output[names_end:tags_end]
-    names_size = _start_section(names, key_count) if is_scored else 0
-    tags_size = _start_section(tags, key_count)
-    row = previous = 0
-    row_count = key_count
-    while row < row_count:
-        token_position, old_count = position, count
-        index, position, count, previous = read_entry(
-            block, position, successors, count, final_count, previous
-        )
-        if index == _MALFORMED:
+    indexes = workspace.entry_indexes[:key_count]
+    cursor = read_tokens(block, (position, count, 0), version, dictionary, final_count, indexes)
+    if cursor[0] == _MALFORMED:
+        return _MALFORMED, 0, 0
+    for row in range(key_count):
+        mask = load_byte(descriptors, indexes[row]) & ALL_KINDS_MASK
+        if mask == 0:
             return _MALFORMED, 0, 0
-        if version == 1 and count > old_count:
-            store_byte(descriptors, index, read_token(block, token_position)[0])
-        if row < key_count:
-            mask = load_byte(descriptors, index) & ALL_KINDS_MASK
-            if mask == 0:
-                return _MALFORMED, 0, 0
-            copy_key(keys, index * KEY_SIZE, output, KEYS_OFFSET + row * KEY_SIZE)
-            store_byte(output, masks_offset + row, mask)
-        if len(names) and is_scored == (row < key_count):
-            names_size = _write_element(dictionary, 2 * index + (not is_scored), names, names_size)
-        if len(tags):
-            tags_size = _write_element(dictionary, 2 * index + 1, tags, tags_size)
-        row += 1
-        if row == key_count and len(names) and not is_scored:
-            name_count, position = read_token(block, position)
-            names_size, row_count = _start_section(names, name_count), key_count + name_count
-    rest_size = size - tags_end
-    if (names_size, tags_size) != (len(names), len(tags)) or position + path_size + rest_size > len(
-        block
+        copy_key(keys, to_int(indexes[row]) * KEY_SIZE, output, KEYS_OFFSET + row * KEY_SIZE)
+        store_byte(output, masks_offset + row, mask)
+    field = 0
+    if names_offset < names_end and not is_scored and version == 2:
+        name_count, position = read_token(block, cursor[0])
+        indexes, field = indexes[: max(name_count, 0)], 1
+        cursor = position, cursor[1], cursor[2]
+        cursor = read_tokens(block, cursor, version, dictionary, final_count, indexes)
+    elif names_offset < names_end and not is_scored:
+        indexes = indexes[: _sort_named_entries(dictionary, indexes, workspace)]
+    position, count, rest_size = cursor[0], cursor[1], size - tags_end
+    if (
+        not 0 <= position <= len(block) - path_size - rest_size
+        or not _fill_section(dictionary, indexes, field, output[names_offset:names_end])
+        or not _fill_section(dictionary, indexes, 1, output[names_end:tags_end])
     ):
         return _MALFORMED, 0, 0
     copy_text(block, position, output[:tail_offset], masks_offset + key_count, path_size)
@@ -259,7 +328,9 @@ def _decode_record(
 
 
 @compile_helper
-def decode_block(block: Bytes, version: int, dictionary: Dictionary, output: Bytes) -> bool:
+def decode_block(
+    block: Bytes, version: int, dictionary: Dictionary, workspace: Workspace, output: Bytes
+) -> bool:
     """Fill `output` and return whether `block` is valid. `dictionary` holds the earlier blocks."""
     decoded_size, count, final_count, _ = read_block_header(block, version)
     if decoded_size != len(output) or not read_entries(block, version, dictionary):
@@ -271,7 +342,7 @@ def decode_block(block: Bytes, version: int, dictionary: Dictionary, output: Byt
     position, offset = len(block) - load_uint32(block, 12), 0
     while 0 <= position < len(block):
         position, size, count = _decode_record(
-            block, position, version, dictionary, count, final_count, output[offset:]
+            block, position, version, dictionary, count, final_count, workspace, output[offset:]
         )
         offset += size
     return position == len(block) and offset == len(output) and count == final_count
@@ -283,15 +354,17 @@ def _read_header(block: Bytes, version: int) -> tuple[int, int, int, int]:
 
 
 @compile_kernel
-def _decode_block(block: Bytes, version: int, dictionary: Dictionary, output: Bytes) -> bool:
-    return decode_block(block, version, dictionary, output)
+def _decode_block(
+    block: Bytes, version: int, dictionary: Dictionary, workspaces: Any, output: Bytes
+) -> bool:
+    return decode_block(block, version, dictionary, workspaces[0], output)
 
 
 class BlockDecoder:
-    """Decodes the blocks of a `BlockEncoder` with the same capacities, in order."""
+    """Decodes, in order, the blocks of an archive of version 1 or 2, which share a dictionary."""
 
-    def __init__(self, capacity: int, text_capacity: int, version: int) -> None:
-        self._dictionary = allocate_dictionary(capacity, text_capacity)
+    def __init__(self, version: int) -> None:
+        self._dictionary = allocate_dictionary(_SHARED_CAPACITY, _SHARED_TEXT_CAPACITY)
         self._version = version
         self._count = 0
 
@@ -303,7 +376,9 @@ class BlockDecoder:
             raise CorruptDataError("a dictionary-coded block has an invalid header")
         output = np.empty(decoded_size, np.uint8)
         self._count = 0  # A failure leaves entries uninitialized.
-        if not _decode_block(data, self._version, self._dictionary, output):
+        if not _decode_block(
+            data, self._version, self._dictionary, thread_memory.workspace, output
+        ):
             raise CorruptDataError("a dictionary-coded block has an invalid record or token")
         self._count = final_count
         return output.data

@@ -1,36 +1,37 @@
-"""Encoding of record buffers as dictionary-coded blocks. See `block_format`."""
+"""Encoding of a record buffer as one dictionary-coded block. See `block_format`."""
 
-import secrets
 from typing import Any
 
 import numpy as np
 
-from forkline.errors import CorruptDataError
 from forkline.records.block_format import (
+    BLOCK_VERSION,
     FIRST_REFERENCE_TOKEN,
     HAS_NAME,
     HAS_VALUE,
-    HEADER,
+    HEADER_SIZES,
+    IS_UNSCORED,
+    MAX_RUN_LENGTH,
     MAX_TOKEN_SIZE,
-    TEXT_MARGIN,
-    Dictionary,
-    allocate_dictionary,
 )
-from forkline.records.encoding import Buffer
+from forkline.records.compiled.record_names import locate_names
+from forkline.records.compiled.workspace import OFFSET, SIZE, Workspace
 from forkline.records.intrinsics import (
+    VECTOR_SIZE,
     Bytes,
     are_keys_equal,
     are_texts_equal,
-    compile_kernel,
+    copy_bytes,
     copy_key,
     copy_text,
+    count_leading_zeros,
     load_byte,
     load_uint32,
     load_word,
-    prefetch,
+    mix_word,
     store_byte,
+    store_uint32,
     to_int,
-    view_bytes,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import (
@@ -42,77 +43,67 @@ from forkline.records.layout import (
     STORED_SIZE_OFFSET,
     TAIL_HEADER_SIZE,
 )
-from forkline.records.message_pack import read_container, skip_element
+from forkline.records.message_pack import read_container, skip_element, write_string
 from forkline.records.score_access import locate_tail
 from forkline.records.structure import has_valid_columns, read_record_sizes
 
-_MIN_PREFETCHED_SLOT_COUNT = 2**20  # A smaller table stays in the cache.
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
-# Submitters choose keys, so the hash is seeded. The coded bytes do not depend on the seed.
-_HASH_SEED = secrets.randbits(63)
+# Columns of the table of entries. The offsets are those of an entry's first use in the records.
+# Row 0 holds only the successor at the start of a record, and entry i is row i + 1.
+_SUCCESSOR, _DESCRIPTOR, _KEY, _VALUE_SIZE, _VALUE, _NAME, _NAME_SIZE, _COLUMN_COUNT = range(8)
 _MALFORMED = -1
 
 
-@compile_inline_helper
-def mix_word(state: Any, word: Any) -> Any:
-    state = (state ^ word) * _HASH_MULTIPLIER
-    return state ^ state >> np.uint64(32)
+def allocate_scratch(buffer_size: int) -> tuple[Any, Any, Bytes]:
+    """Return the rows, slots and output for `encode_block`, which touches only what it needs."""
+    key_count = buffer_size // (KEY_SIZE + 1) + 1
+    # A block is at most as large as its records and tokens, and so is its stream.
+    max_block_size = buffer_size + key_count * MAX_TOKEN_SIZE + 2 * VECTOR_SIZE
+    rows, slots = np.empty((key_count, _COLUMN_COUNT), np.int32), np.empty(4 * key_count, np.int32)
+    return rows, slots, np.empty(2 * max_block_size, np.uint8)
 
 
 @compile_inline_helper
-def _hash_entry(records: Bytes, entry: tuple[int, int, int, int], seed: int) -> int:
+def _hash_entry(records: Bytes, entry: tuple[int, int, int, int], seed: Any) -> int:
     """`entry` is the descriptor, the key's offset, and the value's offset and size."""
     descriptor, key_offset, value_offset, value_size = entry
-    state = np.uint64(seed ^ descriptor)
-    if descriptor & ALL_KINDS_MASK:
-        for offset in range(key_offset, key_offset + KEY_SIZE, 8):
-            state = mix_word(state, load_word(records, offset))
+    state = seed ^ np.uint64(descriptor)
+    for offset in range(key_offset, key_offset + KEY_SIZE, 8):
+        state = mix_word(state, load_word(records, offset))
     # Each word ends within the value. The first can start before it, in the same record.
     for end in range(value_size, 0, -8):
         word = load_word(records, value_offset + end - 8)
         state = mix_word(state, word >> np.uint64(8 * max(0, 8 - end)))
-    return to_int((state * _HASH_MULTIPLIER) >> np.uint64(1))
+    return to_int(mix_word(state, seed) >> np.uint64(1))
 
 
 @compile_inline_helper
-def _is_entry(
-    records: Bytes, entry: tuple[int, int, int, int], dictionary: Dictionary, index: int
-) -> bool:
+def _is_entry(records: Bytes, entry: tuple[int, int, int, int], row: Any) -> bool:
     """A valid record's key determines its name, so that is not compared."""
     descriptor, key_offset, value_offset, value_size = entry
-    keys, descriptors, _, boundaries, texts, _ = dictionary
-    if load_byte(descriptors, index) != descriptor:
-        return False
-    if descriptor & ALL_KINDS_MASK and not are_keys_equal(
-        records, key_offset, keys, index * KEY_SIZE
+    if (
+        not are_keys_equal(records, key_offset, records, row[_KEY])
+        or row[_DESCRIPTOR] != descriptor
     ):
         return False
-    if value_size == 0:
-        return True
-    start, end = boundaries[np.uint64(2 * index + 1)], boundaries[np.uint64(2 * index + 2)]
-    return end - start == value_size and are_texts_equal(
-        records, value_offset, texts, start, value_size
+    return value_size == 0 or (
+        row[_VALUE_SIZE] == value_size
+        and are_texts_equal(records, value_offset, records, row[_VALUE], value_size)
     )
 
 
 @compile_inline_helper
 def _find_entry(
-    records: Bytes,
-    entry: tuple[int, int, int, int],
-    dictionary: Dictionary,
-    slots: Any,
-    count: int,
-    seed: int,
+    records: Bytes, entry: tuple[int, int, int, int], rows: Any, slots: Any, count: int, seed: Any
 ) -> int:
     """Return the index of `entry`. If it is new, that is `count`, and the caller must append it.
 
     A slot holds an entry's index + 1 in its low bits and part of its hash in the others.
     """
     entry_hash, slot_mask = _hash_entry(records, entry, seed), len(slots) - 1
-    tag, slot = (entry_hash >> 32) & ~slot_mask, (entry_hash >> 4) & slot_mask
+    tag, slot = (entry_hash >> 32) & ~slot_mask, entry_hash & slot_mask
     while slots[np.uint64(slot)]:
         index = to_int(slots[np.uint64(slot)]) - tag - 1
-        if 0 <= index < slot_mask and _is_entry(records, entry, dictionary, index):
+        if 0 <= index < slot_mask and _is_entry(records, entry, rows[np.uint64(index + 1)]):
             return index
         slot = (slot + 1) & slot_mask
     slots[np.uint64(slot)] = tag | count + 1
@@ -121,6 +112,7 @@ def _find_entry(
 
 @compile_inline_helper
 def write_token(stream: Bytes, position: int, token: int) -> int:
+    """Write a LEB128 number and return its end."""
     while token >= 0x80:
         store_byte(stream, position, token | 0x80)
         token, position = token >> 7, position + 1
@@ -129,193 +121,121 @@ def write_token(stream: Bytes, position: int, token: int) -> int:
 
 
 @compile_inline_helper
-def _measure_element(records: Bytes, offset: int, end: int) -> tuple[int, int]:
-    """Return the size of the next name or tags, 0 for none, and the offset after that."""
-    next_offset = skip_element(records, offset, end) if offset < end else offset
-    return next_offset - offset if offset + 1 < next_offset <= end else 0, next_offset
+def _write_run(stream: Bytes, position: int, length: int) -> int:
+    """Write the token, if any, of at most MAX_RUN_LENGTH predicted entries."""
+    store_byte(stream, position, length - 1 if length > 1 else FIRST_REFERENCE_TOKEN)
+    return position + (length > 0)
+
+
+@compile_inline_helper
+def _encode_record(
+    records: Bytes, offset: int, tables: Any, count: int, workspace: Workspace, stream: Bytes
+) -> tuple[int, int]:
+    """Return the size of the coded record in `stream`, or _MALFORMED, and the new `count`."""
+    rows, slots = tables
+    key_count = load_uint32(records, offset + EVIDENCE_COUNT_OFFSET)
+    masks_offset = offset + KEYS_OFFSET + key_count * KEY_SIZE
+    names_offset, tags_offset, tags_end, scores_end = locate_tail(records, offset)
+    if not locate_names(records, offset, workspace):
+        return _MALFORMED, count
+    position, name_flags = (
+        copy_text(records, offset, stream, 0, KEYS_OFFSET),
+        HAS_NAME | IS_UNSCORED,
+    )
+    if tags_end < scores_end:
+        tail_offset, name_flags = names_offset - TAIL_HEADER_SIZE, HAS_NAME
+        position = copy_text(records, tail_offset, stream, position, TAIL_HEADER_SIZE)
+    has_tags = tags_offset < tags_end
+    if has_tags:
+        tags_offset = read_container(records, tags_offset, tags_end)[1]
+    previous = run_length = 0
+    for row in range(key_count):
+        mask, name = load_byte(records, masks_offset + row), workspace.spans[row]
+        descriptor, value_offset, value_size = mask | name_flags * (name[SIZE] > 0), tags_offset, 0
+        if has_tags:
+            tags_offset = skip_element(records, tags_offset, tags_end)
+            if tags_offset > tags_end:
+                return _MALFORMED, count
+            if tags_offset > value_offset + 1:
+                descriptor, value_size = descriptor | HAS_VALUE, tags_offset - value_offset
+        entry = descriptor, offset + KEYS_OFFSET + row * KEY_SIZE, value_offset, value_size
+        prediction = to_int(rows[np.uint64(previous), _SUCCESSOR])
+        if prediction < count and _is_entry(records, entry, rows[np.uint64(prediction + 1)]):
+            previous, run_length = prediction + 1, run_length + 1
+            if run_length == MAX_RUN_LENGTH:
+                position, run_length = _write_run(stream, position, run_length), 0
+            continue
+        if not 0 < mask <= ALL_KINDS_MASK:
+            return _MALFORMED, count
+        position, run_length = _write_run(stream, position, run_length), 0
+        index = _find_entry(records, entry, rows, slots, count, load_word(workspace.cache_seeds, 0))
+        if index == count:
+            count += 1
+            new = rows[np.uint64(count)]
+            new[_SUCCESSOR], new[_DESCRIPTOR], new[_KEY] = count, descriptor, entry[1]
+            new[_VALUE], new[_VALUE_SIZE] = value_offset, value_size
+            new[_NAME], new[_NAME_SIZE] = name[OFFSET], name[SIZE]
+            position = write_token(stream, position, 0)
+        else:
+            rows[np.uint64(previous), _SUCCESSOR], distance = index, index - prediction
+            token = FIRST_REFERENCE_TOKEN + ((distance << 1) ^ (distance >> 63))
+            position, previous = write_token(stream, position, token), index + 1
+    if tags_offset != tags_end:
+        return _MALFORMED, count
+    position, path_size = (
+        _write_run(stream, position, run_length),
+        load_uint32(records, offset + PATH_SIZE_OFFSET),
+    )
+    position = copy_text(records, masks_offset + key_count, stream, position, path_size)
+    rest_size = offset + load_uint32(records, offset + STORED_SIZE_OFFSET) - tags_end
+    return copy_text(records, tags_end, stream, position, rest_size), count
+
+
+@compile_inline_helper
+def _write_block(records: Bytes, rows: Any, stream: Bytes, block: Bytes) -> int:
+    """Write the header, the entries of `rows` and `stream`, and return their size."""
+    position = keys_offset = HEADER_SIZES[BLOCK_VERSION]
+    for index in range(len(rows)):
+        copy_key(records, rows[index, _KEY], block, position)
+        position += 0 if rows[index, _DESCRIPTOR] & HAS_NAME else KEY_SIZE
+    descriptors_offset, texts_offset = position, position + len(rows)
+    position = texts_offset
+    for index in range(len(rows)):
+        row = rows[index]
+        store_byte(block, descriptors_offset + index, row[_DESCRIPTOR])
+        if row[_DESCRIPTOR] & HAS_NAME:
+            position = write_string(records, row[_NAME], row[_NAME_SIZE], block, position)
+        if row[_DESCRIPTOR] & HAS_VALUE:
+            position = copy_text(records, row[_VALUE], block, position, row[_VALUE_SIZE])
+    copy_bytes(stream, 0, block, position, len(stream))
+    key_count, text_size = (descriptors_offset - keys_offset) // KEY_SIZE, position - texts_offset
+    for index, value in enumerate((len(records), 0, key_count, len(stream), len(rows), text_size)):
+        store_uint32(block, 4 * index, value)
+    return position + len(stream)
 
 
 @compile_helper
-def _encode_record(
-    record: Bytes,
-    dictionary: Dictionary,
-    slots: Any,
-    count: int,
-    seed: int,
-    stream: Bytes,
-    position: int,
-) -> tuple[int, int]:
-    """Return the new end of `stream`, or _MALFORMED, and the new number of entries."""
-    keys, descriptors, successors, boundaries, texts, _ = dictionary
-    key_count = load_uint32(record, EVIDENCE_COUNT_OFFSET)
-    masks_offset = KEYS_OFFSET + key_count * KEY_SIZE
-    name_offset, names_end, tags_end, scores_end = locate_tail(record, 0)
-    is_scored, tags_offset, keyless_count = tags_end < scores_end, names_end, 0
-    position = copy_text(record, 0, stream, position, KEYS_OFFSET)
-    if is_scored:
-        position = copy_text(
-            record, name_offset - TAIL_HEADER_SIZE, stream, position, TAIL_HEADER_SIZE
-        )
-    if name_offset < names_end:
-        keyless_count, name_offset = read_container(record, name_offset, names_end)
-        if not 0 < keyless_count <= key_count:
-            return _MALFORMED, count
-        keyless_count *= not is_scored
-    if tags_offset < tags_end:
-        tags_offset = read_container(record, tags_offset, tags_end)[1]
-    if len(slots) >= _MIN_PREFETCHED_SLOT_COUNT and tags_offset == tags_end:
-        flags = HAS_NAME if is_scored and name_offset < names_end else 0
-        for row in range(key_count):
-            entry = (
-                load_byte(record, masks_offset + row) | flags,
-                KEYS_OFFSET + row * KEY_SIZE,
-                0,
-                0,
-            )
-            prefetch(slots, (_hash_entry(record, entry, seed) >> 4) & len(slots) - 1)
-    previous = 0
-    for row in range(key_count + keyless_count):
-        key_offset, name_start, value_offset = (
-            KEYS_OFFSET + row * KEY_SIZE,
-            name_offset,
-            tags_offset,
-        )
-        mask = name_size = value_size = 0
-        if row < key_count:
-            mask = load_byte(record, masks_offset + row)
-            if not 0 < mask <= ALL_KINDS_MASK:
-                return _MALFORMED, count
-            if is_scored:
-                name_size, name_offset = _measure_element(record, name_offset, names_end)
-                value_size, tags_offset = _measure_element(record, tags_offset, tags_end)
-        else:
-            if row == key_count:
-                position = write_token(stream, position, keyless_count)
-            value_offset = name_offset
-            value_size, name_offset = _measure_element(record, name_offset, names_end)
-        if name_offset > names_end or tags_offset > tags_end:
-            return _MALFORMED, count
-        descriptor = mask | HAS_NAME * (name_size > 0) | HAS_VALUE * (value_size > 0)
-        entry = descriptor, key_offset, value_offset, value_size
-        index = prediction = to_int(successors[np.uint64(previous)])
-        if index >= count or not _is_entry(record, entry, dictionary, index):
-            index = _find_entry(record, entry, dictionary, slots, count, seed)
-            if index == count:
-                if mask:
-                    copy_key(record, key_offset, keys, count * KEY_SIZE)
-                store_byte(descriptors, count, descriptor)
-                middle = end = to_int(boundaries[np.uint64(2 * count)])
-                if descriptor > ALL_KINDS_MASK:
-                    middle = copy_text(record, name_start, texts, end, name_size)
-                    end = copy_text(record, value_offset, texts, middle, value_size)
-                boundaries[np.uint64(2 * count + 1)], boundaries[np.uint64(2 * count + 2)] = (
-                    middle,
-                    end,
-                )
-                count += 1
-                successors[np.uint64(count)] = count
-                position = write_token(stream, position, 0)
-                continue
-            successors[np.uint64(previous)] = index
-        distance = index - prediction
-        token = FIRST_REFERENCE_TOKEN + ((distance << 1) ^ (distance >> 63))
-        position, previous = write_token(stream, position, token), index + 1
-    if name_offset != names_end or tags_offset != tags_end:
-        return _MALFORMED, count
-    path_size = load_uint32(record, PATH_SIZE_OFFSET)
-    position = copy_text(record, masks_offset + key_count, stream, position, path_size)
-    return copy_text(record, tags_end, stream, position, len(record) - tags_end), count
-
-
-@compile_kernel
-def _encode_records(
-    records: Bytes, dictionary: Dictionary, slots: Any, count: int, seed: int, output: Bytes
-) -> tuple[int, int, int]:
-    """Write the stream and then the new keys that a block holds to `output`.
-
-    Returns the size of the stream or _MALFORMED, the end of the keys and the number of entries.
-    """
-    first_index = count
-    offset = stream_size = 0
-    while offset < len(records) and stream_size != _MALFORMED:
-        record = records[offset : offset + load_uint32(records, offset + STORED_SIZE_OFFSET)]
-        stream_size, count = _encode_record(
-            record, dictionary, slots, count, seed, output, stream_size
-        )
-        offset += len(record)
-    end = max(stream_size, 0)
-    for index in range(first_index, count):
-        descriptor = load_byte(dictionary[1], index)
-        if descriptor & ALL_KINDS_MASK and not descriptor & HAS_NAME:
-            copy_key(dictionary[0], index * KEY_SIZE, output, end)
-            end += KEY_SIZE
-    return stream_size, end, count
-
-
-@compile_kernel
-def _count_entries(records: Bytes) -> int:
-    """Return the most entries that `records` can add, or _MALFORMED."""
-    offset = count = 0
+def encode_block(records: Bytes, rows: Any, slots: Any, workspace: Workspace, output: Bytes) -> int:
+    """Write the block to the start of `output`; return its size, or -1 if a record is malformed."""
+    offset = key_count = 0
     while offset < len(records):
-        size, key_count = read_record_sizes(records, offset, len(records) - offset)
+        size, count = read_record_sizes(records, offset, len(records) - offset)
         if size == 0 or not has_valid_columns(records, offset):
             return _MALFORMED
-        names_offset, _, tags_end, scores_end = locate_tail(records, offset)
-        count += key_count * (2 if names_offset < tags_end == scores_end else 1)
-        offset += size
-    return count
-
-
-def count_entries(buffer: Buffer) -> int:
-    """Return the capacity that suffices to encode a record buffer."""
-    count = _count_entries(view_bytes(buffer))
-    if count == _MALFORMED:
-        raise CorruptDataError("a record buffer holds a malformed stored record")
-    return count
-
-
-class BlockEncoder:
-    """Codes buffers of valid records as blocks that share a dictionary.
-
-    The dictionary starts again when a buffer might exceed its `capacity` of entries or its
-    `text_capacity` of bytes. Any single buffer must fit.
-    """
-
-    def __init__(self, capacity: int, text_capacity: int) -> None:
-        self._capacity, self._text_capacity = capacity, text_capacity
-        self._dictionary = allocate_dictionary(capacity, text_capacity)
-        self._slots = np.zeros(1 << (capacity * 3 // 2 + 1).bit_length(), np.int32)
-        self._count = 0
-
-    def encode(self, buffer: Buffer) -> bytes:
-        """Return the block of `buffer`, or raise `CorruptDataError`."""
-        _, descriptors, successors, boundaries, texts, _ = self._dictionary
-        entry_count = count_entries(buffer)
-        if entry_count > self._capacity or len(buffer) > self._text_capacity:
-            raise CorruptDataError(f"a record buffer of {len(buffer)} bytes exceeds the dictionary")
-        text_size = boundaries[2 * self._count] - TEXT_MARGIN
-        if (
-            self._count + entry_count > self._capacity
-            or text_size + len(buffer) > self._text_capacity
-        ):
-            self._count = self._slots[:] = successors[0] = 0
-        first = self._count
-        output = np.empty(len(buffer) + MAX_TOKEN_SIZE * entry_count, np.uint8)
-        stream_size, end, count = _encode_records(
-            view_bytes(buffer), self._dictionary, self._slots, first, _HASH_SEED, output
+        offset, key_count = offset + size, key_count + count
+    slots = slots[: 1 << 64 - count_leading_zeros(key_count * 3 // 2 + 1)]
+    for slot in range(len(slots)):
+        slots[slot] = 0
+    stream = output[len(output) // 2 :]
+    offset = stream_size = count = rows[0, _SUCCESSOR] = 0
+    while offset < len(records):
+        size, count = _encode_record(
+            records, offset, (rows, slots), count, workspace, stream[stream_size:]
         )
-        self._count = count
-        if stream_size == _MALFORMED:
-            raise CorruptDataError("a record buffer holds malformed kind masks, names or tags")
-        new_keys = output.data[stream_size:end]
-        new_texts = texts.data[boundaries[2 * first] : boundaries[2 * count]]
-        header = HEADER.pack(
-            len(buffer),
-            first,
-            len(new_keys) // KEY_SIZE,
-            stream_size,
-            count - first,
-            len(new_texts),
+        if size == _MALFORMED:
+            return _MALFORMED
+        offset, stream_size = (
+            offset + load_uint32(records, offset + STORED_SIZE_OFFSET),
+            stream_size + size,
         )
-        new_descriptors = descriptors.data[first:count]
-        return b"".join((header, new_keys, new_descriptors, new_texts, output.data[:stream_size]))
+    return _write_block(records, rows[1 : count + 1], stream[:stream_size], output)

@@ -1,24 +1,26 @@
 """Dictionary-coded blocks of records, shared by batches and archives.
 
-A dictionary entry is a key with its kind mask and, in a scored record, its name and tags. A name
-of an unscored record is an entry of its own, with mask 0 and no key, because those names are not in
-key order. A block adds entries to the dictionary, and holds records with a token for each entry:
+A dictionary entry is a key with its kind mask, its name and its tags. A block adds entries to the
+dictionary, and holds records with tokens in place of their entries:
 
     header       six 4-byte integers: see `HEADER`
     keys         of the new entries, except those with a name, whose key is its hash
-    descriptors  one byte for each new entry: the mask, HAS_NAME and HAS_VALUE
-    texts        for each new entry its name, and its value: the tags or the keyless name
-    stream       each record's header; then the two sizes of a version 2 tail; a token for each
-                 key; the number of a version 1 tail's names, if any, and a token for each; the
+    descriptors  one byte for each new entry: the mask, HAS_NAME, HAS_VALUE and IS_UNSCORED
+    texts        for each new entry its name, and its value: the tags
+    stream       each record's header; the two sizes of a scored record's tail; its tokens; the
                  path; and what follows the names and tags
 
-A token is a LEB128 number. Below 32 it is the next new entry. Otherwise, token - 32 is the
-zigzag-coded distance of an entry from the prediction, which is the entry that followed the previous
-entry last time. Records that share evidence list it in the same sorted order, so most tokens are
-the byte 32 and need no hash lookup.
+A token is a LEB128 number. 0 is the next new entry. From 32, token - 32 is the zigzag-coded
+distance of an entry from the prediction, which is the entry that followed the previous entry last
+time. Records that share evidence list it in the same sorted order, so most entries are predicted,
+and a token from 1 to 31 stands for token + 1 of those.
 
-A version 1 block has no descriptors and no texts: a new entry's token is its mask, and the stream
-holds each tail unchanged. Its header lacks the last two integers.
+Versions 1 and 2 are only read. In both, every token below 32 is the next new entry.
+
+- In version 2 a name of an unscored record is the value of an entry with mask 0 and no key. The
+  number of those names and a token for each follow the tokens of the keys.
+- Version 1 has no descriptors and no texts: a new entry's token is its mask, and the stream holds
+  each tail unchanged. Its header lacks the last two integers.
 """
 
 import struct
@@ -29,12 +31,14 @@ import numpy as np
 from forkline.records.layout import ALL_KINDS_MASK, KEY_SIZE
 from forkline.records.sha256_kernels import BLOCK_SIZE, JOB_SIZE, LANE_COUNT
 
-BLOCK_VERSION = 2
+BLOCK_VERSION = 3
 # Decoded size, entries before the block, new keys, stream size, new entries, size of their texts.
 HEADER = struct.Struct("<6I")
-HEADER_SIZES = (0, 16, HEADER.size)  # by version
+HEADER_SIZES = (0, 16, HEADER.size, HEADER.size)  # by version
 HAS_NAME, HAS_VALUE = 32, 64
+IS_UNSCORED = 128  # with HAS_NAME: the entry is for records without scores
 FIRST_REFERENCE_TOKEN = ALL_KINDS_MASK + 1
+MAX_RUN_LENGTH = FIRST_REFERENCE_TOKEN
 MAX_TOKEN_SIZE = 5
 TEXT_MARGIN = BLOCK_SIZE  # around the texts of a dictionary, for `hash_messages`
 

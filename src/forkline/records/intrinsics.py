@@ -1,4 +1,4 @@
-"""Numba intrinsics: unaligned loads and stores, and portable LLVM vector operations on 32 bytes.
+"""Numba intrinsics: unaligned loads and stores, and portable LLVM vector operations.
 
 LLVM lowers them to AVX-512, AVX2 or NEON. They honour NUMBA_BOUNDSCHECK.
 """
@@ -28,6 +28,8 @@ _copy_memory: Callable[..., None] = cgutils.raw_memcpy
 _BYTE = ir.IntType(8)
 _KEY = ir.VectorType(_BYTE, KEY_SIZE)
 _HEX = ir.VectorType(_BYTE, SHA256_HEX_LENGTH)
+VECTOR_SIZE = 64  # bytes of text that one operation copies, compares or searches
+VECTOR = ir.VectorType(_BYTE, VECTOR_SIZE)
 
 
 def compile_kernel(function: Function) -> Function:
@@ -117,16 +119,42 @@ def encode_hex_key(_: Any, keys: Any, key_offset: Any, text: Any, text_offset: A
     return types.none(keys, types.intp, text, types.intp), generate
 
 
+def _define_copy(vector_type: Any) -> Callable[..., Any]:
+    """Return an intrinsic `(source, source_offset, target, offset)` that copies one vector."""
+
+    def copy(_: Any, source: Any, source_offset: Any, target: Any, offset: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            source, target = (
+                get_pointer(context, builder, signature, arguments, index, vector_type)
+                for index in (0, 2)
+            )
+            builder.store(builder.load(source, align=1), target, align=1)
+            return context.get_dummy_value()
+
+        return types.none(source, types.intp, target, types.intp), generate
+
+    return define_intrinsic(copy)
+
+
+copy_key, copy_vector = _define_copy(_KEY), _define_copy(VECTOR)
+
+
+def _find_first(builder: Any, flags: Any) -> Any:
+    return builder.cttz(builder.bitcast(flags, ir.IntType(VECTOR_SIZE)), cgutils.false_bit)
+
+
 @define_intrinsic
-def copy_key(_: Any, source: Any, source_offset: Any, target: Any, target_offset: Any) -> Any:
-    """Copy 32 bytes from `source` to `target`."""
+def find_difference(_: Any, left: Any, left_offset: Any, right: Any, right_offset: Any) -> Any:
+    """Return the index of the first of VECTOR_SIZE bytes that differs, or VECTOR_SIZE."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        key = builder.load(get_pointer(context, builder, signature, arguments, 0, _KEY), align=1)
-        builder.store(key, get_pointer(context, builder, signature, arguments, 2, _KEY), align=1)
-        return context.get_dummy_value()
+        left, right = (
+            builder.load(get_pointer(context, builder, signature, arguments, i, VECTOR), align=1)
+            for i in (0, 2)
+        )
+        return _find_first(builder, builder.icmp_unsigned("!=", left, right))
 
-    return types.none(source, types.intp, target, types.intp), generate
+    return types.int64(left, types.intp, right, types.intp), generate
 
 
 @define_intrinsic
@@ -188,14 +216,12 @@ load_byte: Callable[[Bytes, int], int] = _define_load(types.uint8, 1, types.int6
 
 
 def _define_search(is_match: Callable[[Any, Any], Any]) -> Callable[[Bytes, int], int]:
-    """Return an intrinsic `(data, offset)`: the index of the first match in 32 bytes, or 32."""
+    """Return an intrinsic `(data, offset)`: the index of the first match, or VECTOR_SIZE."""
 
     def search(_: Any, data: Any, offset: Any) -> Any:
         def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-            pointer = get_pointer(context, builder, signature, arguments, 0, _KEY)
-            flags = is_match(builder, builder.load(pointer, align=1))
-            index = builder.cttz(builder.bitcast(flags, ir.IntType(KEY_SIZE)), cgutils.false_bit)
-            return builder.zext(index, ir.IntType(64))
+            pointer = get_pointer(context, builder, signature, arguments, 0, VECTOR)
+            return _find_first(builder, is_match(builder, builder.load(pointer, align=1)))
 
         return types.int64(data, types.intp), generate
 
@@ -292,6 +318,13 @@ def _copy_array(_: Any, source: Any, target: Any) -> Any:
 
 
 @compile_inline_helper
+def mix_word(state: Any, word: Any) -> Any:
+    """Return the state of a hash after one more uint64."""
+    state = (state ^ word) * np.uint64(0x9E3779B97F4A7C15)
+    return state ^ state >> np.uint64(32)
+
+
+@compile_inline_helper
 def copy_bytes(source: Bytes, source_offset: int, target: Bytes, offset: int, size: int) -> None:
     """Copy `size` bytes with memcpy, after checking both ranges."""
     if min(source_offset, offset, size, len(source) - source_offset - size) < 0:
@@ -303,9 +336,9 @@ def copy_bytes(source: Bytes, source_offset: int, target: Bytes, offset: int, si
 
 @compile_inline_helper
 def copy_text(source: Bytes, source_offset: int, target: Bytes, offset: int, size: int) -> int:
-    """Copy a short text and return its end in `target`, of which it can overwrite 32 more bytes."""
-    if size <= KEY_SIZE <= min(len(source) - source_offset, len(target) - offset):
-        copy_key(source, source_offset, target, offset)
+    """Copy a short text and return its end in `target`. It can overwrite VECTOR_SIZE more bytes."""
+    if size <= VECTOR_SIZE <= min(len(source) - source_offset, len(target) - offset):
+        copy_vector(source, source_offset, target, offset)
     else:
         copy_bytes(source, source_offset, target, offset, size)
     return offset + size
@@ -313,16 +346,14 @@ def copy_text(source: Bytes, source_offset: int, target: Bytes, offset: int, siz
 
 @compile_inline_helper
 def are_texts_equal(left: Bytes, offset: int, right: Bytes, right_offset: int, size: int) -> bool:
-    """Return whether two ranges of `size` bytes are equal. It reads no byte outside them."""
-    difference = np.uint64(0)
-    if size < 8:
-        for index in range(size):
-            if load_byte(left, offset + index) != load_byte(right, right_offset + index):
-                return False
-        return True
-    index = 0
-    while index < size:
-        index = min(index, size - 8)
-        difference |= load_word(left, offset + index) ^ load_word(right, right_offset + index)
-        index += 8
-    return bool(difference == 0)
+    """Return whether two ranges of `size` bytes are equal."""
+    while min(len(left) - offset, len(right) - right_offset) >= VECTOR_SIZE:
+        equal_size = find_difference(left, offset, right, right_offset)
+        if size <= VECTOR_SIZE or equal_size < VECTOR_SIZE:
+            return bool(equal_size >= size)
+        offset, right_offset = offset + VECTOR_SIZE, right_offset + VECTOR_SIZE
+        size -= VECTOR_SIZE
+    difference = 0
+    for index in range(size):
+        difference |= load_byte(left, offset + index) ^ load_byte(right, right_offset + index)
+    return difference == 0

@@ -24,12 +24,13 @@ def _read_big_endian(data: Bytes, offset: int, size: int) -> int:
 def read_string(data: Bytes, offset: int, end: int) -> tuple[int, int]:
     """Return the offsets of the start and the end of the text of the string at `offset`."""
     if offset < end:
-        tag = load_byte(data, offset)
-        if tag & 0xE0 == _FIXED_STRING:
-            return offset + 1, offset + 1 + (tag & 0x1F)
-        size = tag - _STRING_8 + 1
-        if _STRING_8 <= tag <= _STRING_16 and offset + size < end:
-            return offset + 1 + size, offset + 1 + size + _read_big_endian(data, offset + 1, size)
+        tag, byte = load_byte(data, offset), load_byte(data, min(offset + 1, end - 1))
+        is_long = tag == _STRING_8
+        if (tag & 0xE0 == _FIXED_STRING) | is_long:
+            start = offset + 1 + is_long
+            return start, start + (byte if is_long else tag & 0x1F)
+        if tag == _STRING_16 and offset + 2 < end:
+            return offset + 3, offset + 3 + _read_big_endian(data, offset + 1, 2)
     return end + 1, end + 1
 
 
@@ -81,10 +82,11 @@ def _write_header(output: Bytes, offset: int, tag: int, length: int, length_size
 @compile_inline_helper
 def write_string(source: Bytes, source_offset: int, size: int, output: Bytes, offset: int) -> int:
     """Write a string of less than 64 KiB with `copy_text`, and return its end."""
-    if size < 32:
-        offset = _write_header(output, offset, _FIXED_STRING | size, 0, 0)
-    elif size < 256:
-        offset = _write_header(output, offset, _STRING_8, size, 1)
+    if size < 256:  # Sizes on both sides of 32 are common, so this does not branch on that.
+        is_long = size >= 32
+        store_byte(output, offset, _STRING_8 if is_long else _FIXED_STRING | size)
+        store_byte(output, offset + is_long, size if is_long else _FIXED_STRING | size)
+        offset += 1 + is_long
     else:
         offset = _write_header(output, offset, _STRING_16, size, 2)
     return copy_text(source, source_offset, output, offset, size)

@@ -33,21 +33,31 @@ _PRIMES = [number for number in range(2, 312) if all(number % d for d in range(2
 _INITIAL_STATE = [math.isqrt(prime << 64) % 2**32 for prime in _PRIMES[:8]]
 _ROUND_CONSTANTS = [int(math.cbrt(prime) * 2**32) % 2**32 for prime in _PRIMES]
 _DOMAIN_WORDS = np.frombuffer(NAME_DOMAIN, ">u4").tolist()
-_SYMBOL = "forkline_sha256"
+_CONTEXT = ir.ArrayType(_INDEX, 32)  # larger than the 112 bytes of SHA256_CTX
 _Builder: Any = cgutils
 
 
-def _hash_with_hashlib(message: int, size: int, digest: int) -> None:
-    """OpenSSL's `SHA256`, for an interpreter that links OpenSSL statically and hides it."""
-    ctypes.memmove(digest, hashlib.sha256(ctypes.string_at(message, size)).digest(), 32)
+def _update_with_hashlib(context: int, message: int, size: int) -> None:
+    ctypes.memmove(context, hashlib.sha256(ctypes.string_at(message, size)).digest(), 32)
 
 
-hash_with_hashlib = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_void_p)(
-    _hash_with_hashlib
-)
-# Cached machine code refers to the function by name, because its address differs in each process.
-_function = getattr(ctypes.CDLL(getattr(_hashlib, "__file__", None)), "SHA256", hash_with_hashlib)
-binding.add_symbol(_SYMBOL, ctypes.cast(_function, ctypes.c_void_p).value)
+_POINTER = ctypes.c_void_p
+# For an interpreter that links OpenSSL statically and hides it. OpenSSL's single call, `SHA256`,
+# looks the algorithm up each time, which takes longer than hashing a token.
+HASHLIB_FUNCTIONS = {
+    "SHA256_Init": ctypes.CFUNCTYPE(None, _POINTER)(lambda _: None),
+    "SHA256_Update": ctypes.CFUNCTYPE(None, _POINTER, _POINTER, ctypes.c_size_t)(
+        _update_with_hashlib
+    ),
+    "SHA256_Final": ctypes.CFUNCTYPE(None, _POINTER, _POINTER)(
+        lambda digest, context: ctypes.memmove(digest, context, 32)
+    ),
+}
+_library = ctypes.CDLL(getattr(_hashlib, "__file__", None))
+_functions = {name: getattr(_library, name, other) for name, other in HASHLIB_FUNCTIONS.items()}
+# Cached machine code refers to a function by name, because its address differs in each process.
+for _name, _function in _functions.items():
+    binding.add_symbol(f"forkline_{_name}", ctypes.cast(_function, _POINTER).value)
 
 
 @define_intrinsic
@@ -56,15 +66,15 @@ def hash_message(_: Any, message: Any, digest: Any) -> Any:
 
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         message, digest = _make_arrays(context, builder, signature, arguments, 2)
-        values = [
-            message.data,
-            message.nitems,
-            index_bytes(context, builder, digest, _INDEX(0), _DIGEST),
-        ]
-        function_type = ir.FunctionType(ir.VoidType(), [value.type for value in values])
-        builder.call(
-            _Builder.get_or_insert_function(builder.module, function_type, _SYMBOL), values
-        )
+        state = _Builder.alloca_once(builder, _CONTEXT)
+        output = index_bytes(context, builder, digest, _INDEX(0), _DIGEST)
+        calls = [state], [state, message.data, message.nitems], [output, state]
+        for name, values in zip(HASHLIB_FUNCTIONS, calls, strict=True):
+            function_type = ir.FunctionType(ir.VoidType(), [value.type for value in values])
+            function = _Builder.get_or_insert_function(
+                builder.module, function_type, f"forkline_{name}"
+            )
+            builder.call(function, values)
         return context.get_dummy_value()
 
     return types.none(message, digest), generate
@@ -111,6 +121,23 @@ def _pad_word(builder: Any, word: Any, remaining_sizes: Any) -> Any:
     is_past_end = builder.icmp_signed("<", remaining_sizes, splat(word, 0))
     padded = builder.select(is_past_end, splat(word, 0), padded)
     return builder.select(builder.icmp_signed("<", remaining_sizes, splat(word, 4)), padded, word)
+
+
+def _pad_block(builder: Any, words: list[Any], sizes: Any, remaining_sizes: Any) -> list[Any]:
+    """Return `words` with the padding of the messages that end in or before this block."""
+    variables = [_Builder.alloca_once_value(builder, word) for word in words]
+    has_end = builder.icmp_signed("<", remaining_sizes, splat(sizes, BLOCK_SIZE))
+    flags = builder.bitcast(has_end, ir.IntType(LANE_COUNT))
+    with builder.if_then(builder.icmp_unsigned("!=", flags, flags.type(0))):
+        words = [
+            _pad_word(builder, word, builder.sub(remaining_sizes, splat(sizes, 4 * index)))
+            for index, word in enumerate(words)
+        ]
+        is_last = builder.icmp_signed("<", remaining_sizes, splat(sizes, BLOCK_SIZE - 8))
+        words[-1] = builder.select(is_last, builder.shl(sizes, splat(sizes, 3)), words[-1])
+        for variable, word in zip(variables, words, strict=True):
+            builder.store(word, variable)
+    return list(map(builder.load, variables))
 
 
 def _compress(context: Any, builder: Any, state: list[Any], words: list[Any]) -> list[Any]:
@@ -185,12 +212,7 @@ def _hash_lanes(_: Any, data: Any, jobs: Any, digests: Any, block_count: Any, ma
             for index, word in enumerate(_DOMAIN_WORDS):
                 words[index] = builder.select(has_domain, splat(sizes, word), words[index])
             remaining = builder.sub(sizes, _broadcast(builder, builder.trunc(start, _WORD)))
-            words = [
-                _pad_word(builder, word, builder.sub(remaining, splat(sizes, 4 * index)))
-                for index, word in enumerate(words)
-            ]
-            is_last = builder.icmp_signed("<", remaining, splat(sizes, BLOCK_SIZE - 8))
-            words[-1] = builder.select(is_last, builder.shl(sizes, splat(sizes, 3)), words[-1])
+            words = _pad_block(builder, words, sizes, remaining)
             is_active = builder.icmp_signed(">=", remaining, splat(sizes, -8))
             old_state = list(map(builder.load, state))
             new_state = _compress(context, builder, old_state, words)

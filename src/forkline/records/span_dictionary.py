@@ -21,7 +21,7 @@ import xxhash
 
 from forkline.errors import CorruptDataError
 from forkline.records.block_decoder import read_token
-from forkline.records.block_encoder import mix_word, write_token
+from forkline.records.block_encoder import write_token
 from forkline.records.block_format import MAX_TOKEN_SIZE
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
@@ -31,6 +31,7 @@ from forkline.records.intrinsics import (
     copy_bytes,
     copy_text,
     load_word,
+    mix_word,
     prefetch,
     to_int,
     view_bytes,

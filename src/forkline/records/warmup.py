@@ -5,8 +5,7 @@ import numpy as np
 from forkline.records.batch import pack_batch, pack_coded_batch, unpack_batches
 from forkline.records.batch_outline import outline_batches
 from forkline.records.block_decoder import BlockDecoder
-from forkline.records.block_encoder import BlockEncoder
-from forkline.records.block_format import BLOCK_VERSION
+from forkline.records.block_format import BLOCK_VERSION, HEADER
 from forkline.records.export import render_ndjson
 from forkline.records.ingest import parse_body
 from forkline.records.json_scan import count_line_feeds, find_record_end
@@ -25,7 +24,7 @@ def load_kernels() -> None:
     ScorePolicy(score_range=(0, 1)).check_records(records)
     render_ndjson(unpack_batches(pack_batch(records)))
     buffer = records[0]
-    BlockDecoder(1, len(buffer), BLOCK_VERSION).decode(BlockEncoder(1, len(buffer)).encode(buffer))
+    BlockDecoder(BLOCK_VERSION).decode(bytes(HEADER.size))
     find_incorrect_id(buffer, list_records(buffer))
     batch = pack_batch(records)
     SpanDecoder().decode(SpanEncoder().encode(batch, np.array([[0, 8]])))

@@ -12,8 +12,16 @@ from forkline.records.compiled.json_tokens import (
     read_string,
     skip_literal,
 )
+from forkline.records.compiled.name_cache import (
+    JSON_ORDER,
+    admit_names,
+    copy_cached_key,
+    find_cached_name,
+    predict_name,
+)
 from forkline.records.compiled.span_sort import sort_spans
 from forkline.records.compiled.workspace import (
+    CACHE_OFFSET,
     FLAGS,
     MAX_ENTRY_COUNT,
     OFFSET,
@@ -30,6 +38,7 @@ from forkline.records.identifiers import (
     SHA256_HEX_LENGTH,
 )
 from forkline.records.intrinsics import (
+    VECTOR_SIZE,
     Bytes,
     are_keys_equal,
     are_texts_equal,
@@ -51,8 +60,20 @@ from forkline.records.sha256_kernels import (
 
 _ALGORITHMS = np.array([int.from_bytes(name.encode(), "little") for name in HASH_ALGORITHMS])
 _URN, _ASH, _HEX_PREFIX = (int.from_bytes(word, "little") for word in (b"urn:", b"ash", b"0x"))
-_PREFIX_STARTS = np.zeros(256, np.bool_)
-_PREFIX_STARTS[[word & 0xFF for word in (*_ALGORITHMS, _URN, _HEX_PREFIX)]] = True
+# Bit i is set for the first and for the second byte, in lower case, of the i-th start of a prefix.
+_FIRST_BYTES, _SECOND_BYTES = (
+    np.array(
+        [
+            sum(
+                (word >> shift & 0xFF == byte | 0x20) << index
+                for index, word in enumerate((*_ALGORITHMS, _URN, _HEX_PREFIX))
+            )
+            for byte in range(256)
+        ],
+        np.uint16,
+    )
+    for shift in (0, 8)
+)
 _LOWER_CASE, _LOWER_CASE_WORD = 0x20, np.uint64(0x2020202020202020)
 _ZERO, _NINE, _HYPHEN, _UNDERSCORE = b"09-_"
 
@@ -78,8 +99,8 @@ def _skip_word(data: Bytes, offset: int, word: int) -> int:
 
 @compile_inline_helper
 def _is_hex(data: Bytes, offset: int, size: int) -> bool:
-    for index in range(0, size, KEY_SIZE):
-        if find_non_hex_byte(data, offset + index) < min(size - index, KEY_SIZE):
+    for index in range(0, size, VECTOR_SIZE):
+        if find_non_hex_byte(data, offset + index) < min(size - index, VECTOR_SIZE):
             return False
     return True
 
@@ -112,17 +133,19 @@ def _normalize_id(data: Bytes, start: int, end: int) -> tuple[int, bool]:
     """Normalize an ID in place; return its new start or DECLINED, and whether it is a digest."""
     if load_byte(data, start) <= SPACE or load_byte(data, end - 1) <= SPACE:
         return DECLINED, False
-    if end - start < MIN_HEX_LENGTH or not _is_hex(data, end - MIN_HEX_LENGTH, MIN_HEX_LENGTH):
-        return start, False
     offset = start
-    if _PREFIX_STARTS[load_byte(data, start) | _LOWER_CASE]:
+    if (
+        _FIRST_BYTES[np.uint64(load_byte(data, start))]
+        & _SECOND_BYTES[np.uint64(load_byte(data, start + 1))]
+    ):
+        if end - start < MIN_HEX_LENGTH or not _is_hex(data, end - MIN_HEX_LENGTH, MIN_HEX_LENGTH):
+            return start, False
         store_byte(data, end, 0)
         offset = _skip_digest_prefix(data, start)
         if offset == DECLINED:
             return DECLINED, False
-    if not MIN_HEX_LENGTH <= end - offset <= MAX_HEX_LENGTH or not _is_hex(
-        data, offset, end - offset
-    ):
+    size = end - offset
+    if not _is_hex(data, offset, size) or not MIN_HEX_LENGTH <= size <= MAX_HEX_LENGTH:
         return start if offset == start else DECLINED, False
     for index in range(offset, end, 8):
         store_word(data, index, load_word(data, index) | _LOWER_CASE_WORD)
@@ -130,20 +153,33 @@ def _normalize_id(data: Bytes, start: int, end: int) -> tuple[int, bool]:
 
 
 @compile_inline_helper
-def add_entry(workspace: Workspace, offset: int, size: int) -> int:
-    """Append an entry and return its index. With `size` 0 the caller has written its key."""
-    index = workspace.entry_count
-    workspace.entry_count = index + 1
-    entry = workspace.entries[np.uint64(index)]
-    for column in range(len(entry)):
-        entry[column] = 0
-    if size:
-        entry[OFFSET], entry[SIZE] = offset, size
+def request_key(workspace: Workspace, offset: int, size: int, index: int) -> None:
+    """Make `workspace.keys` have the key of a result of `find_cached_name`, after `jobs` ran."""
+    if offset >= CACHE_OFFSET:
+        copy_cached_key(workspace, offset, index * KEY_SIZE)
+    else:
         job = workspace.jobs[np.uint64(workspace.job_count)]
         job[MESSAGE_OFFSET], job[MESSAGE_SIZE], job[DIGEST_OFFSET] = offset, size, index * KEY_SIZE
         workspace.job_count += 1
         workspace.text_end = offset + size
-    return int(index)
+
+
+@compile_helper
+def _read_unpredicted_name(
+    text: Bytes, position: int, workspace: Workspace
+) -> tuple[int, int, int]:
+    """Also return the name's span. If it is a SHA-256 digest, that is empty and its key is next."""
+    position, size = read_name(text, position, workspace)
+    if position == DECLINED:
+        return DECLINED, 0, 0
+    end = workspace.text_end + size
+    start, is_digest = _normalize_id(workspace.text, workspace.text_end, end)
+    if start == DECLINED:
+        return DECLINED, 0, 0
+    if is_digest and end - start == SHA256_HEX_LENGTH:
+        decode_hex_key(workspace.text, start, workspace.keys, workspace.entry_count * KEY_SIZE)
+        return position, 0, 0
+    return position, find_cached_name(workspace, start, end - start, JSON_ORDER), end - start
 
 
 @compile_inline_helper
@@ -154,27 +190,25 @@ def read_id(text: Bytes, position: int, workspace: Workspace) -> tuple[int, int]
     predicted entry reuses it, and so is neither hashed nor sorted again.
     """
     data, keys, count = workspace.text, workspace.keys, workspace.entry_count
-    if count == MAX_ENTRY_COUNT - 1:  # `sort_spans` reads past the last key.
+    if count == MAX_ENTRY_COUNT - 1 or peek_byte(text, position) != QUOTE:
         return DECLINED, 0
-    start = size = 0
+    start, size = predict_name(workspace, JSON_ORDER)
     if (
-        peek_byte(text, position + SHA256_HEX_LENGTH + 1) == QUOTE
-        and peek_byte(text, position) == QUOTE
-        and decode_hex_key(text, position + 1, keys, count * KEY_SIZE)
+        size
+        and position + size + 1 < len(text)
+        and are_texts_equal(text, position + 1, data, start, size + 1)
     ):
-        position += SHA256_HEX_LENGTH + 2
+        position, workspace.previous_name = position + size + 2, start
+    elif (
+        position + SHA256_HEX_LENGTH + 1 < len(text)
+        and decode_hex_key(text, position + 1, keys, count * KEY_SIZE)
+        and load_byte(text, position + SHA256_HEX_LENGTH + 1) == QUOTE
+    ):
+        position, start, size = position + SHA256_HEX_LENGTH + 2, 0, 0
     else:
-        position, size = read_name(text, position, workspace)
+        position, start, size = _read_unpredicted_name(text, position, workspace)
         if position == DECLINED:
             return DECLINED, 0
-        end = workspace.text_end + size
-        start, is_digest = _normalize_id(data, workspace.text_end, end)
-        if start == DECLINED:
-            return DECLINED, 0
-        size = end - start
-        if is_digest and size == SHA256_HEX_LENGTH:
-            decode_hex_key(data, start, keys, count * KEY_SIZE)
-            size = 0
     predicted = workspace.predicted_entry
     if predicted < count and workspace.entries[predicted, SIZE] == size:
         if size:
@@ -186,7 +220,14 @@ def read_id(text: Bytes, position: int, workspace: Workspace) -> tuple[int, int]
         if is_equal:
             workspace.predicted_entry = predicted + 1
             return position, predicted
-    return position, add_entry(workspace, start, size)
+    workspace.entry_count = count + 1
+    entry = workspace.entries[np.uint64(count)]
+    for column in range(len(entry)):
+        entry[column] = 0
+    if size:
+        entry[OFFSET], entry[SIZE] = start, size
+        request_key(workspace, start, size, count)
+    return position, count
 
 
 @compile_helper
@@ -197,9 +238,10 @@ def sort_entries(workspace: Workspace) -> int:
     """
     keys, entries, count = workspace.keys, workspace.entries, workspace.entry_count
     hash_messages(workspace.text, workspace.jobs[: workspace.job_count], keys, True)
+    admit_names(workspace)
     for index in range(count):
         workspace.spans[index, OFFSET], workspace.spans[index, SIZE] = index * KEY_SIZE, KEY_SIZE
-    are_distinct = sort_spans(keys, workspace, count, True)
+    are_distinct = sort_spans(keys, workspace, count)
     distinct_count = first = 0
     for index in workspace.order[:count]:
         if (

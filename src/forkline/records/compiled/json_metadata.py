@@ -25,7 +25,7 @@ from forkline.records.compiled.json_tokens import (
 )
 from forkline.records.compiled.span_sort import sort_spans
 from forkline.records.compiled.workspace import OFFSET, SIZE, Workspace
-from forkline.records.intrinsics import Bytes, copy_text, load_byte
+from forkline.records.intrinsics import Bytes, copy_bytes, copy_text, load_byte
 from forkline.records.kernel_helpers import compile_helper
 
 # Columns of `Workspace.containers`, the stack of open arrays and objects.
@@ -43,7 +43,7 @@ def _copy_scalar(text: Bytes, position: int, workspace: Workspace, offset: int) 
     for literal in _LITERALS:
         if character == literal & 0xFF:
             return skip_literal(text, position, literal), write_literal(output, offset, literal)
-    return copy_number(text, position, workspace.number, output, offset)
+    return copy_number(text, position, output, offset)
 
 
 @compile_helper
@@ -53,16 +53,14 @@ def _sort_members(workspace: Workspace, first: int, count: int, end: int) -> boo
     for index in range(count):
         workspace.spans[index, OFFSET] = members[index, OFFSET] + 1
         workspace.spans[index, SIZE] = members[index, SIZE]
-    if not sort_spans(output, workspace, count, False):
+    if not sort_spans(output, workspace, count):
         return False
     offset = end + 1
     for index in workspace.order[:count]:
         start = members[index, OFFSET]
         size = (members[index + 1, OFFSET] - 1 if index + 1 < count else end) - start
         offset = write_literal(output, copy_text(output, start, output, offset, size), COMMA)
-    start, size = members[0, OFFSET], offset - end - 2
-    for index in range(size):
-        output[start + index] = load_byte(output, end + 1 + index)
+    copy_bytes(output, end + 1, output, members[0, OFFSET], offset - end - 2)
     return True
 
 

@@ -1,12 +1,11 @@
 """JSON numbers: correctly rounded conversion to float64, and the canonical spelling.
 
-A number is first read into `Workspace.number`, as SIGNIFICAND x 10^EXPONENT and FORM. One with more
-than 18 significant digits, near the limits of float64 or too close to a rounding tie is declined.
+A number is first read as significand x 10^exponent. One with more than 18 significant digits,
+near the limits of float64 or too close to a rounding tie is declined.
 """
 
 import math
 from fractions import Fraction
-from typing import Any
 
 import numpy as np
 
@@ -17,15 +16,16 @@ from forkline.records.intrinsics import (
     load_word,
     multiply_high,
     store_byte,
+    swap_bytes,
     to_int,
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 
-_SIGNIFICAND, _EXPONENT, _FORM = range(3)
-_NEGATIVE, _FLOAT = 1, 2  # bits of FORM
+_NEGATIVE, _FLOAT = 1, 2  # bits of a number's form
 _ZERO, _MINUS, _PLUS, _POINT, _LETTER_E = b"0-+.e"
 _MAX_DIGIT_COUNT = 18
 _SIGNIFICAND_LIMIT = 10**_MAX_DIGIT_COUNT
+_INTEGER_POWERS = 10 ** np.arange(_MAX_DIGIT_COUNT + 1)
 _EACH_BYTE = 0x0101010101010101
 _MAX_EXPONENT = 270
 _MAX_EXACT_EXPONENT = 22
@@ -50,16 +50,22 @@ _POWER_SCALES = np.array([power[2] for power in _POWERS])
 def _read_digits(text: Bytes, position: int, value: int, is_long: bool) -> tuple[int, int]:
     """Append at least one digit to `value`."""
     start = position
-    while is_long and 0 <= position <= len(text) - 8 and value < _SIGNIFICAND_LIMIT // 10**8:
+    while is_long and 0 <= position <= len(text) - 8:
         digits = load_word(text, position) ^ np.uint64(_ZERO * _EACH_BYTE)
-        if (digits | digits + np.uint64(6 * _EACH_BYTE)) & ~np.uint64(15 * _EACH_BYTE):
-            break
+        others = (digits | digits + np.uint64(6 * _EACH_BYTE)) & ~np.uint64(15 * _EACH_BYTE)
+        count = count_leading_zeros(swap_bytes(others)) >> 3
+        if count == 0:
+            return position if position > start else DECLINED, value
+        if value >= _INTEGER_POWERS[np.uint64(_MAX_DIGIT_COUNT - count)]:
+            return DECLINED, 0
         # Each step joins adjacent groups of digits. The first digit is in the lowest byte.
-        groups = to_int(digits)
+        groups = to_int(digits << np.uint64(64 - 8 * count))
         groups = groups * 10 + (groups >> 8) & 0x00FF00FF00FF00FF
         groups = groups * 100 + (groups >> 16) & 0x0000FFFF0000FFFF
-        value = value * 10**8 + (groups * 10_000 + (groups >> 32) & 0xFFFFFFFF)
-        position += 8
+        value *= _INTEGER_POWERS[np.uint64(count)]
+        value, position = value + (groups * 10_000 + (groups >> 32) & 0xFFFFFFFF), position + count
+        if count < 8:
+            return position, value
     digit = peek_byte(text, position) - _ZERO
     while 0 <= digit < 10:
         if value >= _SIGNIFICAND_LIMIT // 10:
@@ -70,12 +76,13 @@ def _read_digits(text: Bytes, position: int, value: int, is_long: bool) -> tuple
 
 
 @compile_inline_helper
-def _read_decimal(text: Bytes, position: int, number: Any) -> int:
+def _read_decimal(text: Bytes, position: int) -> tuple[int, int, int, int]:
+    """Also return the significand, the exponent and the form."""
     form = _NEGATIVE if peek_byte(text, position) == _MINUS else 0
     start = position + form
     position, significand = _read_digits(text, start, 0, False)
     if position > start + 1 and peek_byte(text, start) == _ZERO:
-        return DECLINED
+        return DECLINED, 0, 0, 0
     exponent = 0
     if peek_byte(text, position) == _POINT:
         start = position + 1
@@ -86,8 +93,8 @@ def _read_decimal(text: Bytes, position: int, number: Any) -> int:
         has_sign = (sign == _MINUS) | (sign == _PLUS)
         position, magnitude = _read_digits(text, position + 1 + has_sign, 0, False)
         exponent, form = exponent + (-magnitude if sign == _MINUS else magnitude), form | _FLOAT
-    number[_SIGNIFICAND], number[_EXPONENT], number[_FORM] = significand, exponent, form
-    return position if abs(exponent) <= _MAX_EXPONENT - _MAX_DIGIT_COUNT else DECLINED
+    is_in_range = abs(exponent) <= _MAX_EXPONENT - _MAX_DIGIT_COUNT
+    return position if is_in_range else DECLINED, significand, exponent, form
 
 
 @compile_inline_helper
@@ -108,10 +115,9 @@ def _scale(significand: int, exponent: int) -> tuple[int, float, float]:
 
 
 @compile_helper
-def read_float(text: Bytes, position: int, number: Any) -> tuple[int, float]:
+def read_float(text: Bytes, position: int) -> tuple[int, float]:
     """Read a number, and also return its value, with 0.0 in place of -0.0."""
-    position = _read_decimal(text, position, number)
-    significand, exponent = number[_SIGNIFICAND], number[_EXPONENT]
+    position, significand, exponent, form = _read_decimal(text, position)
     if position == DECLINED or significand == 0:
         return position, 0.0
     if exponent == 0:
@@ -124,7 +130,7 @@ def read_float(text: Bytes, position: int, number: Any) -> tuple[int, float]:
         if abs(remainder) > 0.5 - _TIE_MARGIN:
             return DECLINED, 0.0
         value = mantissa * unit
-    return position, -value if number[_FORM] & _NEGATIVE else value
+    return position, -value if form & _NEGATIVE else value
 
 
 @compile_inline_helper
@@ -166,14 +172,11 @@ def write_digits(output: Bytes, offset: int, value: int, fraction_size: int) -> 
 
 
 @compile_helper
-def copy_number(
-    text: Bytes, position: int, number: Any, output: Bytes, offset: int
-) -> tuple[int, int]:
+def copy_number(text: Bytes, position: int, output: Bytes, offset: int) -> tuple[int, int]:
     """Read a number and write it as msgspec encodes its value; also return its end in `output`."""
-    position = _read_decimal(text, position, number)
+    position, significand, exponent, form = _read_decimal(text, position)
     if position == DECLINED:
         return DECLINED, offset
-    significand, exponent, form = number[_SIGNIFICAND], number[_EXPONENT], number[_FORM]
     if form & _NEGATIVE and (significand or form & _FLOAT):
         offset = write_literal(output, offset, _MINUS)
     if significand == 0 or not form & _FLOAT:

@@ -7,8 +7,9 @@ DECLINED it returns that, so a caller can read a sequence and check only the las
 import numpy as np
 
 from forkline.records.intrinsics import (
+    VECTOR_SIZE,
     Bytes,
-    copy_key,
+    copy_vector,
     find_special_byte,
     load_byte,
     store_byte,
@@ -21,7 +22,6 @@ QUOTE, BACKSLASH, COMMA, COLON, SPACE = b'"\\,: '
 OPEN_OBJECT, CLOSE_OBJECT, OPEN_ARRAY, CLOSE_ARRAY = b"{}[]"
 NULL, TRUE, FALSE = (int.from_bytes(word, "little") for word in (b"null", b"true", b"false"))
 
-_VECTOR_SIZE = 32
 _LETTER_U = ord("u")
 _ESCAPED_BY_LETTER = dict(zip(b'"\\/bfnrt', b'"\\/\b\f\n\r\t', strict=True))
 _UNESCAPED = np.array([_ESCAPED_BY_LETTER.get(letter, -1) for letter in range(256)])
@@ -177,11 +177,11 @@ def _finish_string(
     text: Bytes, position: int, output: Bytes, offset: int, is_name: bool
 ) -> tuple[int, int]:
     while True:
-        if position + _VECTOR_SIZE <= len(text):
-            copy_key(text, position, output, offset)
+        if position + VECTOR_SIZE <= len(text):
+            copy_vector(text, position, output, offset)
             size = find_special_byte(text, position)
             position, offset = position + size, offset + size
-            if size == _VECTOR_SIZE:
+            if size == VECTOR_SIZE:
                 continue
         if peek_byte(text, position) == QUOTE:
             return position + 1, offset
@@ -201,17 +201,17 @@ def read_string(
     """Copy a string without its quotes to `output`; also return its end there.
 
     A name is unescaped, and declined unless it is certainly in Unicode form NFC. Any other string
-    keeps the escapes that JSON needs. `output` must have room for the rest of `text` and 32 bytes.
+    keeps the escapes that JSON needs. `output` must have room for the rest of `text` and a vector.
     """
     if peek_byte(text, position) != QUOTE:
         return DECLINED, offset
     position += 1
-    while position + _VECTOR_SIZE <= len(text):
-        copy_key(text, position, output, offset)
+    while position + VECTOR_SIZE <= len(text):
+        copy_vector(text, position, output, offset)
         size = find_special_byte(text, position)
-        if size < _VECTOR_SIZE:
+        if size < VECTOR_SIZE:
             if load_byte(text, position + size) == QUOTE:
                 return position + size + 1, offset + size
             break
-        position, offset = position + _VECTOR_SIZE, offset + _VECTOR_SIZE
+        position, offset = position + VECTOR_SIZE, offset + VECTOR_SIZE
     return _finish_string(text, position, output, offset, is_name)

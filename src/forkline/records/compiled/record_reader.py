@@ -26,6 +26,7 @@ from forkline.records.compiled.json_tokens import (
     skip_literal,
     write_literal,
 )
+from forkline.records.compiled.name_cache import prepare_cache
 from forkline.records.compiled.workspace import (
     DEFAULT_METRIC_WORD,
     FLAGS,
@@ -147,7 +148,7 @@ def _intern_label(workspace: Workspace, group: int, size: int, predicted: int) -
 
 
 @compile_inline_helper
-def _read_score(text: Bytes, position: int, workspace: Workspace) -> tuple[int, float]:
+def _read_score(text: Bytes, position: int) -> tuple[int, float]:
     # Passes and failures alternate unpredictably, so this does not branch on the digit.
     character = peek_byte(text, position)
     follower = peek_byte(text, position + 1)
@@ -158,7 +159,7 @@ def _read_score(text: Bytes, position: int, workspace: Workspace) -> tuple[int, 
     if character > _DIGIT_NINE:
         is_true = character == TRUE & 0xFF
         return skip_literal(text, position, TRUE if is_true else FALSE), 1.0 * is_true
-    position, value = read_float(text, position, workspace.number)
+    position, value = read_float(text, position)
     return position if abs(value) <= limits.MAX_ESTIMATE_MAGNITUDE else DECLINED, value
 
 
@@ -172,7 +173,7 @@ def _read_repeats(text: Bytes, position: int, workspace: Workspace) -> tuple[int
     while has_member or end == start:
         if end == limits.MAX_SCORES_PER_RECORD or end - start == limits.MAX_REPEATS:
             return DECLINED, start, 0
-        position, workspace.values[np.uint64(end)] = _read_score(text, position, workspace)
+        position, workspace.values[np.uint64(end)] = _read_score(text, position)
         end += 1
         if is_list:
             position, has_member = advance_container(text, position, CLOSE_ARRAY)
@@ -195,6 +196,13 @@ def _read_tag_value(text: Bytes, position: int, workspace: Workspace) -> tuple[i
 
 
 @compile_inline_helper
+def _add_member(workspace: Workspace, offset: int, size: int, label: int) -> None:
+    member = workspace.members[np.uint64(workspace.member_count)]
+    member[OFFSET], member[SIZE], member[LABEL] = offset, size, label
+    workspace.member_count += 1
+
+
+@compile_helper
 def _read_members(text: Bytes, position: int, workspace: Workspace, group: int) -> int:
     """Append to `workspace.members` the scores or the tags of one test."""
     is_object = group == TAG_NAMES or peek_byte(text, position) == OPEN_OBJECT
@@ -224,9 +232,7 @@ def _read_members(text: Bytes, position: int, workspace: Workspace, group: int) 
             position, offset, size = _read_repeats(text, position, workspace)
         else:
             position, offset, size = _read_tag_value(text, position, workspace)
-        member = workspace.members[np.uint64(workspace.member_count)]
-        member[OFFSET], member[SIZE], member[LABEL] = offset, size, label
-        workspace.member_count += 1
+        _add_member(workspace, offset, size, label)
         if not is_object:
             break
         position, has_member = advance_container(text, position, CLOSE_OBJECT)
@@ -248,7 +254,16 @@ def _read_tests(text: Bytes, position: int, workspace: Workspace, group: int) ->
             return DECLINED
         entry[FLAGS] |= flag
         entry[column] = workspace.member_count
-        position = _read_members(text, skip_character(text, position, COLON), workspace, group)
+        position = skip_character(text, position, COLON)
+        is_scalar = peek_byte(text, position) | 0x20 != OPEN_OBJECT  # nor OPEN_ARRAY
+        count, label = workspace.member_totals[METRICS], workspace.default_label
+        if group == METRICS and is_scalar and label >= 0 and count < limits.MAX_SCORES_PER_RECORD:
+            # One more score without a metric is the usual case of `_read_members`.
+            position, workspace.values[np.uint64(count)] = _read_score(text, position)
+            workspace.member_totals[METRICS] = count + 1
+            _add_member(workspace, count, 1, label)
+        else:
+            position = _read_members(text, position, workspace, group)
         entry[column + 1] = workspace.member_count
         position, has_member = advance_container(text, position, CLOSE_OBJECT)
     return position
@@ -258,6 +273,7 @@ def _read_tests(text: Bytes, position: int, workspace: Workspace, group: int) ->
 def read_record(text: Bytes, workspace: Workspace) -> int:
     """Read the record at the start of `text`, and return its end or DECLINED."""
     reset_workspace(workspace)
+    prepare_cache(workspace)
     seen_fields = 0
     position, has_member = open_container(text, 0, OPEN_OBJECT)
     while has_member:
@@ -272,7 +288,7 @@ def read_record(text: Bytes, workspace: Workspace) -> int:
         elif peek_byte(text, position) == NULL & 0xFF:
             position = skip_literal(text, position, NULL)
         elif field < _EVIDENCE:
-            position, value = read_float(text, position, workspace.number)
+            position, value = read_float(text, position)
             workspace.header[field - _ESTIMATE] = value
         elif field == _EVIDENCE:
             position = _read_evidence(text, position, workspace)

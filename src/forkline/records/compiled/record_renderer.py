@@ -8,7 +8,6 @@ other way is declined, or rendered as text that does not convert back to it.
 from typing import Any
 
 from forkline.records import limits
-from forkline.records.compiled.id_entries import add_entry, sort_entries
 from forkline.records.compiled.json_numbers import write_digits
 from forkline.records.compiled.json_tokens import (
     CLOSE_ARRAY,
@@ -24,25 +23,24 @@ from forkline.records.compiled.json_tokens import (
     write_escape,
     write_literal,
 )
+from forkline.records.compiled.record_names import locate_names
 from forkline.records.compiled.workspace import (
     DEFAULT_METRIC_WORD,
-    MAX_ENTRY_COUNT,
     OFFSET,
     SIZE,
     TEXT_MARGIN,
     Workspace,
     build_word_table,
-    reset_workspace,
 )
 from forkline.records.identifiers import SHA256_HEX_LENGTH
 from forkline.records.intrinsics import (
+    VECTOR_SIZE,
     Bytes,
-    are_keys_equal,
     cast_to_array,
     compile_kernel,
     copy_bytes,
-    copy_key,
     copy_text,
+    copy_vector,
     encode_hex_key,
     find_special_byte,
     load_byte,
@@ -103,15 +101,15 @@ def _close_container(output: Bytes, offset: int, closer: int) -> int:
 
 @compile_helper
 def _write_string(data: Bytes, start: int, end: int, output: Bytes, offset: int) -> int:
-    """Write `data[start:end]` as a JSON string with a comma. `data` has 32 more bytes."""
-    if not 0 <= end - start <= _MAX_STRING_SIZE or end + KEY_SIZE > len(data):
+    """Write `data[start:end]` as a JSON string with a comma. `data` has one more vector."""
+    if not 0 <= end - start <= _MAX_STRING_SIZE or end + VECTOR_SIZE > len(data):
         return len(output) - _SLACK + 1
     offset = write_literal(output, offset, QUOTE)
     while start < end:
-        copy_key(data, start, output, offset)
+        copy_vector(data, start, output, offset)
         size = min(find_special_byte(data, start), end - start)
         start, offset = start + size, offset + size
-        if start < end and size < KEY_SIZE:
+        if start < end and size < VECTOR_SIZE:
             character = load_byte(data, start)
             if needs_escape(character):
                 offset = write_escape(output, offset, character)
@@ -148,43 +146,6 @@ def _defer_float(workspace: Workspace, value: float, output: Bytes, offset: int)
     workspace.floats[count], workspace.float_offsets[count] = value, offset
     workspace.float_count = count + 1
     return write_literal(output, offset, COMMA)
-
-
-@compile_helper
-def _locate_names(data: Bytes, workspace: Workspace, key_count: int) -> bool:
-    """Set `workspace.spans` to the name of each key, with size 0 for a digest."""
-    position, end, scores_offset, scores_end = locate_tail(data, TEXT_MARGIN)
-    is_in_key_order, spans, count = scores_offset < scores_end, workspace.spans, 0
-    if position < end:
-        count, position = read_container(data, position, end)
-        if not 0 < count <= key_count:
-            return False
-    reset_workspace(workspace)
-    for index in range(count):
-        if position < end and data[position] == NIL:
-            start = position = position + 1
-        else:
-            start, position = read_string(data, position, end)
-        if position > end or not (is_in_key_order or position > start):
-            return False
-        if is_in_key_order:
-            spans[index, OFFSET], spans[index, SIZE] = start, position - start
-        else:
-            add_entry(workspace, start, position - start)
-    if is_in_key_order and count:
-        return count == key_count
-    count, matched_count = sort_entries(workspace), 0
-    for index in range(key_count):
-        spans[index, SIZE] = 0
-        entry = workspace.distinct_entries[matched_count]
-        key_offset = TEXT_MARGIN + KEYS_OFFSET + index * KEY_SIZE
-        if matched_count < count and are_keys_equal(
-            data, key_offset, workspace.keys, entry * KEY_SIZE
-        ):
-            spans[index, OFFSET] = workspace.entries[entry, OFFSET]
-            spans[index, SIZE] = workspace.entries[entry, SIZE]
-            matched_count += 1
-    return matched_count == count
 
 
 @compile_helper
@@ -314,11 +275,10 @@ def _render_record(workspace: Workspace, output: Bytes, offset: int) -> int:
     masks = data[path_offset - key_count : path_offset]
     path_length, lineage_offset = read_container(data, path_offset, path_end)
     if (
-        key_count >= MAX_ENTRY_COUNT
-        or metadata_size > limits.MAX_METADATA_SIZE
+        metadata_size > limits.MAX_METADATA_SIZE
         or sample_count < 0
         or not 0 < path_length <= limits.MAX_LINEAGE_DEPTH + 1
-        or not _locate_names(data, workspace, key_count)
+        or not locate_names(data, TEXT_MARGIN, workspace)
     ):
         return DECLINED
     position = lineage_offset

@@ -16,6 +16,7 @@ from forkline.records.compiled.json_tokens import (
     skip_literal,
     skip_whitespace,
 )
+from forkline.records.compiled.name_cache import FIRST_NAME
 from forkline.records.compiled.record_reader import read_record
 from forkline.records.compiled.span_sort import sort_spans
 from forkline.records.compiled.workspace import (
@@ -160,7 +161,7 @@ def _sort_labels(workspace: Workspace, group: int) -> int:
     for label in range(count):
         workspace.spans[label, OFFSET] = labels[label, OFFSET]
         workspace.spans[label, SIZE] = labels[label, SIZE]
-    sort_spans(workspace.text, workspace, count, False)
+    sort_spans(workspace.text, workspace, count)
     return int(count)
 
 
@@ -256,27 +257,33 @@ def _write_columns(
     return offset
 
 
+@compile_inline_helper
+def _write_name(data: Bytes, span: Any, output: Bytes, offset: int) -> int:
+    if span[SIZE]:
+        return write_string(data, span[OFFSET], span[SIZE], output, offset)
+    store_byte(output, offset, NIL)
+    return offset + 1
+
+
 @compile_helper
 def _write_names(
     workspace: Workspace, key_count: int, is_scored: bool, output: Bytes, offset: int
 ) -> int:
     """Write the names in key order with nil for a digest, or else sorted."""
     data, spans, count = workspace.text, workspace.spans, 0
+    if is_scored:
+        offset = write_array_header(output, offset, key_count)
+        for index in workspace.distinct_entries[:key_count]:
+            offset = _write_name(data, workspace.entries[np.uint64(index)], output, offset)
+        return offset
     for index in workspace.distinct_entries[:key_count]:
         entry, span = workspace.entries[np.uint64(index)], spans[np.uint64(count)]
         span[OFFSET], span[SIZE] = entry[OFFSET], entry[SIZE]
-        workspace.order[np.uint64(count)] = count
-        count += is_scored | (entry[SIZE] > 0)
-    if not is_scored:
-        sort_spans(data, workspace, count, False)
+        count += entry[SIZE] > 0
+    sort_spans(data, workspace, count)
     offset = write_array_header(output, offset, count)
     for index in workspace.order[:count]:
-        span = spans[np.uint64(index)]
-        if span[SIZE]:
-            offset = write_string(data, span[OFFSET], span[SIZE], output, offset)
-        else:
-            store_byte(output, offset, NIL)
-            offset += 1
+        offset = _write_name(data, spans[np.uint64(index)], output, offset)
     return offset
 
 
@@ -338,7 +345,7 @@ def _write_record(workspace: Workspace, text_size: int, output: Bytes) -> int:
         offset = write_string(data, element[OFFSET], element[SIZE], output, offset)
     tail_offset, is_scored = offset, score_count > 0
     names_offset = offset = offset + TAIL_HEADER_SIZE * is_scored
-    if workspace.job_count:
+    if workspace.job_count or workspace.previous_name != FIRST_NAME:
         offset = _write_names(workspace, key_count, is_scored, output, offset)
     if is_scored:
         tags_offset = offset

@@ -2,119 +2,156 @@
 
 Each round sorts a range of strings by their next 5 bytes after their common prefix, as integers,
 and then queues every run of ties. A sort entry is those bytes, the number of bytes that remain (up
-to 6), and the string's index.
+to 6), and the string's index. A bitonic network sorts the entries: it has no branch to mispredict,
+and no input is slow.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+from llvmlite import ir
+from numba import types
 
 from forkline.records.compiled.workspace import INDEX_BITS, OFFSET, SIZE, Workspace
-from forkline.records.intrinsics import Bytes, count_leading_zeros, load_word, swap_bytes, to_int
+from forkline.records.intrinsics import (
+    VECTOR,
+    VECTOR_SIZE,
+    Bytes,
+    define_intrinsic,
+    find_difference,
+    get_pointer,
+    load_word,
+    shuffle,
+    store_word,
+    swap_bytes,
+    to_int,
+)
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 
 _INDEX_MASK = 2**INDEX_BITS - 1
 _STEP_SIZE = 5
-_ENTRY_BITS = 8 * _STEP_SIZE + 3 + INDEX_BITS
-_MAX_RANKED_COUNT = 64
-_RADIX_BITS = 9
+# With this bit an entry is a normal float64, and those have a vector minimum on every CPU.
+_FLOAT_BIT = 2**61
+_PADDING_ENTRY = 2**62
+_ENTRY_SIZE = 8
+_LANES = range(VECTOR_SIZE // _ENTRY_SIZE)
+_ENTRIES = ir.VectorType(ir.DoubleType(), len(_LANES))
 
 
-@compile_helper
-def _distribute_entries(
-    source: Any, target: Any, starts: Any, shift: int, max_collision_count: int
-) -> bool:
-    """One stable counting sort, by as many bits from `shift` as index `starts`.
+def _load_entries(builder: Any, pointer: Any) -> Any:
+    return builder.bitcast(builder.load(pointer, align=1), _ENTRIES)
 
-    Returns False, with `target` unchanged, if too many pairs of entries share a bucket.
+
+def _permute(builder: Any, entries: Any, mask: int) -> Any:
+    return shuffle(builder, entries, entries, [lane ^ mask for lane in _LANES])
+
+
+def _order_pairs(builder: Any, left: Any, right: Any) -> list[Any]:
+    return [builder.select(builder.fcmp_ordered(sign, left, right), left, right) for sign in "<>"]
+
+
+def _define_lane_stages(*masks: int) -> Callable[..., Any]:
+    """Return an intrinsic `(data, offset)` that orders lanes i and i ^ mask, for each mask."""
+
+    def run_stages(_: Any, data: Any, offset: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            pointer = get_pointer(context, builder, signature, arguments, 0, VECTOR)
+            entries = _load_entries(builder, pointer)
+            for mask in masks:
+                low, high = _order_pairs(builder, entries, _permute(builder, entries, mask))
+                indexes = [lane + len(_LANES) * (lane > lane ^ mask) for lane in _LANES]
+                entries = shuffle(builder, low, high, indexes)
+            builder.store(builder.bitcast(entries, VECTOR), pointer, align=1)
+            return context.get_dummy_value()
+
+        return types.none(data, types.intp), generate
+
+    return define_intrinsic(run_stages)
+
+
+def _define_exchange(mask: int) -> Callable[..., Any]:
+    """Return an intrinsic that orders lane i of a first vector and lane i ^ mask of a second."""
+
+    def exchange(_: Any, first: Any, first_offset: Any, second: Any, second_offset: Any) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+            pointers = [
+                get_pointer(context, builder, signature, arguments, i, VECTOR) for i in (0, 2)
+            ]
+            left, right = (_load_entries(builder, pointer) for pointer in pointers)
+            low, high = _order_pairs(builder, left, _permute(builder, right, mask))
+            for entries, pointer in zip(
+                (low, _permute(builder, high, mask)), pointers, strict=True
+            ):
+                builder.store(builder.bitcast(entries, VECTOR), pointer, align=1)
+            return context.get_dummy_value()
+
+        return types.none(first, types.intp, second, types.intp), generate
+
+    return define_intrinsic(exchange)
+
+
+_sort_lanes, _merge_lanes = _define_lane_stages(1, 3, 1, 7, 2, 1), _define_lane_stages(4, 2, 1)
+_exchange_vectors, _exchange_mirrored = _define_exchange(0), _define_exchange(7)
+
+
+@compile_inline_helper
+def _sort_entries(entries: Bytes, size: int) -> None:
+    """Sort the entries in `entries[:size]`, and overwrite the rest of their last vector.
+
+    Every comparison moves the smaller entry forward, so those past the end can be omitted.
     """
-    mask = len(starts) - 1
-    for bucket in range(len(starts)):
-        starts[bucket] = 0
-    collision_count = total = 0
-    for entry in source:
-        collision_count += starts[np.uint64(entry >> shift & mask)]
-        starts[np.uint64(entry >> shift & mask)] += 1
-    if collision_count > max_collision_count:
-        return False
-    for bucket in range(len(starts)):
-        starts[bucket], total = total, total + starts[bucket]
-    for entry in source:
-        target[np.uint64(starts[np.uint64(entry >> shift & mask)])] = entry
-        starts[np.uint64(entry >> shift & mask)] += 1
-    return True
-
-
-@compile_inline_helper
-def _sort_entries(source: Any, target: Any, buckets: Any, is_uniform: bool) -> None:
-    """Write the entries of `source`, which is overwritten, to `target` in ascending order."""
-    count = len(source)
-    if count <= _MAX_RANKED_COUNT:
-        # Counting the smaller entries vectorizes, and has no branch to mispredict.
-        for entry in source:
-            position = 0
-            for index in range(count):
-                position += source[index] < entry
-            target[np.uint64(position)] = entry
-        return
-    bit_count = 64 - count_leading_zeros(2 * count - 1)
-    if is_uniform and _distribute_entries(
-        source, target, buckets[: 1 << bit_count], _ENTRY_BITS - bit_count, 2 * count
-    ):
-        for index in range(1, count):  # Insertion sort finishes the few entries of each bucket.
-            entry = target[index]
-            while index and target[np.uint64(index - 1)] > entry:
-                target[np.uint64(index)] = target[np.uint64(index - 1)]
-                index -= 1
-            target[np.uint64(index)] = entry
-        return
-    varying_bits = 0
-    for entry in source:
-        varying_bits |= entry ^ source[0]
-    sorted_entries, spare = source, target
-    for shift in range(INDEX_BITS, _ENTRY_BITS, _RADIX_BITS):
-        if varying_bits >> shift & (1 << _RADIX_BITS) - 1:
-            _distribute_entries(
-                sorted_entries, spare, buckets[: 1 << _RADIX_BITS], shift, count * count
-            )
-            sorted_entries, spare = spare, sorted_entries
-    for index in range(count):
-        target[index] = sorted_entries[index]
-
-
-@compile_inline_helper
-def _load_prefix(data: Bytes, spans: Any, index: int, depth: int) -> tuple[Any, int]:
-    """Return the 8 bytes at `depth` of a string, big-endian and padded, and how many remain."""
-    remaining_size = spans[np.uint64(index), SIZE] - depth
-    word = swap_bytes(load_word(data, spans[np.uint64(index), OFFSET] + depth))
-    if remaining_size < 8:
-        word &= ~(~np.uint64(0) >> np.uint64(8 * remaining_size))
-    return word, remaining_size
+    for offset in range(size, size + VECTOR_SIZE, _ENTRY_SIZE):
+        store_word(entries, offset, _PADDING_ENTRY)
+    for offset in range(0, size, VECTOR_SIZE):
+        _sort_lanes(entries, offset)
+    sorted_size = VECTOR_SIZE
+    while sorted_size < size:
+        upper = sorted_size
+        while upper < size:
+            _exchange_mirrored(entries, upper ^ 2 * sorted_size - VECTOR_SIZE, entries, upper)
+            upper = upper + VECTOR_SIZE | sorted_size
+        distance = sorted_size >> 1
+        while distance >= VECTOR_SIZE:
+            upper = distance
+            while upper < size:
+                _exchange_vectors(entries, upper - distance, entries, upper)
+                upper = upper + VECTOR_SIZE | distance
+            distance >>= 1
+        for offset in range(0, size, VECTOR_SIZE):
+            _merge_lanes(entries, offset)
+        sorted_size *= 2
 
 
 @compile_inline_helper
 def _skip_common_prefix(data: Bytes, spans: Any, order: Any, depth: int) -> int:
-    common_size = 8
-    while common_size == 8:
-        first_word = _load_prefix(data, spans, order[0], depth)[0]
+    first_offset, common_size = spans[np.uint64(order[0]), OFFSET], VECTOR_SIZE
+    while common_size == VECTOR_SIZE:
         for index in order:
-            word, remaining_size = _load_prefix(data, spans, index, depth)
-            equal_size = count_leading_zeros(word ^ first_word) >> 3
-            common_size = min(common_size, remaining_size, equal_size)
+            span = spans[np.uint64(index)]
+            equal_size = find_difference(data, first_offset + depth, data, span[OFFSET] + depth)
+            common_size = min(common_size, equal_size, span[SIZE] - depth)
             if common_size == 0:
                 break
         depth += common_size
     return depth
 
 
+@compile_inline_helper
+def _compute_rank(data: Bytes, span: Any, depth: int) -> int:
+    size = min(span[SIZE] - depth, _STEP_SIZE + 1)
+    word = swap_bytes(load_word(data, span[OFFSET] + depth))
+    word &= ~(~np.uint64(0) >> np.uint64(8 * size))
+    return to_int(word >> np.uint64(64 - 8 * _STEP_SIZE)) << 3 | to_int(size)
+
+
 @compile_helper
-def sort_spans(data: Bytes, workspace: Workspace, count: int, is_uniform: bool) -> bool:
+def sort_spans(data: Bytes, workspace: Workspace, count: int) -> bool:
     """Write to `workspace.order` the indexes of the first `count` of `workspace.spans`, sorted.
 
-    `data` must have 8 bytes after each string. `is_uniform` says that the strings are probably
-    random bytes, which sort faster. Returns whether the strings are distinct.
+    `data` must have VECTOR_SIZE bytes after each string. Returns whether the strings are distinct.
     """
-    spans, ranges = workspace.spans, workspace.sort_ranges
+    spans, ranges, entries = workspace.spans, workspace.sort_ranges, workspace.sort_entries
     for index in range(count):
         workspace.order[index] = index
     ranges[0, 0], ranges[0, 1], ranges[0, 2] = 0, count, 0
@@ -125,18 +162,22 @@ def sort_spans(data: Bytes, workspace: Workspace, count: int, is_uniform: bool) 
         start = ranges[range_count, 0]
         order = workspace.order[start : ranges[range_count, 1]]
         depth = _skip_common_prefix(data, spans, order, to_int(ranges[range_count, 2]))
-        entries = workspace.sort_buffer[: len(order)]
         for position in range(len(order)):
-            word, remaining_size = _load_prefix(data, spans, order[position], depth)
-            prefix = to_int(word >> np.uint64(64 - 8 * _STEP_SIZE))
-            rank = prefix << 3 | min(remaining_size, _STEP_SIZE + 1)
-            entries[position] = rank << INDEX_BITS | order[position]
-        _sort_entries(entries, order, workspace.buckets, is_uniform)
+            rank = _compute_rank(data, spans[np.uint64(order[position])], depth)
+            entry = _FLOAT_BIT | rank << INDEX_BITS | order[position]
+            store_word(entries, position * _ENTRY_SIZE, entry)
+        _sort_entries(entries, len(order) * _ENTRY_SIZE)
+        has_ties = False
+        for position in range(len(order)):
+            entry = to_int(load_word(entries, position * _ENTRY_SIZE))
+            order[position] = entry & _INDEX_MASK
+            has_ties |= (
+                entry ^ to_int(load_word(entries, (position + 1) * _ENTRY_SIZE)) <= _INDEX_MASK
+            )
         run_start = 0
-        for position in range(len(order)):
-            rank = order[position] >> INDEX_BITS
-            order[position] &= _INDEX_MASK
-            if position + 1 < len(order) and order[position + 1] >> INDEX_BITS == rank:
+        for position in range(len(order) if has_ties else 0):
+            rank = to_int(load_word(entries, position * _ENTRY_SIZE)) >> INDEX_BITS
+            if to_int(load_word(entries, (position + 1) * _ENTRY_SIZE)) >> INDEX_BITS == rank:
                 continue
             if position > run_start and rank & 7 <= _STEP_SIZE:
                 are_distinct = False

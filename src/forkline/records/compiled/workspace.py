@@ -5,6 +5,7 @@ Each member is an array with its own bounds. The system maps only the pages that
 
 import math
 import mmap
+import secrets
 import threading
 from collections.abc import Iterable
 from typing import Any, TypeAlias
@@ -12,6 +13,7 @@ from typing import Any, TypeAlias
 import numpy as np
 
 from forkline.records import limits
+from forkline.records.intrinsics import VECTOR_SIZE, view_bytes
 from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import DEFAULT_METRIC, KEY_SIZE
 from forkline.records.sha256_kernels import JOB_SIZE
@@ -23,6 +25,7 @@ MAX_TEXT_SIZE = limits.MAX_RECORD_SIZE // 2
 INDEX_BITS = 17
 MAX_ENTRY_COUNT = 2**INDEX_BITS
 TEXT_MARGIN = 128  # around the strings in `Workspace.text`, for vector loads and stores
+CACHE_OFFSET, CACHE_SIZE = 2 * limits.MAX_RECORD_SIZE, 2**22  # in `Workspace.text`
 
 # Columns of `spans`, `path` and `labels`: a string in `text`.
 OFFSET, SIZE = range(2)
@@ -50,11 +53,10 @@ _MEMBERS = {
     "label_counts": (np.int64, 2),
     "member_totals": (np.int64, 2),
     "header": (np.float64, 3),  # estimate, precision and sample count; NaN if absent
-    "number": (np.int64, 3),  # see `json_numbers`
     "path": (np.int32, (limits.MAX_LINEAGE_DEPTH + 1, 2)),  # the worker ID is in row 0
     "labels": (np.int32, (2, limits.MAX_METRICS_PER_RECORD, 2)),
     "containers": (np.int64, (limits.MAX_METADATA_DEPTH, 2)),
-    "keys": (np.uint8, MAX_ENTRY_COUNT * KEY_SIZE),
+    "keys": (np.uint8, MAX_ENTRY_COUNT * KEY_SIZE + VECTOR_SIZE),
     "entries": (np.int32, (MAX_ENTRY_COUNT, 8)),
     "distinct_entries": (np.int32, MAX_ENTRY_COUNT),
     "jobs": (np.int64, (MAX_ENTRY_COUNT, JOB_SIZE)),
@@ -66,27 +68,39 @@ _MEMBERS = {
     "counts": (np.int32, MAX_ENTRY_COUNT),
     "spans": (np.int32, (MAX_ENTRY_COUNT, 2)),
     "order": (np.int64, MAX_ENTRY_COUNT),
-    "sort_buffer": (np.int64, MAX_ENTRY_COUNT),
+    "sort_entries": (np.uint8, 8 * MAX_ENTRY_COUNT + VECTOR_SIZE),
     "sort_ranges": (np.int32, (MAX_ENTRY_COUNT, 3)),
-    "buckets": (np.int32, 2 * MAX_ENTRY_COUNT),
+    "cache_seeds": (np.uint8, VECTOR_SIZE),  # see `name_cache`
+    "cache_count": (np.int64,),
+    "cache_used_size": (np.int64,),
+    "previous_name": (np.int64,),
+    "cache_slots": (np.uint32, 2**16),
+    "cache_fingerprints": (np.uint16, 2**15),
+    "key_slots": (np.int32, 4 * MAX_ENTRY_COUNT),
+    "entry_indexes": (np.uint32, MAX_ENTRY_COUNT),
+    "name_hashes": (np.uint64, MAX_ENTRY_COUNT),
     "float_count": (np.int64,),
     "floats": (np.float64, 2 * limits.MAX_SCORES_PER_RECORD),
     "float_offsets": (np.int64, 2 * limits.MAX_SCORES_PER_RECORD),
     "cursors": (np.int64, (limits.MAX_METRICS_PER_RECORD, 3)),
-    "text": (np.uint8, 2 * limits.MAX_RECORD_SIZE),
+    "text": (np.uint8, CACHE_OFFSET + CACHE_SIZE),
 }
 # No kernel writes the gaps. They also keep the starts of the arrays in different cache sets.
 GUARD_SIZE = 320
-_DTYPE = np.dtype(
-    [
-        field
-        for name, description in _MEMBERS.items()
-        for field in [(name, *description), (f"{name}_guard", np.uint8, GUARD_SIZE)][
-            : len(description)
-        ]
-    ],
-    align=True,
-)
+
+
+def _build_dtype() -> Any:
+    """Return the structure: the scalars, and then each array at a multiple of VECTOR_SIZE."""
+    fields: list[Any] = []
+    for name, description in sorted(_MEMBERS.items(), key=lambda item: len(item[1])):
+        if len(description) > 1:
+            guard_size = GUARD_SIZE + -np.dtype(fields).itemsize % VECTOR_SIZE
+            fields.append((f"{name}_guard", np.uint8, guard_size))
+        fields.append((name, *description))
+    return np.dtype([*fields, ("end_guard", np.uint8, GUARD_SIZE)], align=True)
+
+
+_DTYPE = _build_dtype()
 
 
 def allocate_array(dtype: Any, length: int) -> Any:
@@ -97,7 +111,9 @@ def allocate_array(dtype: Any, length: int) -> Any:
 
 def allocate_workspace() -> Any:
     """Return an array of one workspace."""
-    return allocate_array(_DTYPE, 1)
+    workspaces = allocate_array(_DTYPE, 1)
+    workspaces["cache_seeds"] = view_bytes(secrets.token_bytes(VECTOR_SIZE))
+    return workspaces
 
 
 def build_word_table(words: Iterable[str]) -> Any:
