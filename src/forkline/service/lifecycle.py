@@ -106,11 +106,24 @@ class Lifecycle:
 
     async def seal_run(self, run_id: str, allow_incomplete: bool) -> Run:
         run = await self.read_result_run(run_id)
-        if run.state == "open" and not allow_incomplete:
-            await self._require_complete(run)
-        elif run.state == "open":
-            await self.reducers.prepare_seal(await self._require_records(run), 0)
+        if run.state == "open":
+            return await self.seal_selected(await self.select_records(run), allow_incomplete)
         return run if run.result else await self.close_records(run_id)
+
+    async def seal_selected(self, selection: Selection, allow_incomplete: bool) -> Run:
+        """Seal a run, given `select_records` of it while it was open.
+
+        The sealed set contains every earlier selection, so the checks of this one stay true.
+        """
+        if not selection.has_records:
+            raise RunIncompleteError(f"run {selection.run_id!r} has no records")
+        min_worker_count = 0 if allow_incomplete else selection.config.expected_workers or 0
+        await self.reducers.prepare_seal(selection, min_worker_count)
+        if selection.config.roster_digest and not allow_incomplete:
+            await self._require_roster_reported(selection)
+        elif min_worker_count:
+            await self._require_worker_count(selection, min_worker_count)
+        return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:
         """Fix the content of all record streams forever, and store the result. This is the seal."""
@@ -187,27 +200,15 @@ class Lifecycle:
             return await select(run, streams[0])
         return unite_parts(run, await asyncio.gather(*(select(run, item) for item in streams)))
 
-    async def _require_records(self, run: Run) -> Selection:
-        selection = await self.select_records(run)
-        if not selection.has_records:
-            raise RunIncompleteError(f"run {run.run_id!r} has no records")
-        return selection
-
-    async def _require_complete(self, run: Run) -> None:
-        """The sealed set contains every earlier selection, so this check stays true."""
-        selection = await self._require_records(run)
-        await self.reducers.prepare_seal(selection, run.config.expected_workers or 0)
-        if run.roster_stream is not None:
-            await self._require_roster_reported(selection)
-        elif (expected_workers := run.config.expected_workers) is not None:
-            worker_count = (await self.reducers.count_records(selection)).worker_count
-            if worker_count < expected_workers:
-                raise RunIncompleteError(
-                    f"run {run.run_id!r} has {worker_count} of {expected_workers} expected "
-                    "workers; wait, or seal with allow_incomplete",
-                    worker_count=worker_count,
-                    expected_workers=expected_workers,
-                )
+    async def _require_worker_count(self, selection: Selection, expected_workers: int) -> None:
+        worker_count = (await self.reducers.count_records(selection)).worker_count
+        if worker_count < expected_workers:
+            raise RunIncompleteError(
+                f"run {selection.run_id!r} has {worker_count} of {expected_workers} expected "
+                "workers; wait, or seal with allow_incomplete",
+                worker_count=worker_count,
+                expected_workers=expected_workers,
+            )
 
     async def _require_roster_reported(self, selection: Selection) -> None:
         document = await self.reducers.find_missing_workers(selection, MAX_NAMED_WORKER_COUNT)

@@ -137,7 +137,17 @@ class RunService:
         return await self._retry(lambda: self._result_reads.get(key))
 
     async def seal(self, run_id: str, allow_incomplete: bool) -> bytes:
-        run = await self._retry(lambda: self._lifecycle.seal_run(run_id, allow_incomplete))
+        async def seal_run() -> Run:
+            async with self._select_records(run_id) as (run, selection):
+                if run.result:
+                    return run
+                try:
+                    return await self._lifecycle.seal_selected(selection, allow_incomplete)
+                except RunIncompleteError:
+                    await self._lifecycle.read_result_run(run_id)  # a cached run may be deleted
+                    raise
+
+        run = await self._retry(seal_run)
         self._submissions.remember_run(run)
         assert run.result is not None
         return run.result
