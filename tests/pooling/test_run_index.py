@@ -1,6 +1,7 @@
 """The index against a direct implementation of queries.py on Python sets."""
 
 import random
+import threading
 from collections import Counter
 
 import numpy as np
@@ -9,9 +10,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
-from forkline.pooling import evidence_snapshot
+from forkline.pooling import evidence_snapshot, holder_lists
 from forkline.pooling.arrays import MappingPool
 from forkline.pooling.fork_tree import NodeNames
+from forkline.pooling.kernel_threads import KernelThreads
 from forkline.pooling.key_table import KeyTable
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
@@ -126,9 +128,15 @@ def test_columns_of_a_subset_match_the_definition(records, fixed_kinds):
     assert columns.node_names[np.arange(1, len(nodes))].tolist() == [node[-1] for node in nodes[1:]]
 
 
-@pytest.mark.parametrize("min_entry_count", [0, 10**9])
+@pytest.mark.parametrize(("min_entry_count", "thread_count"), [(0, 0), (0, 3), (10**9, 0)])
 @pytest.mark.parametrize("group_count", [1, 3, 200])
-def test_queries_on_dense_overlap_match_the_definition(monkeypatch, group_count, min_entry_count):
+def test_queries_on_dense_overlap_match_the_definition(
+    monkeypatch, group_count, min_entry_count, thread_count
+):
+    threads = KernelThreads()
+    threads.extra_thread_count = thread_count
+    monkeypatch.setattr(holder_lists, "KERNEL_THREADS", threads)
+    monkeypatch.setattr(holder_lists, "_CHUNK_ENTRY_COUNT", 50)  # less than the longest lists
     monkeypatch.setattr(evidence_snapshot, "MIN_TRANSPOSED_ENTRY_COUNT", min_entry_count)
     rng = np.random.default_rng(group_count)
     holdings = rng.random((200, 2000)) < 1 / np.sqrt(np.arange(1, 2001))
@@ -157,6 +165,12 @@ def test_node_names_rank_as_strings_do(suffixes, prefix_size):
     nodes = np.arange(len(names))
     ranks = NodeNames(data, bounds, nodes).rank_nodes(nodes)
     assert ranks.tolist() == list(map(sorted(set(names)).index, names))
+
+
+def test_kernel_threads_return_the_value_of_every_thread_that_has_begun():
+    threads, barrier = KernelThreads(), threading.Barrier(3, timeout=30)
+    threads.extra_thread_count = 2
+    assert sorted(threads.run_shared(lambda _: barrier.wait())) == [0, 1, 2]
 
 
 def test_freed_mappings_are_reused_only_after_their_last_view():

@@ -4,18 +4,23 @@ A replay of a long log reads the load of a random class for each entry, from meg
 These lists are read in order, and index only the records' weights, which stay in the CPU's cache.
 """
 
+import functools
+import operator
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from forkline.pooling.arrays import Array, allocate_empty
 from forkline.pooling.evidence_index import CLASS_END, HELD_END, KINDS
-from forkline.pooling.intrinsics import compile_kernel
+from forkline.pooling.intrinsics import compile_inline, compile_kernel
+from forkline.pooling.kernel_threads import KERNEL_THREADS, claim_chunk
 from forkline.pooling.replay import get_bounds
 from forkline.records.intrinsics import prefetch
 
 MAX_ENTRY_COUNT = 2**32 - 1
 _MAX_SORTED_HOLDER_COUNT = 255
+_CHUNK_ENTRY_COUNT = 2**16  # about 0.1 ms
 _PREFETCH_DISTANCE = np.uint64(24)
 
 
@@ -43,39 +48,54 @@ class HolderLists:
         starts[order] = ends - counts
         holders = allocate_empty((int(ends[-1]),), np.uint32)
         _fill_lists(log, numbers, starts, starts.copy(), holders)
-        self._lists = ends.astype(np.uint32), holders
+        chunk_bounds = np.searchsorted(ends, np.arange(0, ends[-1] + 1, _CHUNK_ENTRY_COUNT))
+        bounds = np.concatenate([[0], ends], dtype=np.uint32, casting="unsafe")
+        self._lists = bounds, holders, np.append(chunk_bounds, len(ends))
 
     def scatter_weights(self, positions: Array, weights: Array) -> Array:
-        loads = np.empty(len(self.class_sizes), np.int64)
-        _sum_lists(self._lists, self._get_holder_values(positions, weights, 0), loads)
-        return loads
+        return self._map_lists(_sum_lists, self._get_holder_values(positions, weights, 0))
 
     def scatter_maxima(self, positions: Array, values: Array) -> Array:
-        maxima = np.empty(len(self.class_sizes), np.int64)
-        _find_maxima(self._lists, self._get_holder_values(positions, values, -1), maxima)
-        return maxima
+        return self._map_lists(_find_maxima, self._get_holder_values(positions, values, -1))
 
     def sum_overlaps(self, positions: Array, weights: Array) -> Array:
-        sums = np.zeros(len(self._segments), np.int64)
         holder_weights = self._get_holder_values(positions, weights, 0)
-        _sum_overlaps(self._lists, self.class_sizes, holder_weights, sums)
-        return self._sum_by_record(positions, sums, len(weights))
+
+        def sum_chunks(counter: Array) -> Array:
+            sums = np.zeros(len(holder_weights), np.int64)
+            _sum_overlaps(self._lists, counter, self.class_sizes, holder_weights, sums)
+            return sums
+
+        return self._sum_by_record(positions, sum_chunks, len(weights))
 
     def sum_within_groups(self, positions: Array, weights: Array, groups: Array) -> Array:
-        sums, loads = np.zeros(len(self._segments), np.int64), np.zeros(len(groups), np.int64)
         holder_weights = self._get_holder_values(positions, weights, 0)
         holder_groups = self._get_holder_values(positions, groups, 0).astype(np.uint32)
-        _sum_within_groups(
-            self._lists, self.class_sizes, holder_weights, holder_groups, loads, sums
+
+        def sum_chunks(counter: Array) -> Array:
+            sums, loads = np.zeros(len(holder_weights), np.int64), np.zeros(len(groups), np.int64)
+            columns = holder_weights, holder_groups, sums
+            _sum_within_groups(self._lists, counter, self.class_sizes, columns, loads)
+            return sums
+
+        return self._sum_by_record(positions, sum_chunks, len(weights))
+
+    def _map_lists(self, kernel: Callable[..., None], holder_values: Array) -> Array:
+        output = np.empty(len(self.class_sizes), np.int64)
+        KERNEL_THREADS.run_shared(
+            lambda counter: kernel(self._lists, counter, holder_values, output)
         )
-        return self._sum_by_record(positions, sums, len(weights))
+        return output
 
     def _get_holder_values(self, positions: Array, values: Array, default: int) -> Array:
         holder_values: Array = np.append(values, default)[positions[self._segments]]
         return holder_values
 
-    def _sum_by_record(self, positions: Array, holder_sums: Array, record_count: int) -> Array:
+    def _sum_by_record(
+        self, positions: Array, sum_chunks: Callable[[Array], Array], record_count: int
+    ) -> Array:
         sums = np.zeros(record_count + 1, np.int64)
+        holder_sums = functools.reduce(operator.iadd, KERNEL_THREADS.run_shared(sum_chunks))
         np.add.at(sums, positions[self._segments], holder_sums)
         return sums[:-1]
 
@@ -115,50 +135,63 @@ def _fill_lists(log: Any, numbers: Any, starts: Any, cursors: Any, holders: Any)
             cursors[held_classes[entry]] += 1
 
 
-@compile_kernel
-def _sum_lists(lists: Any, weights: Any, loads: Any) -> None:
-    (ends, holders), start = lists, np.uint64(0)
-    for index in range(len(ends)):
-        load, end = 0, np.uint64(ends[index])
-        for entry in range(start, end):
-            load += weights[holders[entry]]
-        loads[index], start = load, end
+@compile_inline
+def _claim_classes(lists: Any, counter: Any) -> Any:
+    """Return the range of the next chunk's classes, which is empty after the last chunk."""
+    chunk, bounds = claim_chunk(counter), lists[2]
+    last = len(bounds) - 1
+    return np.uint64(bounds[min(chunk, last)]), np.uint64(bounds[min(chunk + 1, last)])
+
+
+@compile_inline
+def _get_entries(lists: Any, index: Any) -> Any:
+    return np.uint64(lists[0][index]), np.uint64(lists[0][index + np.uint64(1)])
 
 
 @compile_kernel
-def _find_maxima(lists: Any, values: Any, maxima: Any) -> None:
-    (ends, holders), start = lists, np.uint64(0)
-    for index in range(len(ends)):
-        maximum, end = -1, np.uint64(ends[index])
-        for entry in range(start, end):
-            maximum = max(maximum, values[holders[entry]])
-        maxima[index], start = maximum, end
+def _sum_lists(lists: Any, counter: Any, weights: Any, loads: Any) -> None:
+    holders, chunk_bounds = lists[1:]
+    for _ in range(len(chunk_bounds)):
+        for index in range(*_claim_classes(lists, counter)):
+            load, (start, end) = 0, _get_entries(lists, index)
+            for entry in range(start, end):
+                load += weights[holders[entry]]
+            loads[index] = load
 
 
 @compile_kernel
-def _sum_overlaps(lists: Any, sizes: Any, weights: Any, sums: Any) -> None:
-    (ends, holders), start = lists, np.uint64(0)
-    for index in range(len(ends)):
-        load, end = 0, np.uint64(ends[index])
-        for entry in range(start, end):
-            load += weights[holders[entry]]
-        load *= sizes[index]
-        for entry in range(start, end):
-            sums[holders[entry]] += load
-        start = end
+def _find_maxima(lists: Any, counter: Any, values: Any, maxima: Any) -> None:
+    holders, chunk_bounds = lists[1:]
+    for _ in range(len(chunk_bounds)):
+        for index in range(*_claim_classes(lists, counter)):
+            maximum, (start, end) = -1, _get_entries(lists, index)
+            for entry in range(start, end):
+                maximum = max(maximum, values[holders[entry]])
+            maxima[index] = maximum
 
 
 @compile_kernel
-def _sum_within_groups(
-    lists: Any, sizes: Any, weights: Any, groups: Any, loads: Any, sums: Any
-) -> None:
-    (ends, holders), start = lists, np.uint64(0)
-    for index in range(len(ends)):
-        size, end = np.int64(sizes[index]), np.uint64(ends[index])
-        for entry in range(start, end):
-            loads[groups[holders[entry]]] += weights[holders[entry]]
-        for entry in range(start, end):
-            sums[holders[entry]] += loads[groups[holders[entry]]] * size
-        for entry in range(start, end):
-            loads[groups[holders[entry]]] = 0
-        start = end
+def _sum_overlaps(lists: Any, counter: Any, sizes: Any, weights: Any, sums: Any) -> None:
+    holders, chunk_bounds = lists[1:]
+    for _ in range(len(chunk_bounds)):
+        for index in range(*_claim_classes(lists, counter)):
+            load, (start, end) = 0, _get_entries(lists, index)
+            for entry in range(start, end):
+                load += weights[holders[entry]]
+            load *= sizes[index]
+            for entry in range(start, end if load else start):
+                sums[holders[entry]] += load
+
+
+@compile_kernel
+def _sum_within_groups(lists: Any, counter: Any, sizes: Any, columns: Any, loads: Any) -> None:
+    (holders, chunk_bounds), (weights, groups, sums) = lists[1:], columns
+    for _ in range(len(chunk_bounds)):
+        for index in range(*_claim_classes(lists, counter)):
+            size, (start, end) = np.int64(sizes[index]), _get_entries(lists, index)
+            for entry in range(start, end):
+                loads[groups[holders[entry]]] += weights[holders[entry]]
+            for entry in range(start, end):
+                sums[holders[entry]] += loads[groups[holders[entry]]] * size
+            for entry in range(start, end):
+                loads[groups[holders[entry]]] = 0

@@ -1,0 +1,47 @@
+"""Runs one kernel on several threads, which claim its chunks from a shared counter."""
+
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import numpy as np
+from numba import types
+
+from forkline.pooling.arrays import Array
+from forkline.records.intrinsics import define_intrinsic
+
+T = TypeVar("T")
+
+# The kernels are limited by the memory's bandwidth beyond this.
+MAX_EXTRA_THREAD_COUNT = 3
+
+
+class KernelThreads:
+    """Threads that join a caller's kernel. A caller never waits for one that has not begun."""
+
+    def __init__(self) -> None:
+        self.extra_thread_count = 0  # a process that forks must keep 0
+        self._executor = ThreadPoolExecutor(MAX_EXTRA_THREAD_COUNT)
+
+    def run_shared(self, function: Callable[[Array], T]) -> list[T]:
+        """Return the value of `function(counter)` on each thread that took part.
+
+        Each call must process chunks until `claim_chunk(counter)` exceeds the last one.
+        """
+        counter = np.zeros(1, np.int64)
+        futures = [self._executor.submit(function, counter) for _ in range(self.extra_thread_count)]
+        return [function(counter), *(item.result() for item in futures if not item.cancel())]
+
+
+KERNEL_THREADS = KernelThreads()
+
+
+@define_intrinsic
+def claim_chunk(_: Any, counter: Any) -> Any:
+    """Increment `counter[0]` atomically, and return its previous value."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        data = context.make_array(signature.args[0])(context, builder, arguments[0]).data
+        return builder.atomic_rmw("add", data, context.get_constant(types.int64, 1), "monotonic")
+
+    return types.int64(counter), generate
