@@ -14,6 +14,9 @@ Array: TypeAlias = NDArray[Any]
 
 _MIN_MAPPED_BYTES = 2**18
 _HUGE_PAGE_BYTES = 2**21
+# A smaller array of one reduce is on the heap, whose pages any later array can reuse, and which no
+# growing index takes. A node's malloc would map a larger one anew each time.
+_MIN_MAPPED_SCRATCH_BYTES = 2**25
 
 
 class MappingPool:
@@ -61,26 +64,33 @@ class MappingPool:
 MAPPING_POOL = MappingPool(2**25)
 
 
-def _allocate_rows(shape: tuple[int, ...], dtype: DTypeLike) -> tuple[Array, bool]:
+def _allocate_rows(shape: tuple[int, ...], dtype: DTypeLike, is_index: bool) -> tuple[Array, bool]:
     """Return at least `shape[0]` rows, and whether they are reused. New rows are zeros."""
     row_size = math.prod(shape[1:]) * np.dtype(dtype).itemsize
-    if shape[0] * row_size < _MIN_MAPPED_BYTES:
-        return np.zeros(shape, dtype), False
+    if shape[0] * row_size < (_MIN_MAPPED_BYTES if is_index else _MIN_MAPPED_SCRATCH_BYTES):
+        return np.empty(shape, dtype), True
     data, is_reused = MAPPING_POOL.allocate_bytes(shape[0] * row_size)
     return data[: len(data) - len(data) % row_size].view(dtype).reshape(-1, *shape[1:]), is_reused
 
 
 def allocate_empty(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
-    """Return an uninitialized array from `MAPPING_POOL`."""
-    return _allocate_rows(shape, dtype)[0][: shape[0]]
+    """Return an uninitialized array for one reduce."""
+    return _allocate_rows(shape, dtype, False)[0][: shape[0]]
 
 
-def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike) -> Array:
-    """Return zeros from `MAPPING_POOL`."""
-    rows, is_reused = _allocate_rows(shape, dtype)
+def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike, *, is_index: bool = False) -> Array:
+    """Return zeros for one reduce, or with `is_index` for the lifetime of an index."""
+    rows, is_reused = _allocate_rows(shape, dtype, is_index)
     if is_reused:
         rows[: shape[0]].view(np.uint8).fill(0)
     return rows[: shape[0]]
+
+
+def prefault_heap(size_bytes: int) -> None:
+    """Touch and free `size_bytes` of the heap, so that no reduce waits for new pages. Blocks."""
+    block_size = _MIN_MAPPED_SCRATCH_BYTES // 2
+    blocks = [np.ones(block_size, np.uint8) for _ in range(size_bytes // block_size)]
+    blocks.clear()
 
 
 class GrowingArray:
@@ -108,7 +118,7 @@ class GrowingArray:
         if self.length + row_count > len(self.storage):
             capacity = max(self.length + row_count, len(self.storage) * 2)
             shape = capacity, *self.storage.shape[1:]
-            storage, self._is_reused = _allocate_rows(shape, self.storage.dtype)
+            storage, self._is_reused = _allocate_rows(shape, self.storage.dtype, True)
             storage[: self.length] = self.values
             self.storage = storage
         return self.storage

@@ -38,7 +38,9 @@ def _allocate_slots(slots: Array, item_count: int) -> Array | None:
     slot_count = len(slots)
     while slot_count * 5 < item_count * 8:
         slot_count *= 4 if slot_count < _MIN_DOUBLED_SLOT_COUNT else 2
-    return allocate_zeros((slot_count,), np.uint32) if slot_count > len(slots) else None
+    if slot_count == len(slots):
+        return None
+    return allocate_zeros((slot_count,), np.uint32, is_index=True)
 
 
 class KeyTable:
@@ -50,6 +52,14 @@ class KeyTable:
 
     def __len__(self) -> int:
         return self.keys.length
+
+    def __getstate__(self) -> GrowingArray:
+        """The slots are not pickled: every addition changes all of their pages."""
+        return self.keys
+
+    def __setstate__(self, keys: GrowingArray) -> None:
+        self.keys, self.slots = keys, np.zeros(32, np.uint32)
+        self.intern(keys.values[:0])
 
     @property
     def size_bytes(self) -> int:

@@ -2,8 +2,11 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import math
+import os
+import shutil
 import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, TypeVar
@@ -13,6 +16,7 @@ from forkline.reduce.messages import Reduction
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
+from forkline.settings import NodeSettings
 
 T = TypeVar("T")
 
@@ -31,6 +35,14 @@ MAX_BUILD_BUDGET_FRACTION = 0.5
 BUILD_CHECK_INTERVAL_SECONDS = 0.005
 SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
 MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any budget
+# An evicted index of an open run goes to disk, if its size is in this range. Loads are not admitted
+# by size as builds are, and a smaller index is rebuilt about as fast.
+MIN_SPILLED_BYTES = 4 * 2**20
+MAX_SPILLED_BUDGET_FRACTION = 1 / 16
+# While spills of this size are in progress, further indexes are dropped.
+MAX_SPILLING_BUDGET_FRACTION = 1 / 4
+# Spill files exist only while the disk has this multiple of its reserve free.
+MIN_FREE_RESERVE_MULTIPLE = 4
 
 
 class IndexKey(NamedTuple):
@@ -46,13 +58,15 @@ class IndexCache:
     An index in use cannot be evicted, so large builds are admitted by their projected size.
     """
 
-    def __init__(self, reader: StreamReader, budget_bytes: int) -> None:
+    def __init__(self, reader: StreamReader, budget_bytes: int, settings: NodeSettings) -> None:
         self.budget_bytes = budget_bytes
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
         self._builds: dict[StreamIndex, int] = {}  # the `copy_count` that each is expected to reach
         self._build_queue = asyncio.Lock()
+        self._settings = settings
+        self._spills: dict[StreamIndex, asyncio.Task[None]] = {}  # in progress
 
     @property
     def size_bytes(self) -> int:
@@ -105,7 +119,7 @@ class IndexCache:
         ):
             return
         entry = self._get_entry(key)
-        if not entry.has_overflowed:
+        if not (entry.has_overflowed or entry.is_spilled or entry in self._spills):
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
 
@@ -121,9 +135,11 @@ class IndexCache:
                 self.indexes[key].used_at = time.monotonic()
 
     def evict_indexes(self) -> None:
-        """Drop expired indexes, and then others until the rest fit the budget."""
+        """Drop expired indexes, and then spill or drop others until the rest fit the budget."""
         now = time.monotonic()
-        excess_bytes = self.size_bytes - self.budget_bytes
+        spilling_bytes = sum(entry.size_bytes for entry in self._spills)
+        excess_bytes = self.size_bytes - spilling_bytes - self.budget_bytes
+        has_disk_space = functools.cache(self._has_disk_space)
 
         def is_expired(entry: StreamIndex) -> bool:
             return now - entry.used_at > _get_expiry_seconds(entry)
@@ -138,17 +154,42 @@ class IndexCache:
 
         entries = sorted(self.indexes.items(), key=lambda item: get_eviction_priority(item[1]))
         for key, entry in reversed(entries):
-            if entry.lock.locked():
+            if entry.lock.locked() or entry in self._spills:
                 entry.used_at = now
-            elif excess_bytes > 0 or is_expired(entry):
+            elif is_expired(entry) or (entry.spill_file and not has_disk_space()):
                 excess_bytes -= self.indexes.pop(key).size_bytes
-                if not is_expired(entry):
-                    self.evicted_at[key.stream_ids] = now
+            elif excess_bytes > 0 and not entry.is_spilled:
+                excess_bytes -= entry.size_bytes
+                self.evicted_at[key.stream_ids] = now
+                if self._may_spill(entry, spilling_bytes) and has_disk_space():
+                    spilling_bytes += entry.size_bytes
+                    self._spills[entry] = asyncio.create_task(self._spill_index(entry))
+                else:
+                    del self.indexes[key]
         self.evicted_at = {
             stream_ids: evicted_at
             for stream_ids, evicted_at in self.evicted_at.items()
             if now - evicted_at < IDLE_SECONDS
         }
+
+    def _may_spill(self, entry: StreamIndex, spilling_bytes: int) -> bool:
+        max_size_bytes = MAX_SPILLED_BUDGET_FRACTION * self.budget_bytes
+        return (
+            entry.is_stream_open
+            and MIN_SPILLED_BYTES <= entry.size_bytes <= max_size_bytes
+            and spilling_bytes < MAX_SPILLING_BUDGET_FRACTION * self.budget_bytes
+        )
+
+    def _has_disk_space(self) -> bool:
+        free_bytes = shutil.disk_usage(self._settings.data_directory or os.curdir).free
+        return free_bytes > MIN_FREE_RESERVE_MULTIPLE * self._settings.reserved_disk_bytes
+
+    async def _spill_index(self, entry: StreamIndex) -> None:
+        try:
+            async with entry.lock:
+                await asyncio.to_thread(entry.spill_index, self._settings.data_directory)
+        finally:
+            del self._spills[entry]
 
     @contextlib.asynccontextmanager
     async def _lock_index(

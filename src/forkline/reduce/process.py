@@ -8,7 +8,8 @@ from contextlib import closing
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext, serve_peers
-from forkline.pooling.arrays import MAPPING_POOL
+from forkline.pooling.arrays import MAPPING_POOL, prefault_heap
+from forkline.pooling.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
 from forkline.reduce import messages
 from forkline.reduce.archiver import Archiver
 from forkline.reduce.dispatch import Dispatcher
@@ -28,6 +29,8 @@ INDEX_BUDGET_FRACTION = 0.5
 # Freed index memory is kept for reuse, in addition to the indexes' budget.
 POOL_BUDGET_FRACTION = 0.125
 MAX_POOL_BYTES = 2**29
+# For three reduces of 40,000 workers. On a virtual machine, a first touch takes up to 3 ms a MiB.
+PREFAULTED_HEAP_BYTES = 160 * 2**20
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
 # More than the queues admit, so that the kernel's time slices keep large runs from blocking others.
@@ -42,10 +45,12 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     _configure_threads(REDUCER_THREAD_COUNT)
     storage = LocalStorage(context)
     budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
-    MAPPING_POOL.max_idle_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
+    pool_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
+    MAPPING_POOL.max_idle_bytes = pool_bytes
+    KERNEL_THREADS.extra_thread_count = min(settings.ingress_count - 1, MAX_EXTRA_THREAD_COUNT)
     dispatcher = Dispatcher(context)
     reader = StreamReader(context, storage, dispatcher)
-    cache = IndexCache(reader, int(budget_bytes))
+    cache = IndexCache(reader, int(budget_bytes), settings)
     progress = ProgressCounter(reader, settings.max_open_runs)
     tree = TreeNode(context.transport, cache, dispatcher)
     queues = ReduceQueues()
@@ -78,6 +83,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         async with asyncio.TaskGroup() as group:
             tailer = Tailer(endpoint, storage, cache, dispatcher, Jobs(group))
             group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
+            group.create_task(_prepare_heap(cache, min(PREFAULTED_HEAP_BYTES, pool_bytes)))
             while True:
                 index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX
                 await asyncio.sleep(max(EVICTION_INTERVAL_SECONDS, index_seconds))
@@ -98,6 +104,13 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     }
     with closing(await serve_peers(context, ARCHIVER_ROLE, listener, handlers)):
         await asyncio.Future()
+
+
+async def _prepare_heap(cache: IndexCache, size_bytes: int) -> None:
+    """Prefault the heap once the indexes show that this process has large runs."""
+    while cache.size_bytes < size_bytes // 16:
+        await asyncio.sleep(EVICTION_INTERVAL_SECONDS)
+    await asyncio.to_thread(prefault_heap, size_bytes)
 
 
 def _configure_threads(thread_count: int) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import threading
 import time
 from collections import defaultdict
@@ -18,6 +19,7 @@ from forkline.records.archive import iterate_archive_batches
 from forkline.records.encoding import Buffer
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.scheduling import pause_for_urgent_work
+from forkline.reduce.spill_file import SpillFile
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
 from forkline.storage.extents import EXTENT
@@ -26,11 +28,13 @@ _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by it
 _ORDER_BYTES = 40  # for each record: its ID and its row
 _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
 
+logger = logging.getLogger(__name__)
+
 
 class StreamIndex:
     """Holds the streams of one run, or of both runs of a comparison that needs their union.
 
-    Hold `lock` across `add_missing_batches` and any use of `index`.
+    Hold `lock` across `add_missing_batches`, `spill_index` and any use of `index`.
     """
 
     def __init__(
@@ -43,6 +47,8 @@ class StreamIndex:
         self.index = self._create_index()
         self.copy_count = 0  # of the records that were added, as a replica counts them
         self.has_overflowed = False  # then the index is empty, and `copy_count` filled it
+        self.is_spilled = False  # then the index is empty until `add_missing_batches`
+        self.spill_file: SpillFile | None = None
         self.lock = asyncio.Lock()
         self._thread_lock = threading.Lock()  # among the parts of one addition
         self.created_at = self.used_at = time.monotonic()
@@ -58,6 +64,8 @@ class StreamIndex:
             LimitExceededError: The index has exceeded `max_size_bytes`, now or earlier.
         """
         self._require_capacity()
+        if self.is_spilled:
+            await asyncio.to_thread(self._load_spilled_index)
         if not selection.others:
             await self._add_part(reader, selection)
             return
@@ -65,6 +73,36 @@ class StreamIndex:
         additions = (self._add_part(reader, part) for part in selection.parts)
         for error in filter(None, await asyncio.gather(*additions, return_exceptions=True)):
             raise error
+
+    def spill_index(self, directory: str) -> None:
+        """Move the index to a file in `directory`. If that fails, it is lost. Blocks."""
+        try:
+            self.spill_file = self.spill_file or SpillFile(directory)
+            if self.index.is_consistent:
+                self.spill_file.store_state((self.index, self._streams))
+                self.is_spilled = True
+        except OSError as error:
+            logger.warning("cannot spill an index to %s: %s", directory, error)
+        self._clear_index()
+        if not self.is_spilled:
+            self.spill_file, self.copy_count = None, 0
+
+    def _load_spilled_index(self) -> None:
+        assert self.spill_file
+        try:
+            self.index, self._streams = self.spill_file.load_state()
+        except (CorruptDataError, OSError) as error:
+            logger.warning("rebuilding an index whose spill file is unreadable: %s", error)
+            self.spill_file, self.copy_count = None, 0
+        self.is_spilled, self.size_bytes = False, self._measure_size()
+
+    def _clear_index(self) -> None:
+        self.index, self._last_order, self.size_bytes = self._create_index(), None, 0
+        self._streams.clear()
+
+    def _measure_size(self) -> int:
+        copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
+        return self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
 
     async def _add_part(self, reader: StreamReader, selection: Selection) -> None:
         stream = selection.stream
@@ -117,12 +155,10 @@ class StreamIndex:
         pause_for_urgent_work(holds_index=True)
         rows = self.index.add_batches(buffer)
         self.copy_count += len(rows)
-        copies_bytes = sum(stream_rows.size_bytes for stream_rows in self._streams.values())
-        self.size_bytes = self.index.size_bytes + copies_bytes + self.index.row_count * _ORDER_BYTES
+        self.size_bytes = self._measure_size()
         if self.size_bytes > self._max_size_bytes:
-            self.has_overflowed, self.size_bytes = True, 0
-            self.index, self._last_order = self._create_index(), None
-            self._streams.clear()
+            self.has_overflowed = True
+            self._clear_index()
             self._require_capacity()
         return rows
 
