@@ -128,6 +128,11 @@ class IndexCache:
         for key, entry in self.indexes.items():
             entry.is_stream_open = len(key.stream_ids) == 1 and key.stream_ids[0] in stream_ids
 
+    def mark_sealed(self, stream_id: str) -> None:
+        """Let a run's indexes expire soon. Those that expire together overflow the mapping pool."""
+        for key, entry in self.indexes.items():
+            entry.is_stream_open &= stream_id not in key.stream_ids
+
     def mark_used(self, reduction: Reduction, partition: int) -> None:
         """Postpone the expiry of the reduction's indexes that exist."""
         for key, _ in _list_keys(reduction, partition):

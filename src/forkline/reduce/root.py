@@ -127,6 +127,7 @@ class Root:
             result = explanation.result
         elif state == "sealed" and not request.options:
             result = await self._get_result(await self._find_prepared(selection), options, "seal")
+            self._cache.mark_sealed(selection.stream.stream_id)
         elif state == "provisional" and request.allows_superset:
             key = selection.stream.stream_id, _compute_key(options)
             async with self._polls.take_turn(key, selection) as selection:

@@ -21,7 +21,8 @@ from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
 
 # The interval follows the ingest rate: it halves after a poll that finds work, and otherwise grows.
-MIN_POLL_INTERVAL_SECONDS = 0.01
+MIN_POLL_INTERVAL_SECONDS = 0.01  # only while a run of this reducer is nearly complete, or spread
+BUSY_POLL_INTERVAL_SECONDS = 0.04
 MAX_POLL_INTERVAL_SECONDS = 0.25
 POLL_BACKOFF_FACTOR = 1.5
 # The replica lists every changed stream, so this bounds the share of its time that polls take.
@@ -62,6 +63,7 @@ class Tailer:
         self._next_full_listing_at = 0.0
         self._interval_seconds = MIN_POLL_INTERVAL_SECONDS
         self._visited_record_counts: dict[str, int] = {}  # by stream ID
+        self._own_stream_ids: set[str] = set()  # of which it has indexed a partition
 
     async def poll_replica(self) -> None:
         """Learn which streams have grown, and start to index those that are due."""
@@ -74,6 +76,7 @@ class Tailer:
             self._full_listing_version = self._version
             open_ids = await self._storage.call_replica(ListOpenStreamIds(), set[str])
             self._cache.set_open_streams(open_ids)
+            self._own_stream_ids &= open_ids
             for stream_id in self._visited_record_counts.keys() - open_ids:
                 del self._visited_record_counts[stream_id]
         has_work = any(not item.others and self._is_due(item) for item in items)
@@ -84,9 +87,10 @@ class Tailer:
             elif self._is_due(item) or (is_full and self._has_idle_records(item)):
                 self._jobs.start(item.stream.stream_id, functools.partial(self._visit_stream, item))
         interval_seconds = self._interval_seconds * (0.5 if has_work else POLL_BACKOFF_FACTOR)
-        self._interval_seconds = min(
-            max(interval_seconds, MIN_POLL_INTERVAL_SECONDS), MAX_POLL_INTERVAL_SECONDS
-        )
+        min_seconds = min(self._interval_seconds * POLL_BACKOFF_FACTOR, BUSY_POLL_INTERVAL_SECONDS)
+        if any(_is_nearly_complete(i) for i in items if i.stream.stream_id in self._own_stream_ids):
+            min_seconds = MIN_POLL_INTERVAL_SECONDS
+        self._interval_seconds = min(max(interval_seconds, min_seconds), MAX_POLL_INTERVAL_SECONDS)
         delay_seconds = max(self._interval_seconds, len(items) * POLL_DELAY_SECONDS_PER_STREAM)
         await asyncio.sleep(delay_seconds - MIN_POLL_INTERVAL_SECONDS)
 
@@ -97,8 +101,7 @@ class Tailer:
         return item.record_count >= MIN_INDEXED_RECORD_COUNT and self._count_new_records(item) > 0
 
     def _is_due(self, item: OpenStream) -> bool:
-        expected_workers = item.config.expected_workers or math.inf
-        if item.record_count >= NEARLY_COMPLETE_FRACTION * expected_workers >= MIN_NEW_RECORD_COUNT:
+        if _is_nearly_complete(item):
             return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT_BEFORE_SEAL
         return self._count_new_records(item) >= MIN_NEW_RECORD_COUNT
 
@@ -129,4 +132,11 @@ class Tailer:
                 async with self._slots:
                     await self._cache.extend_index(reduction, partition)
         self._visited_record_counts[stream.stream_id] = item.record_count
+        if has_partition:
+            self._own_stream_ids.add(stream.stream_id)
         return has_partition
+
+
+def _is_nearly_complete(item: OpenStream) -> bool:
+    expected_workers = item.config.expected_workers or math.inf
+    return item.record_count >= NEARLY_COMPLETE_FRACTION * expected_workers >= MIN_NEW_RECORD_COUNT
