@@ -153,11 +153,16 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "five_noisy_workers": lambda: Scenario(
             build_independent(5), worker_stddev=0.1, max_width_ratio=1.5
         ),
-        "four_without_lineage": lambda: Scenario(build_group(4, 0, 50, ()), worker_stddev=0.1),
+        "two_without_lineage": lambda: Scenario(
+            build_group(2, 0, 50, ()), worker_stddev=0.2, max_width_ratio=5
+        ),
+        "four_without_lineage": lambda: Scenario(
+            build_group(4, 0, 50, ()), worker_stddev=0.1, max_width_ratio=1.6
+        ),
         "five_without_lineage": lambda: Scenario(
             build_group(5, 0, 50, ()), worker_stddev=0.1, max_width_ratio=1.5
         ),
-        "two_shards": lambda: Scenario(build_group(2, 0, 50, ())),
+        "two_shards": lambda: Scenario(build_group(2, 0, 50, ()), max_width_ratio=5),
         "noisy_unequal_workers": lambda: Scenario(
             vary_stddev(build_independent(12), 10), worker_stddev=0.1, max_width_ratio=1.6
         ),

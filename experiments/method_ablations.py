@@ -111,8 +111,8 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     ),
     "Rank test": (
         "weighting",
-        "if not squares",
-        "if True",
+        "abs(rank_z_score)",
+        "0.0",
         "lognormal_50_workers skewed_5_samples",
     ),
     "Suspected bias": (

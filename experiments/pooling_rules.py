@@ -13,8 +13,8 @@ from calibration.designs import assign_tree, build_group
 from calibration.model import Scenario, build_incidence
 from calibration.scenarios import SCENARIOS
 from calibration.trials import IndexedScenario, summarize_bounds
-from forkline.pooling.method import compute_statistics
 from forkline.pooling.method.cluster_design import compute_cluster_design
+from forkline.pooling.methods import compute_result
 from forkline.pooling.queries import Floats
 from forkline.schema import PoolingOptions
 
@@ -85,7 +85,7 @@ class Rules:
 
     def pool_forkline(self, estimates: Floats, precisions: Floats) -> Bounds:
         columns = self.indexed.build_columns(estimates, precisions)
-        rounds = compute_statistics(columns, PoolingOptions())
+        rounds = compute_result(columns, PoolingOptions())
         interval = self.indexed.reduction.run_rounds(rounds).interval
         assert interval is not None
         return interval.lower, interval.upper

@@ -27,12 +27,6 @@ def compile_inline(function: F) -> F:
     return cast(F, numba.njit(forceinline=True, **options)(function))
 
 
-def compile_subroutine(function: F) -> F:
-    """Compile `function` once for all the kernels that call it. Python cannot call it."""
-    options: dict[str, Any] = _OPTIONS | {"no_cpython_wrapper": True}
-    return cast(F, numba.njit(**options)(function))
-
-
 def _type_multiply_fold(_context: Any, _left_type: Any, _right_type: Any) -> Any:
     def generate(_context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
         word, wide = ir.IntType(64), ir.IntType(128)

@@ -3,14 +3,14 @@
 Records that all have scores are pooled by test (`per_test`), and any others as means (`method`).
 """
 
-import itertools
 from dataclasses import replace
 
 import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.pooling import method
-from forkline.pooling.method.statistics import build_empty_result
+from forkline.pooling.method.explanation import explain_means
+from forkline.pooling.method.mean_comparison import compute_mean_comparison
+from forkline.pooling.method.statistics import build_empty_result, pool_means
 from forkline.pooling.per_test.missing_scores import measure_missing_scores
 from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
@@ -20,6 +20,7 @@ from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.scores import select_default_metric
 from forkline.results import (
+    METHOD_VERSION,
     SCORE_METHOD_VERSION,
     Comparison,
     Explanation,
@@ -40,31 +41,20 @@ def compute_result(columns: RecordColumns, options: PoolingOptions) -> Rounds[Re
         InvalidRequestError: `where` selects no test, or `score_range` does not hold the scores.
     """
     metric = _choose_metric(options, columns)
-    if problem := _find_metric_problem(columns, options, metric):
-        result = build_empty_result(columns)
-        if _is_scored(columns):
-            result = msgspec.structs.replace(result, method=SCORE_METHOD_VERSION)
-            for name in itertools.islice(columns.metrics.by_name, 1):
-                other = yield from pool_scores(columns, options, name)
-                result = msgspec.structs.replace(result, metrics=other.result.metrics)
-        return msgspec.structs.replace(
-            result,
-            metric=metric if problem == "missing_metric" else None,
-            warnings=(problem,),
-            unscored_record_count=columns.metrics.unscored_record_count,
-        )
+    if result := (yield from _report_no_estimate(columns, options, metric)):
+        return result
     if _is_scored(columns):
         return (yield from _pool_by_test(columns, options, metric)).result
-    result = yield from method.compute_statistics(_get_means(columns, options, metric), options)
+    _, result = yield from pool_means(_get_means(columns, options, metric), options)
     return _label_means(result, columns, options, metric)
 
 
 def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Rounds[Explanation]:
     """Explain the result of `compute_result`. The caller fills in `most_shared_evidence`."""
     metric = _choose_metric(options, columns)
-    if _find_metric_problem(columns, options, metric):
+    if result := (yield from _report_no_estimate(columns, options, metric)):
         return Explanation(
-            result=(yield from compute_result(columns, options)),
+            result=result,
             variance_shares=None,
             most_shared_evidence=[],
             branch_count=0,
@@ -78,7 +68,7 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
         result = explanation.result
     else:
         means = _get_means(columns, options, metric)
-        explanation = yield from method.compute_explanation(means, options)
+        explanation = yield from explain_means(means, options)
         result = _label_means(explanation.result, columns, options, metric)
     references = compute_reference_intervals(result)
     return msgspec.structs.replace(explanation, result=result, reference_intervals=references)
@@ -86,9 +76,23 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
 
 def check_metric(result: Result) -> None:
     """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
-    if result.record_count and result.estimate is None:
-        names, unscored_count = list(result.metrics), result.unscored_record_count
-        raise _build_metric_error(result.warnings[0], result.metric, names, unscored_count)
+    if not result.record_count or result.estimate is not None:
+        return
+    if "ambiguous_metric" in result.warnings:
+        message = (
+            f"metric is required, because {result.unscored_record_count} records have only a mean "
+            f"and the others have several metrics"
+        )
+    elif result.unscored_record_count:
+        message = (
+            f"metric must have a score in every record that has scores, because some records have "
+            f"only a mean, got {result.metric!r}"
+        )
+    elif result.metrics:
+        message = f"metric must be one of {list(result.metrics)}, got {result.metric!r}"
+    else:
+        message = f"metric {result.metric!r} has no estimate, because every score is null"
+    raise InvalidRequestError(message, field="metric")
 
 
 def needs_union(a: RecordColumns, b: RecordColumns) -> bool:
@@ -110,20 +114,16 @@ def compute_comparison(
             raise InvalidRecordError(f"{name} must hold at least one record, got none")
     runs = [union] if union and needs_union(a, b) else [a, b]
     metric = _choose_metric(options, *runs)
-    for columns in runs:
-        if problem := _find_metric_problem(columns, options, metric):
-            names, unscored_count = (
-                [*columns.metrics.by_name],
-                columns.metrics.unscored_record_count,
-            )
-            raise _build_metric_error(problem, metric, names, unscored_count)
+    for side, run in enumerate(runs):
+        if result := (yield from route_queries(side, _report_no_estimate(run, options, metric))):
+            check_metric(result)
     if not needs_union(a, b):
         pooled_a = yield from route_queries(0, _pool_by_test(a, options, metric))
         pooled_b = yield from route_queries(1, _pool_by_test(b, options, metric))
         return (yield from compare_scores(pooled_a, pooled_b))
     assert union
     means_a, means_b, means_union = (_get_means(item, options, metric) for item in (a, b, union))
-    comparison = yield from method.compute_mean_comparison(means_a, means_b, means_union, options)
+    comparison = yield from compute_mean_comparison(means_a, means_b, means_union, options)
     return msgspec.structs.replace(
         comparison,
         a=_label_means(comparison.a, a, options, metric),
@@ -132,7 +132,7 @@ def compute_comparison(
 
 
 def _is_scored(columns: RecordColumns) -> bool:
-    return bool(len(columns.estimates)) and not columns.metrics.unscored_record_count
+    return not columns.metrics.unscored_record_count
 
 
 def _choose_metric(options: PoolingOptions, *runs: RecordColumns) -> str:
@@ -156,41 +156,33 @@ def _is_ambiguous(columns: RecordColumns, options: PoolingOptions, metric: str) 
     return has_several and options.metric is None and metric != DEFAULT_METRIC
 
 
-def _find_metric_problem(
+def _report_no_estimate(
     columns: RecordColumns, options: PoolingOptions, metric: str
-) -> ResultWarning | None:
-    """Return why `metric` cannot be pooled, if it cannot.
+) -> Rounds[Result | None]:
+    """Return a result without an estimate if there are no records, or `metric` cannot be pooled.
 
     Pooling by test needs some score in the metric. Pooling means needs one in every scored record,
     and no doubt about the metric of the other records, whose means name none.
     """
+    if not len(columns.estimates):
+        return build_empty_result(columns)
     column = columns.metrics.by_name.get(metric)
-    if _is_scored(columns):
-        return None if column else "missing_metric"
-    if _is_ambiguous(columns, options, metric):
-        return "ambiguous_metric"
-    scored_count = len(columns.estimates) - columns.metrics.unscored_record_count
-    return "missing_metric" if (len(column.positions) if column else 0) < scored_count else None
-
-
-def _build_metric_error(
-    problem: ResultWarning, metric: str | None, names: list[str], unscored_record_count: int
-) -> InvalidRequestError:
-    if problem == "ambiguous_metric":
-        message = (
-            f"metric is required, because {unscored_record_count} records have only a mean and "
-            f"the others have several metrics"
-        )
-    elif unscored_record_count:
-        message = (
-            f"metric must have a score in every record that has scores, because some records have "
-            f"only a mean, got {metric!r}"
-        )
-    elif names:
-        message = f"metric must be one of {names}, got {metric!r}"
-    else:
-        message = f"metric {metric!r} has no estimate, because every score is null"
-    return InvalidRequestError(message, field="metric")
+    unscored_count = columns.metrics.unscored_record_count
+    required_count = len(columns.estimates) - unscored_count if unscored_count else 1
+    is_ambiguous = unscored_count and _is_ambiguous(columns, options, metric)
+    if not is_ambiguous and (len(column.positions) if column else 0) >= required_count:
+        return None
+    result = msgspec.structs.replace(
+        build_empty_result(columns),
+        method=METHOD_VERSION if unscored_count else SCORE_METHOD_VERSION,
+        metric=None if is_ambiguous else metric,
+        warnings=("ambiguous_metric" if is_ambiguous else "missing_metric",),
+        unscored_record_count=unscored_count,
+    )
+    if not unscored_count and (names := list(columns.metrics.by_name)):
+        other = yield from pool_scores(columns, options, names[0])
+        result = msgspec.structs.replace(result, metrics=other.result.metrics)
+    return result
 
 
 def _pool_by_test(
@@ -208,7 +200,7 @@ def _pool_by_test(
 
 def _get_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> RecordColumns:
     """Return `columns`, with the estimate of each scored record taken from `metric`."""
-    if options.where and len(columns.estimates):
+    if options.where:
         raise InvalidRequestError(
             f"where needs scores in every record, got {options.where} for "
             f"{columns.metrics.unscored_record_count} records without scores",
@@ -232,7 +224,7 @@ def _label_means(
     result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
 ) -> Result:
     warnings: tuple[ResultWarning, ...] = result.warnings
-    if options.cluster_by is not None and result.record_count:
+    if options.cluster_by is not None:
         warnings += ("missing_cluster_tag",)
     if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
         warnings += ("unequal_repeats",)

@@ -8,7 +8,7 @@ from calibration.comparisons import PAIRS, measure_pair
 from calibration.random_designs import draw_design
 from calibration.scenarios import SCENARIOS
 from calibration.trials import IndexedScenario, find_failure, measure_scenario
-from forkline.pooling.method import compute_statistics
+from forkline.pooling.methods import compute_result
 from forkline.schema import PoolingOptions
 
 TRIAL_COUNT = 300
@@ -81,7 +81,7 @@ def test_sensitivity_interval_covers_sharing_that_the_data_cannot_reveal() -> No
 
     for _ in range(TRIAL_COUNT):
         columns = indexed.build_columns(*scenario.draw_records(rng))
-        result = indexed.reduction.run_rounds(compute_statistics(columns, PoolingOptions()))
+        result = indexed.reduction.run_rounds(compute_result(columns, PoolingOptions()))
         interval = result.sensitivity.interval
         covered_count += interval.lower <= scenario.true_value <= interval.upper
 

@@ -14,6 +14,8 @@ from tests.pooling.method.builders import get_half_width
 Scores = dict[str, float]
 Generator = np.random.Generator
 
+SEED_COUNT = 40
+
 
 def build_record(worker_id: str, scores: Scores, lineage: Sequence[str]) -> forkline.Record:
     return forkline.Record.from_scores(
@@ -48,11 +50,21 @@ def split_shard(rng: Generator, shard: Scores, part_count: int) -> list[Scores]:
     return [{str(test): shard[test] for test in part} for part in parts]
 
 
+def shift_shards(shards: Sequence[Scores]) -> list[Scores]:
+    """Return shards with the same common tests and size, whose private tests start 5 earlier."""
+    core = {test: score for test, score in shards[0].items() if test in shards[1]}
+    items = [item for item in merge_shards(shards).items() if item[0] not in core]
+    size = len(shards[0]) - len(core)
+    return [core | dict(items[max(0, i) : i + size]) for i in range(-5, len(items), size)]
+
+
 COPIERS: dict[str, Callable[[Generator, list[Scores]], list[Scores]]] = {
     "whole": lambda _, shards: shards,
     "partial": lambda rng, shards: [split_shard(rng, shard, 2)[0] for shard in shards],
     "split": lambda rng, shards: [part for shard in shards for part in split_shard(rng, shard, 3)],
     "merged": lambda _, shards: [merge_shards(shards[start::2]) for start in range(2)],
+    "resharded": lambda rng, shards: split_shard(rng, merge_shards(shards), len(shards)),
+    "shifted": lambda _, shards: shift_shards(shards),
     "scattered": lambda rng, shards: split_shard(rng, merge_shards(shards), len(shards) + 1),
 }
 LINEAGES: list[Callable[[Generator], list[str]]] = [
@@ -72,40 +84,71 @@ def draw_copies(rng: Generator, shards: list[Scores], kinds: list[str]) -> list[
     return [build_record(f"{prefix}{i}", copies[i], draw_lineage(rng)) for i in indexes]
 
 
+def assert_no_narrower(result: forkline.Result, expected: forkline.Result, seed: int) -> None:
+    # A margin ends at the bound of the range.
+    if result.score_model == "unbounded" or 0 < result.interval.lower < result.interval.upper < 1:
+        assert get_half_width(result) >= get_half_width(expected) * (1 - 1e-6), f"{seed=}"
+
+
 @pytest.mark.parametrize("kinds", [*COPIERS, " ".join(COPIERS)])
 def test_copies_never_narrow_the_interval(kinds: str) -> None:
-    for seed in range(40):
+    for seed in range(SEED_COUNT):
         rng = np.random.default_rng(seed)
         shards, records = draw_run(rng)
 
         result = forkline.pool(records + draw_copies(rng, shards, kinds.split()))
 
-        expected = forkline.pool(records)
-        # A margin ends at the bound of the range.
-        if (
-            result.score_model == "unbounded"
-            or 0 < result.interval.lower < result.interval.upper < 1
-        ):
-            assert get_half_width(result) >= get_half_width(expected) * (1 - 1e-6), f"{seed=}"
+        assert_no_narrower(result, forkline.pool(records), seed)
 
 
-@pytest.mark.parametrize("kind", ["partial", "split", "merged", "scattered"])
-def test_copies_under_the_ids_of_other_workers_never_narrow_the_interval(kind: str) -> None:
-    for seed in range(20):
+def place_copies(
+    rng: Generator, records: list[forkline.Record], copies: list[Scores]
+) -> list[forkline.Record]:
+    """Give each copy the lineage of a random worker, and its ID or one that sorts beside it."""
+    suffix, workers = rng.choice(["", "-{}"]), rng.integers(len(records), size=len(copies))
+    return [
+        build_record(records[w].worker_id + suffix.format(i), copy, records[w].lineage)
+        for i, (w, copy) in enumerate(zip(workers, copies, strict=True))
+    ]
+
+
+@pytest.mark.parametrize(
+    "kinds",
+    [*(kind for kind in COPIERS if kind != "whole"), "resharded resharded", "partial resharded"],
+)
+def test_copies_among_the_originals_never_narrow_the_interval(kinds: str) -> None:
+    for seed in range(SEED_COUNT):
         rng = np.random.default_rng(seed)
         shards, records = draw_run(rng)
-        copies = [
-            build_record(f"w{rng.integers(len(shards))}", copy, ["root", "retry"])
-            for copy in COPIERS[kind](rng, shards)
-        ]
+        copies = [copy for kind in kinds.split() for copy in COPIERS[kind](rng, shards)]
 
-        result, expected = forkline.pool(records + copies), forkline.pool(records)
+        result = forkline.pool(records + place_copies(rng, records, copies))
 
-        if (
-            result.score_model == "unbounded"
-            or 0 < result.interval.lower < result.interval.upper < 1
-        ):
-            assert get_half_width(result) >= get_half_width(expected) * (1 - 1e-6), f"{seed=}"
+        assert_no_narrower(result, forkline.pool(records), seed)
+
+
+def test_clones_that_cannot_be_told_from_their_originals_leave_the_median_width() -> None:
+    ratios = []
+    for seed in range(SEED_COUNT):
+        rng = np.random.default_rng(seed)
+        shards, records = draw_run(rng)
+        result = forkline.pool(records + place_copies(rng, records, shards))
+        ratios.append(get_half_width(result) / get_half_width(forkline.pool(records)))
+
+    assert np.median(ratios) >= 0.95
+
+
+def test_few_possible_copies_in_a_large_run_change_no_statistic() -> None:
+    rng = np.random.default_rng(0)
+    shards = [{f"{w}/{i}": rng.normal() for i in range(4)} for w in range(1000)]
+    records = [
+        build_record(f"w{w}", shard, ["root", f"f{w % 3}"]) for w, shard in enumerate(shards)
+    ]
+    copies = [build_record(f"c{i}", split_shard(rng, shards[i], 2)[0], ["root"]) for i in range(2)]
+
+    result, expected = forkline.pool(records + copies), forkline.pool(records)
+
+    assert (result.estimate, result.interval) == (expected.estimate, expected.interval)
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.method.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/3": "b5ef215463c4def46710e0d6b0d82e5b397e6feca0d2d877217e399092701780"
+    "forkline/3": "dccb18a3102b2e2914e03f4426c8cd81eedbeaed8c9605fb637aafc24edce12a"
 }
 
 

@@ -15,35 +15,16 @@ def build_workers(count: int, stddev: float, lineage: tuple[str, ...] = ()) -> l
 
 
 @pytest.mark.parametrize("count", range(2, 9))
-def test_workers_without_a_lineage_that_disagree_widen_the_interval(count: int) -> None:
+def test_workers_without_a_lineage_are_draws(count: int) -> None:
     result = forkline.pool(build_workers(count, 1.0))
 
-    expected = stats.t.ppf(0.975, max(4, count - 1)) / count**0.5
-    assert get_half_width(result) == pytest.approx(expected)
-    assert result.warnings == (("possible_worker_effects",) if count < 5 else ())
-    draws = forkline.pool(build_workers(count, 1.0, ("root",)))
-    wider = result.worker_effects_interval or result.interval
-    assert (wider.lower, wider.upper) == pytest.approx((draws.interval.lower, draws.interval.upper))
+    assert get_half_width(result) == pytest.approx(stats.t.ppf(0.975, count - 1) / count**0.5)
 
 
-@pytest.mark.parametrize(("stddev", "branch_depth"), [(0.1, None), (1.0, 0), (1.0, 1)])
-def test_agreement_or_a_declared_depth_gives_no_warning(
-    stddev: float, branch_depth: int | None
-) -> None:
-    result = forkline.pool(build_workers(3, stddev), branch_depth=branch_depth)
+def test_declared_shards_are_narrower_than_draws() -> None:
+    result = forkline.pool(build_workers(2, 0.1), branch_depth=0)
 
-    assert (result.warnings, result.worker_effects_interval) == ((), None)
-
-
-def test_comparison_has_the_interval_for_worker_effects() -> None:
-    baseline = build_workers(3, 0.1, ("root",))
-
-    comparison = forkline.compare(build_workers(2, 1.0), baseline)
-
-    expected = forkline.compare(build_workers(2, 1.0, ("root",)), baseline)
-    assert comparison.worker_effects_interval == expected.interval
-    assert expected.interval.lower < comparison.interval.lower
-    assert expected.worker_effects_interval is None
+    assert get_half_width(result) == pytest.approx(1.96 * 0.1 / 2**0.5, rel=0.01)
 
 
 @pytest.mark.parametrize("slope", [0.0, 0.05])

@@ -49,12 +49,6 @@ def compute_mean(weights: Floats, values: Floats) -> float:
     return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
 
 
-def compute_median(values: Floats) -> float:
-    """Return the median. Sorting is vectorized, and so several times faster than `np.median`."""
-    ordered = np.sort(values)
-    return float(ordered[len(values) // 2] + ordered[(len(values) - 1) // 2]) / 2
-
-
 def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:
     """Return up to 32 pseudo-random vectors of -1 and 1, each element a function of its seed."""
     hashes = seeds.astype(np.uint64) + np.uint64(1)
@@ -93,9 +87,3 @@ def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> 
     """Return the `probability` quantile of a chi-squared variable divided by its mean."""
     shape = degrees_of_freedom / 2
     return round_quantile(float(special.gammaincinv(shape, probability)) / shape)
-
-
-def compute_smoothstep(position: float) -> float:
-    """Return a value that rises from 0 at `position` 0 to 1 at 1, with no slope at either end."""
-    position = min(1.0, max(0.0, position))
-    return position * position * (3 - 2 * position)

@@ -20,12 +20,8 @@ def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares
     half_width = compute_margins(fit, confidence).half_width
     ratio = compute_evidence_margins(fit, confidence).half_width / half_width if half_width else 1.0
     evidence_share = ratio * ratio
-    terms = compute_effect_terms(fit, confidence)
-    kind_shares = {
-        kind: (1 - evidence_share) * term / terms.total
-        for kind, term in terms.kinds.items()
-        if term
-    }
+    total, terms = compute_effect_terms(fit, confidence)
+    kind_shares = {kind: (1 - evidence_share) * x / total for kind, x in terms.items() if x}
     kind_share = sum(kind_shares.values())
     declared_share = evidence_share * fit.moments.variance / fit.agreement.total_variance
     worker_counts = fit.units.worker_counts

@@ -4,7 +4,7 @@ import numpy as np
 
 from forkline.pooling.arrays import Array
 from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.method.arithmetic import compute_smoothstep, sum_by_group, sum_ordered
+from forkline.pooling.method.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers
 
 # A named fork of several workers is a stray only beside a subtree this many times as large.
@@ -29,10 +29,10 @@ def find_branch_nodes(
     is_trunk = np.zeros(len(parents), dtype=np.bool_)
     is_trunk[0] = True
     if branch_depth is None:
-        subtree_sizes = _sum_subtrees(nodes, parents, np.ones(len(nodes)))
-        trunk_end, subtree_samples = 0, None
+        subtree_sizes = subtree_samples = _sum_subtrees(nodes, parents, np.ones(len(nodes)))
         if sample_counts is not None:
             subtree_samples = _sum_subtrees(nodes, parents, np.rint(sample_counts))
+        trunk_end = 0
         while child := _find_trunk_child(trunk_end, parents, subtree_sizes, subtree_samples):
             is_trunk[child] = True
             trunk_end = child
@@ -64,7 +64,8 @@ def compute_sample_relevance(worker_counts: Floats, sample_counts: Floats) -> fl
     minor_count = total_count - float(sample_counts[largest])
     minor_count *= sum_ordered(worker_counts) - float(worker_counts[largest])
     limit = min(_REPLICATE_SAMPLE_COUNT, total_count / _MIN_TRUNK_TO_FORK_RATIO)
-    return compute_smoothstep(minor_count / limit)
+    ratio = min(1.0, minor_count / limit)
+    return ratio * ratio * ratio
 
 
 @compile_kernel
@@ -88,17 +89,15 @@ def _add_to_parents(parents: Integers, sums: Floats) -> None:
 
 
 def _find_trunk_child(
-    node: int, parents: Integers, subtree_sizes: Floats, subtree_samples: Floats | None
+    node: int, parents: Integers, subtree_sizes: Floats, subtree_samples: Floats
 ) -> int | None:
     """Return the child of `node` beside which there are only strays."""
     children = np.flatnonzero(parents == node)
     children = children[subtree_sizes[children] > 0]
     if len(children) < 2:
         return int(children[0]) if len(children) else None
-    if subtree_samples is not None:
-        samples = subtree_samples[children]
-        if compute_sample_relevance(subtree_sizes[children], samples) < 1:
-            return int(children[np.argmax(samples)])
+    if compute_sample_relevance(subtree_sizes[children], subtree_samples[children]) < 1:
+        return int(children[np.argmax(subtree_samples[children])])
     largest = int(np.argmax(subtree_sizes[children]))
     trunk_size = int(subtree_sizes[children[largest]])
     side_sizes = np.delete(subtree_sizes[children], largest)

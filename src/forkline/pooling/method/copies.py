@@ -4,14 +4,13 @@ A mean does not show which of two overlapping records came first. Each *reading*
 choice of originals, and no margin of a run is smaller than that of any of its readings.
 """
 
-from dataclasses import dataclass
-
 import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.arrays import Array
 from forkline.pooling.method.branches import find_branch_nodes
-from forkline.pooling.method.units import Units, build_units, find_first_rows, rank_names
+from forkline.pooling.method.covariance import View, build_view
+from forkline.pooling.method.units import Units, build_units, rank_names, select_one_row
 from forkline.pooling.queries import Integers, OwnerQuery, RecordColumns, Rounds, gather_rounds
 from forkline.records.layout import ALL_KINDS_MASK
 
@@ -22,15 +21,18 @@ _SCORE_STEP = 0.25  # discrete scores are multiples of this
 _NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
 # Evidence sets that hold the average ID more often than this are samples of a pool.
 _MAX_HOLDER_COUNT = 32
+# If this fraction of the records holds every ID, the rest is left out, which saves a second fit.
+_MIN_ORIGINAL_FRACTION = 0.998
+# These bound the search: the layers, the steps for one layer, and the IDs that those steps read.
+_MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
 
 
 def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[list[Units]]:
     """Return the units of the estimate, then those of each reading that differs from them."""
     sets, nodes = columns.evidence_set_indexes, columns.node_indexes
-    set_rows = find_first_rows(sets)
-    sizes = columns.view_sizes[ALL_KINDS_MASK][set_rows]
-    evidence = _EvidenceSets(set_rows, sizes, len(sets))
-    private_counts, id_count = yield from evidence.count_owned_ids(np.arange(len(sizes)), True)
+    rows = np.arange(len(sets))
+    view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
+    private_counts, id_count = yield from _count_owned_ids(view, np.arange(len(view.rows)), True)
     is_repeated = np.bincount(sets)[sets] > 1
     outcomes, may_be_chance = _find_clones(columns, np.flatnonzero(is_repeated))
     clone_counts = np.bincount(outcomes)[outcomes]
@@ -38,24 +40,25 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
 
     covers: list[Mask] = []
     if not is_original.all():
-        is_partition, covered_count = yield from evidence.check_partition(is_original)
-        is_pool = sizes.sum() > _MAX_HOLDER_COUNT * id_count
-        if covered_count == id_count:
+        is_partition, covered_count = yield from _check_partition(view, is_original)
+        is_pool = view.sizes.sum() > _MAX_HOLDER_COUNT * id_count
+        if covered_count == id_count and is_original[sets].mean() >= _MIN_ORIGINAL_FRACTION:
+            rows = rows[is_original[sets]]
+        elif covered_count == id_count:
             covers = [is_original]
         elif not is_pool and (is_partition or is_original.sum() < 3):
-            orders = _list_orders(columns, np.arange(len(sets)), branch_depth)
-            covers = yield from gather_rounds(
-                evidence.find_partition(sets[order], is_original) for order in orders
-            )
+            orders = [sets[order] for order in _list_orders(columns, rows, branch_depth)]
+            covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
+            covers += yield from _list_layers(view, orders[-1], is_original)
 
-    readings = [np.arange(len(sets))]
+    readings = [rows]
     if covers or is_cloned.any():
         orders = _list_orders(columns, np.flatnonzero(is_cloned), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
         # branch. Ties that may be chance all stay, because dropping them would bias it.
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
         order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
-        readings = [_drop_clones(outcomes, each) for each in (order, *orders)]
+        readings = [rows[_drop_clones(outcomes, each)[rows]] for each in (order, *orders)]
         readings += [rows[cover[sets[rows]]] for cover in covers for rows in readings[1:]]
         # Readings that differ only in the names of workers have the same interval.
         workers = columns.worker_indexes
@@ -66,7 +69,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
             distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
         readings = [*distinct.values()]
     clone_counts[may_be_chance] = 1
-    private_fractions = (private_counts / sizes)[sets] * ~is_repeated
+    private_fractions = (private_counts / view.sizes)[sets] * ~is_repeated
     return [build_units(columns, rows, clone_counts, private_fractions) for rows in readings]
 
 
@@ -106,51 +109,80 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
 def _list_orders(
     columns: RecordColumns, rows: Integers, branch_depth: int | None
 ) -> list[Integers]:
-    """Sort `rows` by branch size, by sample count and by worker ID, and in reverse."""
+    """Sort `rows` by branch size, by worker ID and by sample count, and in reverse."""
     nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
     branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
     sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
     names, branch_names = rank_names(columns, nodes[rows]), rank_names(columns, branches[rows])
     keys = columns.estimates[rows], names, counts, branch_names, counts * (sizes == 1), sizes
-    orders = [rows[np.lexsort((*keys, first_key))] for first_key in (sizes, counts, names)]
+    orders = [rows[np.lexsort((*keys, first_key))] for first_key in (sizes, names, counts)]
     return orders + [order[::-1] for order in orders]
 
 
-def _drop_clones(outcomes: Integers, order: Integers) -> Integers:
-    """Return all rows except those that follow one of their clones in `order`."""
-    _, first_indexes = np.unique(outcomes[order], return_index=True)
-    return np.delete(np.arange(len(outcomes)), np.delete(order, first_indexes))
+def _drop_clones(outcomes: Integers, order: Integers) -> Mask:
+    """Keep all rows except those that follow one of their clones in `order`."""
+    is_kept = np.ones(len(outcomes), np.bool_)
+    is_kept[np.delete(order, np.unique(outcomes[order], return_index=True)[1])] = False
+    return is_kept
 
 
-@dataclass(frozen=True)
-class _EvidenceSets:
-    """The distinct evidence sets of a run. Arguments and results are indexed by set."""
+def _count_owned_ids(
+    sets: View, order: Integers, is_exclusive: bool
+) -> Rounds[tuple[Integers, int]]:
+    """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
+    ranks = np.full(sets.record_count, -1)
+    ranks[sets.rows[order]] = np.arange(len(order))
+    [answer] = yield [OwnerQuery(ranks, is_exclusive)]
+    counts = np.zeros(len(sets.rows), np.int64)
+    counts[order] = answer[: len(order)]
+    return counts, int(answer[-1])
 
-    rows: Integers  # one record of each set
-    sizes: Integers
-    record_count: int
 
-    def count_owned_ids(self, order: Integers, is_exclusive: bool) -> Rounds[tuple[Integers, int]]:
-        """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
-        ranks = np.full(self.record_count, -1)
-        ranks[self.rows[order]] = np.arange(len(order))
-        [answer] = yield [OwnerQuery(ranks, is_exclusive)]
-        counts = np.zeros(len(self.rows), np.int64)
-        counts[order] = answer[: len(order)]
-        return counts, int(answer[-1])
+def _check_partition(sets: View, is_kept: Mask) -> Rounds[tuple[bool, int]]:
+    """Return whether the sets share only IDs that all of them hold, and their ID count."""
+    counts, id_count = yield from _count_owned_ids(sets, np.flatnonzero(is_kept), True)
+    shared_counts, common_count = (sets.sizes - counts)[is_kept], id_count - counts.sum()
+    # Any two sets share only what both hold.
+    is_trivial = len(shared_counts) == 2 and common_count > 0
+    return bool((shared_counts == common_count).all()) and not is_trivial, id_count
 
-    def check_partition(self, is_kept: Mask) -> Rounds[tuple[bool, int]]:
-        """Return whether the sets share only IDs that all of them hold, and their ID count."""
-        counts, id_count = yield from self.count_owned_ids(np.flatnonzero(is_kept), True)
-        shared_counts, common_count = (self.sizes - counts)[is_kept], id_count - counts.sum()
-        # Any two sets share only what both hold.
-        is_trivial = len(shared_counts) == 2 and common_count > 0
-        return bool((shared_counts == common_count).all()) and not is_trivial, id_count
 
-    def find_partition(self, order: Integers, is_original: Mask) -> Rounds[Mask]:
-        """Return the sets that first hold an ID in `order` if they are a partition, else none."""
-        order = order[np.sort(np.unique(order, return_index=True)[1])]
-        order = order[np.argsort(~is_original[order], kind="stable")]
-        counts, _ = yield from self.count_owned_ids(order[::-1], False)
-        is_partition, _ = yield from self.check_partition(counts > 0)
-        return (counts > 0) & is_partition
+def _find_partition(sets: View, order: Integers, *preferred: Mask) -> Rounds[Mask]:
+    """Return the sets that first hold an ID if they are a partition, and else none.
+
+    The sets of each `preferred` mask come first, and ties are in `order`.
+    """
+    order = order[np.sort(np.unique(order, return_index=True)[1])]
+    order = order[np.lexsort([~mask[order] for mask in preferred[::-1]])]
+    counts, _ = yield from _count_owned_ids(sets, order[::-1], False)
+    # In a partition, each set lacks only the common IDs, except the first.
+    is_partition = len(np.unique((sets.sizes - counts)[counts > 0])) <= 2
+    if is_partition:
+        is_partition, _ = yield from _check_partition(sets, counts > 0)
+    return (counts > 0) & is_partition
+
+
+def _list_layers(sets: View, order: Integers, is_original: Mask) -> Rounds[list[Mask]]:
+    """Return partitions that follow from the overlaps alone, each of sets that no earlier one has.
+
+    A set that overlaps a member is no member, and the last remaining holder of an ID is one.
+    """
+    layers: list[Mask] = []
+    is_unused, id_count = ~is_original, int(sets.sizes.sum())
+    while is_unused.any() and len(layers) < _MAX_LAYER_COUNT:
+        is_member, is_candidate = is_original.copy(), is_unused | is_original
+        if layers or not is_original.any():
+            is_member[order[is_unused[order]][0]] = True
+        for _ in range(min(_MAX_STEP_COUNT, 2 + _MAX_READ_COUNT // id_count)):
+            overlaps = np.rint((yield from sets.multiply_overlaps(is_member.astype(np.float64))))
+            is_candidate &= is_member | (overlaps == overlaps[~is_member].min(initial=np.inf))
+            counts, _ = yield from _count_owned_ids(sets, np.flatnonzero(is_candidate), True)
+            if not counts[~is_member].any():
+                break
+            is_member |= counts > 0
+        layer = yield from _find_partition(sets, order, is_member, is_candidate)
+        if not layer.any():  # Parts of the common IDs in copies can hide the overlap of members.
+            layer = yield from _find_partition(sets, order, is_original, is_unused)
+        layers.append(layer)
+        is_unused &= ~layer & layer.any()
+    return layers

@@ -4,10 +4,8 @@ The discounts x minimize x'Ox / (k'x)^2, where O counts shared IDs and k is its 
 variance if all IDs were equally noisy. Optimizing on reported precisions would select their noise.
 """
 
-import numpy as np
-
 from forkline.pooling.method.arithmetic import sum_ordered
-from forkline.pooling.method.covariance import Product, View, evaluate_products
+from forkline.pooling.method.covariance import View
 from forkline.pooling.queries import Floats, Rounds
 
 _LINE_SEARCH_COUNT = 2
@@ -20,12 +18,13 @@ _CONVERGED_LOAD_RATIO = 1.001
 def compute_discounts(view: View, holder_counts: Floats) -> Rounds[Floats]:
     """Return x in (0, 1] for which the x of an ID's holders sum to about 1.
 
-    `holder_counts` is the mean number of units that hold one of a unit's IDs.
+    `holder_counts` is the mean number of units that hold one of a unit's IDs. A unit's load is the
+    mean, over its IDs, of the holders' summed x.
     """
     discounts = 1 / holder_counts
     if _has_converged(holder_counts):
         return discounts
-    loads = yield from _compute_loads(view, discounts)
+    loads = (yield from view.multiply_overlaps(discounts)) / view.sizes
     for _ in range(_LINE_SEARCH_COUNT):
         if _has_converged(loads):
             break
@@ -37,18 +36,12 @@ def _has_converged(loads: Floats) -> bool:
     return bool(loads.max() <= _CONVERGED_LOAD_RATIO * loads.min())
 
 
-def _compute_loads(view: View, discounts: Floats) -> Rounds[Floats]:
-    """Return, for each unit, the mean over its IDs of the holders' summed `discounts`."""
-    [overlaps] = yield from evaluate_products([Product(view, discounts, np.ones(len(discounts)))])
-    return overlaps / view.sizes
-
-
 def _search_line(view: View, discounts: Floats, loads: Floats) -> Rounds[tuple[Floats, Floats]]:
     """Move along the update x / load, at constant k'x, to the minimum. Loads are linear in x."""
     target = discounts / loads
     target *= sum_ordered(view.sizes * discounts) / sum_ordered(view.sizes * target)
     direction = target - discounts
-    direction_loads = yield from _compute_loads(view, direction)
+    direction_loads = (yield from view.multiply_overlaps(direction)) / view.sizes
     slope = -sum_ordered(view.sizes * direction * loads)
     curvature = sum_ordered(view.sizes * direction * direction_loads)
     fastest_decrease = float((-direction / discounts).max())

@@ -9,7 +9,6 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from forkline.pooling.method.arithmetic import (
-    compute_chi_squared_ratio,
     compute_critical_value,
     compute_inflation,
     compute_mean,
@@ -19,7 +18,7 @@ from forkline.pooling.method.arithmetic import (
 )
 from forkline.pooling.method.branches import is_stray_count
 from forkline.pooling.method.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
-from forkline.pooling.method.covariance import Product, View, build_view, evaluate_products
+from forkline.pooling.method.covariance import View, build_view
 from forkline.pooling.method.moments import Design, Moments
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.records.layout import KIND_MASKS
@@ -27,8 +26,6 @@ from forkline.records.layout import KIND_MASKS
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
 _NEGLIGIBLE_FRACTION = 0.02  # of the variance, and so 1% of the width
-_SHARD_DEGREES_OF_FREEDOM = 4.0  # where t is 1.42 times z at 95%
-_DISAGREEMENT_CONFIDENCE = 0.9
 
 
 @dataclass(frozen=True)
@@ -65,19 +62,6 @@ def measure_branch_effect(moments: Moments) -> Effect | None:
     )
 
 
-def allow_for_shards(effect: Effect, variance: float) -> tuple[Effect, Effect | None]:
-    """Limit the allowance for few workers, as far as their `variance` lies on private samples.
-
-    The second value is the unlimited `effect`, if the workers disagree beyond their evidence.
-    """
-    lowest = 1 + (_SHARD_DEGREES_OF_FREEDOM - 1) * min(1.0, round(effect.expected / variance, 6))
-    if effect.degrees_of_freedom >= lowest - 1e-6:
-        return effect, None
-    ratio = compute_chi_squared_ratio(_DISAGREEMENT_CONFIDENCE, effect.degrees_of_freedom)
-    is_significant = effect.observed > ratio * effect.expected
-    return replace(effect, degrees_of_freedom=lowest), effect if is_significant else None
-
-
 def measure_sample_effect(design: Design, moments: Moments) -> Rounds[Effect | None]:
     """Return how far units of different branches deviate together where they share samples."""
     weights = moments.weights
@@ -88,13 +72,13 @@ def measure_sample_effect(design: Design, moments: Moments) -> Rounds[Effect | N
     residuals = design.estimates - moments.mean
     if (yield from _is_negligible(design, moments, residuals)):
         return None
-    clusters = yield from _find_clusters(moments.view, weights)
-    if clusters is None:
-        return None
     loadings = sum_by_group(design.branches, weights * np.sqrt(design.variances))
-    common_variance = clusters.common * sum_ordered(loadings * (sum_ordered(loadings) - loadings))
-    expected = max(0.0, shared_variance - common_variance)
-    return (yield from _measure_crossed_effect(clusters, residuals, design.branches, expected))
+    max_shared_variance = sum_ordered(loadings * (sum_ordered(loadings) - loadings))
+    effect, common = yield from _measure_crossed_effect(
+        moments.view, weights, residuals, design.branches
+    )
+    expected = max(0.0, shared_variance - common * max_shared_variance)
+    return effect and replace(effect, expected=expected)
 
 
 def _is_negligible(design: Design, moments: Moments, residuals: Floats) -> Rounds[bool]:
@@ -106,7 +90,7 @@ def _is_negligible(design: Design, moments: Moments, residuals: Floats) -> Round
     if largest_weight >= 1:
         return False
     terms = moments.weights * residuals / (1 - largest_weight)
-    [image] = yield from _correlate(moments.view, terms)
+    image = yield from moments.view.multiply_correlations(terms)
     inflation = compute_inflation(max(1.0, 1 / largest_weight - 1))
     return inflation * sum_ordered(terms * image) <= _NEGLIGIBLE_FRACTION * moments.variance
 
@@ -121,74 +105,54 @@ def measure_kind_effect(
         return None
     view = build_view(columns, mask, moments.view.rows[holders])
     weights = normalize_weights(moments.weights[holders])
-    clusters = yield from _find_clusters(view, weights)
-    if clusters is None:
-        return None
-    largest_count = round(len(holders) * float(clusters.cluster_weights.max()))
-    if is_stray_count(len(holders) - largest_count, largest_count):
-        return None
     estimates = design.estimates[holders]
     residuals = estimates - compute_mean(weights, estimates)
     residuals *= sum_ordered(moments.weights[holders])
-    return (yield from _measure_crossed_effect(clusters, residuals, design.branches[holders], 0.0))
-
-
-@dataclass(frozen=True)
-class _Clusters:
-    """Overlapping clusters, in which two units are together as far as their IDs in `view` overlap.
-
-    IDs that all units hold shift them alike, and so are left out. For groups with identical IDs
-    that share no others, these are ordinary clusters.
-    """
-
-    view: View
-    weights: Floats
-    cluster_weights: Floats  # of each unit's cluster
-    common: float  # the fraction of IDs that all units hold
-
-
-def _find_clusters(view: View, weights: Floats) -> Rounds[_Clusters | None]:
-    """Return None if the units share only IDs that all of them hold."""
-    [totals] = yield from _correlate(view, weights)
-    if totals.min() >= 1 - _MIN_CORRELATION or (totals <= weights + _MIN_CORRELATION).all():
-        return None
-    # No more IDs are common than the most central unit shares with any other.
-    central = np.zeros(len(weights))
-    central[np.argmax(totals)] = 1.0
-    [id_counts] = yield from evaluate_products([Product(view, central, np.ones(len(weights)))])
-    factor = sum_ordered(weights / np.sqrt(view.sizes))
-    common = min(round(id_counts.min()) * factor * factor, float(totals.min()))
-    cluster_weights = np.clip((totals - common) / (1 - common), weights, 1.0)
-    if (cluster_weights <= weights + _MIN_CORRELATION / (1 - common)).all():
-        return None
-    return _Clusters(view, weights, cluster_weights, common)
+    effect, _ = yield from _measure_crossed_effect(
+        view, weights, residuals, design.branches[holders]
+    )
+    return effect
 
 
 def _measure_crossed_effect(
-    clusters: _Clusters, residuals: Floats, branches: Integers, expected: float
-) -> Rounds[Effect | None]:
-    """Return the part of the clusters' CR2 variance that lies between `branches`."""
-    weights, cluster_weights, common = clusters.weights, clusters.cluster_weights, clusters.common
+    view: View, weights: Floats, residuals: Floats, branches: Integers
+) -> Rounds[tuple[Effect | None, float]]:
+    """Return the CR2 variance between `branches` of clusters that follow the IDs in `view`.
+
+    Two units are together as far as their IDs overlap. For groups with identical IDs that share
+    no others, these are ordinary clusters. IDs that all units hold shift them alike, and so are
+    left out; the second value is their fraction.
+    """
+    totals = yield from view.multiply_correlations(weights)
+    if totals.min() >= 1 - _MIN_CORRELATION or (totals <= weights + _MIN_CORRELATION).all():
+        return None, 0.0
+    # No more IDs are common than the most central unit shares with any other.
+    central = np.zeros(len(weights))
+    central[np.argmax(totals)] = 1.0
+    id_counts = yield from view.multiply_overlaps(central)
+    factor = sum_ordered(weights / np.sqrt(view.sizes))
+    common = min(round(id_counts.min()) * factor * factor, float(totals.min()))
+    cluster_weights = np.clip((totals - common) / (1 - common), weights, 1.0)
+    largest_count = round(len(weights) * float(cluster_weights.max()))
+    is_private = (cluster_weights <= weights + _MIN_CORRELATION / (1 - common)).all()
+    if is_private or is_stray_count(len(weights) - largest_count, largest_count):
+        return None, common
+
     divisors = 1 - 2 * cluster_weights + sum_ordered(weights * cluster_weights)
     terms = weights * residuals / np.sqrt(np.maximum(divisors, _MIN_CORRELATION))
 
-    def sum_pairs(image: Floats, group_sums: Floats) -> float:
+    def sum_pairs(groups: Integers | None, group_sums: Floats) -> Rounds[float]:
+        image = yield from view.multiply_correlations(terms, groups)
         common_part = common * sum_ordered(np.square(group_sums))
         return (sum_ordered(terms * image) - common_part) / (1 - common)
 
-    [image] = yield from _correlate(clusters.view, terms)
-    total = sum_pairs(image, np.array([sum_ordered(terms)]))
+    total = yield from sum_pairs(None, np.array([sum_ordered(terms)]))
     within = sum_ordered(np.square(terms))
     if np.bincount(branches).max() > 1:
-        [image] = yield from _correlate(clusters.view, terms, branches)
-        within = sum_pairs(image, sum_by_group(branches, terms))
+        within = yield from sum_pairs(branches, sum_by_group(branches, terms))
     between = total - within
     if between <= _MIN_CORRELATION * abs(total):
-        return None
+        return None, common
     _, degrees_of_freedom = compute_cluster_design(cluster_weights, weights / cluster_weights)
     repeated = max(0.0, min(between, within))
-    return Effect(between + repeated, expected, max(1.0, degrees_of_freedom), repeated)
-
-
-def _correlate(view: View, vector: Floats, groups: Integers | None = None) -> Rounds[list[Floats]]:
-    return evaluate_products([Product(view, vector, 1 / np.sqrt(view.sizes), groups)])
+    return Effect(between + repeated, 0.0, max(1.0, degrees_of_freedom), repeated), common

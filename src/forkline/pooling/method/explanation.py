@@ -6,10 +6,10 @@ import numpy as np
 
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.attribution import compute_variance_shares
-from forkline.pooling.method.fit import Fit, fit_records
+from forkline.pooling.method.fit import Fit
 from forkline.pooling.method.interval import Margins, build_interval
 from forkline.pooling.method.recommendations import list_recommendations
-from forkline.pooling.method.statistics import build_empty_result, build_result
+from forkline.pooling.method.statistics import pool_means
 from forkline.pooling.queries import DistinctQuery, Floats, RecordColumns, Rounds
 from forkline.results import Branch, Explanation, InfluentialRecord
 from forkline.schema import MethodOptions
@@ -20,20 +20,9 @@ _MAX_RECORD_COUNT = 10
 _MIN_VARIANCE_RATIO = 1e-9
 
 
-def compute_explanation(columns: RecordColumns, options: MethodOptions) -> Rounds[Explanation]:
-    """Explain the result of `columns`. The caller fills in `most_shared_evidence`."""
-    if not len(columns.estimates):
-        return Explanation(
-            result=build_empty_result(columns),
-            variance_shares=None,
-            most_shared_evidence=[],
-            branch_count=0,
-            branches=[],
-            influential_records=[],
-            recommendations=[],
-        )
-    fit = yield from fit_records(columns, options)
-    result = yield from build_result(columns, fit, options.confidence)
+def explain_means(columns: RecordColumns, options: MethodOptions) -> Rounds[Explanation]:
+    """Explain the result of at least one record. The caller fills in `most_shared_evidence`."""
+    fit, result = yield from pool_means(columns, options)
     shares, kind_shares = compute_variance_shares(fit, options.confidence)
     recommendations = yield from list_recommendations(columns, fit, shares, kind_shares)
     zeros = np.zeros(len(columns.estimates), np.int64)

@@ -18,7 +18,6 @@ from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.discount import compute_discounts
 from forkline.pooling.method.effects import (
     Effect,
-    allow_for_shards,
     measure_branch_effect,
     measure_kind_effect,
     measure_sample_effect,
@@ -61,7 +60,6 @@ class Fit:
     degrees_of_freedom: float  # of `agreement.total_variance`
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
     branch_effect: Effect | None
-    worker_effect: Effect | None  # replaces it if workers that may be shards are draws
     sample_effect: Effect | None
     kind_effects: dict[str, Effect]
     suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
@@ -110,9 +108,6 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
         # A group of copies is one more replicate, which the many light branches do not show.
         degrees_of_freedom = max(branch_effect.degrees_of_freedom, sample_effect.degrees_of_freedom)
         branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
-    worker_effect = None
-    if branch_effect and options.branch_depth is None and not parents[nodes].any():
-        branch_effect, worker_effect = allow_for_shards(branch_effect, leveled.variance)
 
     agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
     # Scores that are all equal have no measured variance for their spread to fall short of.
@@ -142,7 +137,6 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
         suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,
-        worker_effect=worker_effect,
     )
 
 

@@ -1,7 +1,7 @@
 """Step 10: turn a fit into an interval."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -32,18 +32,6 @@ class Margins:
         return (self.below + self.above) / 2
 
 
-@dataclass(frozen=True)
-class EffectTerms:
-    """Squared margins by which the units differ beyond their evidence."""
-
-    forks: float  # between branches, or between workers
-    kinds: dict[str, float]  # between the holders of different IDs of a kind
-
-    @property
-    def total(self) -> float:
-        return self.forks + sum(self.kinds.values())
-
-
 def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
     """Return the margins for declared and undeclared sharing, no narrower than the floor."""
     return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance, 0.0)
@@ -60,23 +48,15 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
     lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
     below = min(max(each.below for each in margins), fit.moments.mean - lowest)
     above = min(max(each.above for each in margins), highest - fit.moments.mean)
-    return Margins(max(margins[0].below, below), max(margins[0].above, above))
-
-
-def compute_worker_effect_margins(fit: Fit, confidence: float) -> Margins:
-    """Return the margins if workers without a lineage are draws, and not shards."""
-    fit, *readings = (
-        replace(each, branch_effect=each.worker_effect or each.branch_effect)
-        for each in (fit, *fit.readings)
-    )
-    return compute_margins(replace(fit, readings=tuple(readings)), confidence)
+    evidence = compute_evidence_margins(fit, confidence)  # These alone may leave the range.
+    return Margins(max(evidence.below, below), max(evidence.above, above))
 
 
 def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
     variance = variance or fit.agreement.total_variance
     inner = _compute_margins(fit, confidence, fit.moments.mean, variance, 0.0)
     variance += max(0.0, fit.leveled.variance - fit.moments.variance)
-    mean, term = fit.moments.mean, compute_effect_terms(fit, confidence).total
+    mean, term = fit.moments.mean, compute_effect_terms(fit, confidence)[0]
     margins = _compute_margins(fit, confidence, mean, variance, term)
     below, above = margins.below, margins.above
     if shift := fit.leveled.mean - mean:
@@ -85,16 +65,14 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         leveled = _compute_margins(fit, confidence, fit.leveled.mean, variance, term)
         below = max(below, leveled.below - shift, _SHIFT_FACTOR * shift)
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
-    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
-    below, above = min(below, mean - lowest), min(above, highest - mean)
-    if (fraction := fit.relevance * fit.relevance) < 1:
-        below = inner.below + fraction * (below - inner.below)
-        above = inner.above + fraction * (above - inner.above)
-    return Margins(max(inner.below, below), max(inner.above, above))
+    return Margins(
+        inner.below + fit.relevance * max(0.0, below - inner.below),
+        inner.above + fit.relevance * max(0.0, above - inner.above),
+    )
 
 
-def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
-    """Return what the effects add to the squared margin."""
+def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, float]]:
+    """Return what all effects add to the squared margin, and the part of each kind effect."""
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
     if fit.branch_effect is None:
         # Differences between the units of one branch are differences between their samples, which
@@ -106,14 +84,13 @@ def compute_effect_terms(fit: Fit, confidence: float) -> EffectTerms:
         excess = max(0.0, excess)
         if fit.scale.model != "pass_fail" and fit.score_variances.has_spread:
             excess += max(0.0, between) / max(1.0, fit.score_variance / agreement.total_variance)
-        return EffectTerms(value * value * excess, {})
+        return value * value * excess, {}
     branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
     values = confidence, value, branch_value
     sample_term = fit.sample_effect.compute_term(*values) if fit.sample_effect else 0.0
-    return EffectTerms(
-        max(0.0, fit.branch_effect.compute_term(*values) + max(0.0, sample_term)),
-        {kind: max(0.0, effect.compute_term(*values)) for kind, effect in fit.kind_effects.items()},
-    )
+    fork_term = max(0.0, fit.branch_effect.compute_term(*values) + max(0.0, sample_term))
+    kinds = {kind: max(0.0, each.compute_term(*values)) for kind, each in fit.kind_effects.items()}
+    return fork_term + sum(kinds.values()), kinds
 
 
 def _compute_margins(

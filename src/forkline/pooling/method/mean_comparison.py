@@ -4,15 +4,10 @@ import numpy as np
 
 from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.method.arithmetic import compute_critical_value
-from forkline.pooling.method.fit import Fit, fit_records
-from forkline.pooling.method.interval import (
-    Margins,
-    build_interval,
-    compute_margins,
-    compute_worker_effect_margins,
-)
+from forkline.pooling.method.fit import Fit
+from forkline.pooling.method.interval import Margins, build_interval, compute_margins
 from forkline.pooling.method.pairing import Side, compute_covariance
-from forkline.pooling.method.statistics import build_result
+from forkline.pooling.method.statistics import pool_means
 from forkline.pooling.queries import (
     DistinctQuery,
     Integers,
@@ -22,7 +17,7 @@ from forkline.pooling.queries import (
     route_queries,
 )
 from forkline.records.layout import KIND_MASKS
-from forkline.results import ComparedTestCounts, Comparison, Interval, Result
+from forkline.results import ComparedTestCounts, Comparison
 from forkline.schema import MethodOptions
 
 _UNION_SIDE = 2
@@ -34,7 +29,7 @@ def compute_mean_comparison(
     """Compare two non-empty runs. Every query is a `SideQuery`, and side 2 is their `union`."""
     runs = columns_a, columns_b
     (fit_a, result_a), (fit_b, result_b) = yield from gather_rounds(
-        route_queries(side, _pool_run(columns, options)) for side, columns in enumerate(runs)
+        route_queries(side, pool_means(columns, options)) for side, columns in enumerate(runs)
     )
     counts_a, counts_b, union_counts = yield from gather_rounds(
         route_queries(side, _count_ids(columns)) for side, columns in enumerate((*runs, union))
@@ -46,23 +41,15 @@ def compute_mean_comparison(
         _UNION_SIDE, compute_covariance(union, side_a, side_b, confidence)
     )
     difference = fit_a.moments.mean - fit_b.moments.mean
-    margins = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
+    a, b = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
     correlation = 0.0
-    if covariance and margins[0].half_width and margins[1].half_width:
+    if covariance and a.half_width and b.half_width:
         critical_value = compute_critical_value(confidence)
-        ratio = critical_value * critical_value * covariance / margins[0].half_width
-        correlation = min(1.0, ratio / margins[1].half_width)
-
-    def subtract_margins(a: Margins, b: Margins) -> Interval:
-        below = combine_margins(a.below, b.above, correlation)
-        above = combine_margins(a.above, b.below, correlation)
-        return build_interval(difference, Margins(below, above), confidence)
-
-    interval, wider = subtract_margins(*margins), None
-    if result_a.worker_effects_interval or result_b.worker_effects_interval:
-        wider = subtract_margins(
-            *(compute_worker_effect_margins(fit, confidence) for fit in (fit_a, fit_b))
-        )
+        ratio = critical_value * critical_value * covariance / a.half_width
+        correlation = min(1.0, ratio / b.half_width)
+    below = combine_margins(a.below, b.above, correlation)
+    above = combine_margins(a.above, b.below, correlation)
+    interval = build_interval(difference, Margins(below, above), confidence)
     return Comparison(
         a=result_a,
         b=result_b,
@@ -71,18 +58,12 @@ def compute_mean_comparison(
         verdict=get_verdict(interval),
         shared_evidence_count=common_id_count,
         correlation=correlation,
-        worker_effects_interval=wider,
         test_counts=ComparedTestCounts(
             common=common_test_count,
             only_a=int(counts_a[1]) - common_test_count,
             only_b=int(counts_b[1]) - common_test_count,
         ),
     )
-
-
-def _pool_run(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:
-    fit = yield from fit_records(columns, options)
-    return fit, (yield from build_result(columns, fit, options.confidence))
 
 
 def _count_ids(columns: RecordColumns) -> Rounds[Integers]:

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.method.arithmetic import compute_mean, sum_by_group, sum_ordered
-from forkline.pooling.method.covariance import View, build_covariance_product, evaluate_products
-from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.method.covariance import View
+from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 
 
 @dataclass(frozen=True)
@@ -42,8 +42,8 @@ class Moments:
 
 def compute_moments(design: Design, weights: Floats) -> Rounds[Moments]:
     """Evaluate `weights`, which are positive and sum to 1, in at most two rounds."""
-    products = [build_covariance_product(view, design.variances, weights) for view in design.views]
-    view_covariances = yield from evaluate_products(products)
+    products = [view.multiply_covariances(design.variances, weights) for view in design.views]
+    view_covariances = yield from gather_rounds(products)
     view_variances = [sum_ordered(weights * covariances) for covariances in view_covariances]
     worst = int(np.argmax(view_variances))
     view, variance = design.views[worst], view_variances[worst]
@@ -53,8 +53,7 @@ def compute_moments(design: Design, weights: Floats) -> Rounds[Moments]:
     shares = weights / branch_weights[branches]
     own_covariances = design.variances
     if not design.is_flat:
-        product = build_covariance_product(view, design.variances, shares, branches)
-        [own_covariances] = yield from evaluate_products([product])
+        own_covariances = yield from view.multiply_covariances(design.variances, shares, branches)
     branch_variances = sum_by_group(branches, shares * own_covariances)
     covariances = sum_by_group(branches, shares * view_covariances[worst])
 

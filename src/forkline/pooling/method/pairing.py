@@ -14,9 +14,9 @@ from forkline.pooling.method.arithmetic import (
     generate_signs,
     sum_ordered,
 )
-from forkline.pooling.method.covariance import Product, View, build_view, evaluate_products
+from forkline.pooling.method.covariance import View, build_view
 from forkline.pooling.method.fit import Fit
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.layout import KIND_MASKS
 
 _PROBE_COUNT = 8
@@ -53,15 +53,6 @@ class Side:
         return self.fit.moments.weights * np.sqrt(self.fit.design.variances)
 
 
-@dataclass(frozen=True)
-class _Traces:
-    """Squared Frobenius norms of one side's centered correlations."""
-
-    own: float  # with itself
-    cross: float  # with the other side
-    degrees_of_freedom: float  # of a quadratic form in the side's residuals
-
-
 def compute_covariance(union: RecordColumns, a: Side, b: Side, confidence: float) -> Rounds[float]:
     """Return a lower confidence bound on the covariance between the means of `a` and `b`."""
     view = build_view(union, KIND_MASKS["test_case"], np.arange(len(union.estimates)))
@@ -78,19 +69,16 @@ def _bound_correlation(view: View, a: Side, b: Side, error_rate: float) -> Round
 
     Its expectation is own_a + own_b - 2 rho cross. Fork effects raise it, which lowers the bound.
     """
-    traces_a = yield from _estimate_traces(view, a, b)
-    traces_b = yield from _estimate_traces(view, b, a)
-    own, cross = traces_a.own + traces_b.own, traces_a.cross + traces_b.cross
-    degrees_of_freedom = min(traces_a.degrees_of_freedom, traces_b.degrees_of_freedom)
+    traces = yield from gather_rounds([_estimate_traces(view, a, b), _estimate_traces(view, b, a)])
+    (own_a, cross_a, degrees_a), (own_b, cross_b, degrees_b) = traces
+    own, cross, degrees_of_freedom = own_a + own_b, cross_a + cross_b, min(degrees_a, degrees_b)
     if degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM or cross <= _MIN_COMMON_FRACTION * own:
         return 0.0
-    residuals_a, residuals_b = a.compute_residuals(), b.compute_residuals()
-    [image_a] = yield from _correlate(view, a, [residuals_a])
-    [image_b] = yield from _correlate(view, b, [residuals_b])
-    squares = sum_ordered(residuals_a * image_a[a.rows]) + sum_ordered(
-        residuals_b * image_b[b.rows]
-    )
-    products = 2 * sum_ordered(residuals_b * image_a[b.rows])
+    x, y = a.compute_residuals(), b.compute_residuals()
+    [x_image] = yield from _correlate(view, a, [x])
+    [y_image] = yield from _correlate(view, b, [y])
+    squares = sum_ordered(x * x_image[a.rows]) + sum_ordered(y * y_image[b.rows])
+    products = 2 * sum_ordered(y * x_image[b.rows])
     difference = (squares - products) / compute_chi_squared_ratio(error_rate, degrees_of_freedom)
     difference += own * _PSEUDO_DISAGREEMENT / degrees_of_freedom
     # Overstated variances also shrink the difference, but they do not raise the products.
@@ -98,8 +86,12 @@ def _bound_correlation(view: View, a: Side, b: Side, error_rate: float) -> Round
     return min(max(0.0, agreement / cross), 1 - _PSEUDO_DISAGREEMENT / degrees_of_freedom)
 
 
-def _estimate_traces(view: View, side: Side, other: Side) -> Rounds[_Traces]:
-    """Return Hutchinson's estimates."""
+def _estimate_traces(view: View, side: Side, other: Side) -> Rounds[tuple[float, float, float]]:
+    """Return Hutchinson's estimates for the centered correlations of `side`.
+
+    They are the squared Frobenius norms with itself and with `other`, and the degrees of freedom
+    of a quadratic form in its residuals.
+    """
     unit_count = len(side.rows)
     probes = [side.center(signs) for signs in generate_signs(np.arange(unit_count), _PROBE_COUNT)]
     images = yield from _correlate(view, side, probes)
@@ -107,11 +99,8 @@ def _estimate_traces(view: View, side: Side, other: Side) -> Rounds[_Traces]:
     second_images = yield from _correlate(view, side, own_images)
     own = _compute_mean_square(own_images)
     fourth_power = _compute_mean_square([side.center(image[side.rows]) for image in second_images])
-    return _Traces(
-        own=own,
-        cross=_compute_mean_square([other.center(image[other.rows]) for image in images]),
-        degrees_of_freedom=min(unit_count - 1, own * own / fourth_power) if own > 1e-6 else 0.0,
-    )
+    cross = _compute_mean_square([other.center(image[other.rows]) for image in images])
+    return own, cross, min(unit_count - 1, own * own / fourth_power) if own > 1e-6 else 0.0
 
 
 def _compute_mean_square(vectors: list[Floats]) -> float:
@@ -122,5 +111,4 @@ def _correlate(view: View, side: Side, vectors: list[Floats]) -> Rounds[list[Flo
     """Multiply `vectors`, given on the units of `side`, by the union's correlation matrix."""
     embedded = np.zeros((len(vectors), view.record_count))
     embedded[:, side.rows] = vectors
-    factors = 1 / np.sqrt(view.sizes)
-    return (yield from evaluate_products([Product(view, vector, factors) for vector in embedded]))
+    return gather_rounds(view.multiply_correlations(vector) for vector in embedded)

@@ -4,7 +4,7 @@ import numpy as np
 
 from forkline.pooling.method.arithmetic import sum_ordered
 from forkline.pooling.method.attribution import name_fork_cause
-from forkline.pooling.method.covariance import Product, build_view, evaluate_products
+from forkline.pooling.method.covariance import build_view
 from forkline.pooling.method.fit import Fit
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.records.layout import KIND_MASKS
@@ -74,8 +74,8 @@ def _measure_prompt_fraction(columns: RecordColumns, fit: Fit) -> Rounds[float]:
     if not view.mask & mask or not sizes.any() or shared_variance <= 0:
         return 0.0
     factors = np.where(sizes > 0, np.sqrt(variances / view.sizes), 0.0)
-    product = Product(build_view(columns, mask, view.rows), weights, factors)
-    [covariances] = yield from evaluate_products([product])
+    prompts = build_view(columns, mask, view.rows)
+    covariances = yield from prompts.multiply_overlaps(weights, factors)
     own_covariances = own_weights * np.square(factors) * sizes
     return min(
         1.0, max(0.0, sum_ordered(weights * (covariances - own_covariances)) / shared_variance)

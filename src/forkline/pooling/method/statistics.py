@@ -11,13 +11,11 @@ from forkline.pooling.method.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.method.attribution import compute_variance_shares, find_limiting_factor
-from forkline.pooling.method.covariance import build_covariance_product, evaluate_products
 from forkline.pooling.method.fit import Fit, fit_records
 from forkline.pooling.method.interval import (
     build_interval,
     compute_evidence_margins,
     compute_margins,
-    compute_worker_effect_margins,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.records.set_digest import hash_sorted_ids
@@ -34,14 +32,6 @@ from forkline.schema import MethodOptions
 # Below this fraction of the discounts' sum, the expected Q is rounding error.
 _MIN_EXPECTED_Q = 1e-7
 _SAME_WEIGHTS_TOLERANCE = 1e-10
-
-
-def compute_statistics(columns: RecordColumns, options: MethodOptions) -> Rounds[Result]:
-    """Pool `columns` into a provisional result without a run ID or `expected_workers`."""
-    if not len(columns.estimates):
-        return build_empty_result(columns)
-    fit = yield from fit_records(columns, options)
-    return (yield from build_result(columns, fit, options.confidence))
 
 
 def build_empty_result(columns: RecordColumns) -> Result:
@@ -68,8 +58,9 @@ def build_empty_result(columns: RecordColumns) -> Result:
     )
 
 
-def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[Result]:
-    """Return the result of `fit`, the fit of `columns`."""
+def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:
+    """Pool at least one record into a provisional result without a run ID."""
+    fit, confidence = (yield from fit_records(columns, options)), options.confidence
     disagreement = yield from _compute_disagreement(fit)
     estimate = fit.moments.mean
     evidence_margins = compute_evidence_margins(fit, confidence)
@@ -81,15 +72,11 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
         mean_precision = compute_mean(fit.units.worker_counts, 1 / fit.design.variances)
     # At a confidence that rounds z to 0, every interval has zero width.
     ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
-    fits, wider = (fit, *fit.readings), None
-    if any(each.worker_effect for each in fits):
-        wider = build_interval(estimate, compute_worker_effect_margins(fit, confidence), confidence)
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
-        "possible_worker_effects": wider is not None,
-        "informative_branch_size": any(_has_informative_sizes(each) for each in fits),
+        "informative_branch_size": any(map(_has_informative_sizes, (fit, *fit.readings))),
     }
-    return msgspec.structs.replace(
+    return fit, msgspec.structs.replace(
         build_empty_result(columns),
         estimate=estimate,
         interval=build_interval(estimate, margins, confidence),
@@ -105,7 +92,6 @@ def build_result(columns: RecordColumns, fit: Fit, confidence: float) -> Rounds[
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
         warnings=tuple(name for name, applies in warnings.items() if applies),
-        worker_effects_interval=wider,
         sensitivity=_measure_sensitivity(fit, confidence),
     )
 
@@ -136,8 +122,7 @@ def _compute_disagreement(fit: Fit) -> Rounds[Disagreement]:
     variance = fit.moments.variance
     ratios = np.r_[weights / fit.moments.weights, units.variances / fit.design.variances]
     if np.abs(ratios - 1).max() > _SAME_WEIGHTS_TOLERANCE:
-        product = build_covariance_product(fit.moments.view, units.variances, weights)
-        [covariances] = yield from evaluate_products([product])
+        covariances = yield from fit.moments.view.multiply_covariances(units.variances, weights)
         variance = sum_ordered(weights * covariances)
     discount_sum = sum_ordered(fit.design.discounts)
     expected_q = discount_sum - sum_ordered(precisions) * variance

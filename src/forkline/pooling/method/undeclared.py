@@ -13,10 +13,9 @@ from forkline.pooling.method.arithmetic import (
     generate_signs,
     sum_ordered,
 )
-from forkline.pooling.method.covariance import build_covariance_product, evaluate_products
 from forkline.pooling.method.moments import Design, Moments
 from forkline.pooling.method.units import Units, rank_names
-from forkline.pooling.queries import Floats, RecordColumns, Rounds
+from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 
 _TEST_LEVEL = 0.001
 _PROBE_COUNT = 4
@@ -82,11 +81,9 @@ def _estimate_squared_trace(
     levels = np.rint(distances / (distances.max() or 1.0) / _RANK_RESOLUTION)
     ranks = np.argsort(np.lexsort((rank_names(columns, columns.node_indexes[units.rows]), levels)))
     probes = [np.sqrt(weights) * signs for signs in generate_signs(ranks, _PROBE_COUNT)]
-    images = yield from evaluate_products(
-        [
-            build_covariance_product(moments.view, variances, probe - weights * sum_ordered(probe))
-            for probe in probes
-        ]
+    images = yield from gather_rounds(
+        moments.view.multiply_covariances(variances, probe - weights * sum_ordered(probe))
+        for probe in probes
     )
     trace = 0.0
     for image in images:

@@ -32,12 +32,10 @@ def build_units(
     fraction of private IDs stands for its worker.
     """
     workers = columns.worker_indexes[records]
-    if len(records) < len(columns.estimates):
-        _, first_indexes, workers = np.unique(workers, return_index=True, return_inverse=True)
-        workers = np.argsort(np.argsort(first_indexes))[workers]
+    workers = (np.cumsum(np.bincount(workers) > 0) - 1)[workers]
     sample_counts = columns.sample_counts[records].astype(np.float64)
     shares = sample_counts / sum_by_group(workers, sample_counts)[workers]
-    rows, is_repeated = records[find_first_rows(workers)], np.bincount(workers)[workers] > 1
+    rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1
     repeats, repeaters = records[is_repeated], workers[is_repeated]
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
     order = np.lexsort((columns.estimates[repeats], private_fractions[repeats], repeaters))
@@ -59,11 +57,11 @@ def build_units(
     )
 
 
-def find_first_rows(indexes: Integers) -> Integers:
-    """Return the first row of each of `indexes`, which are numbered by first appearance."""
-    if indexes[-1] == len(indexes) - 1:
-        return indexes
-    return np.flatnonzero(np.diff(np.maximum.accumulate(indexes), prepend=-1))
+def select_one_row(groups: Integers, rows: Integers) -> Integers:
+    """Return any one of the `rows` of each group. `groups` are numbered without gaps."""
+    selected = np.empty(groups.max() + 1, np.int64)
+    selected[groups] = rows
+    return selected
 
 
 def rank_names(columns: RecordColumns, nodes: Integers) -> Integers:

@@ -8,10 +8,10 @@ import dataclasses
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_median, sum_ordered
-from forkline.pooling.method.covariance import Product, View, build_view, evaluate_products
+from forkline.pooling.method.arithmetic import sum_ordered
+from forkline.pooling.method.covariance import View, build_view
 from forkline.pooling.method.units import Units
-from forkline.pooling.queries import Floats, RecordColumns, Rounds
+from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 # Fewer IDs in a record, such as a system prompt, are settings of the worker and not its samples.
@@ -26,15 +26,13 @@ def list_sample_masks(columns: RecordColumns, units: Units) -> list[int]:
     test_case = KIND_MASKS["test_case"]
     kinds = [mask for mask in (test_case, UNSPECIFIED_KIND_MASK) if sizes[mask].any()]
     single_kinds = [test_case] if test_case in kinds else []
-    medians = {
-        mask: compute_median(sizes[mask].astype(np.float64))
-        for mask in (KIND_MASKS[kind] for kind in GROUPING_KINDS)
-        if sizes[mask].any()
-    }
+    middle = len(units.rows) // 2  # Sorting is vectorized, and so faster than `np.median`.
+    masks = [KIND_MASKS[kind] for kind in GROUPING_KINDS]
+    medians = {mask: np.sort(sizes[mask])[middle] for mask in masks if sizes[mask].any()}
     for mask, median in medians.items():
         if mask != KIND_MASKS["base_model"] and median >= _MIN_SAMPLE_ID_COUNT:
             kinds.append(mask)
-            if 2 * median >= compute_median(units.sample_counts):
+            if 2 * median >= np.sort(units.sample_counts)[middle]:
                 single_kinds.append(mask)
     if not kinds:
         # Without test cases, the samples can only be the observations or the prompts.
@@ -54,7 +52,7 @@ def select_views(
     """
     views = [build_view(columns, mask, units.rows) for mask in masks]
     ones = np.ones(len(views[0].rows))
-    overlaps = yield from evaluate_products([Product(view, ones, ones) for view in views])
+    overlaps = yield from gather_rounds(view.multiply_overlaps(ones) for view in views)
     loads = [np.rint(overlap) / view.sizes for view, overlap in zip(views, overlaps, strict=True)]
     first = int(np.argmax([sum_ordered(load) for load in loads]))
     others = [

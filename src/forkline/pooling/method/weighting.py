@@ -52,9 +52,13 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
     bias = sum_ordered(contrast * residuals)
     bias_variance = sum_ordered(np.square(contrast) * totals / (counts * discounts))
     bias_z_score = bias / math.sqrt(bias_variance) if bias_variance else 0.0
-    z_score = max(abs(bias_z_score), _measure_rank_correlation(units.estimates, score_variances))
-    # A long upper tail biases weights by sample variance downward, and skews t statistics downward.
-    tail_z_score = -_measure_skewness(residuals * np.sqrt(counts / totals), discounts)
+    rank_products = _standardize_ranks(units.estimates) * _standardize_ranks(score_variances)
+    rank_z_score = sum_ordered(rank_products) / len(counts) * math.sqrt(len(counts) - 1)  # Spearman
+    z_score = max(abs(bias_z_score), abs(rank_z_score))
+    # A long upper tail biases weights by sample variance downward. It skews the t statistics
+    # downward too, however much the units' true variances differ.
+    t = _standardize(residuals * np.sqrt(counts / totals), discounts)
+    tail_z_score = -compute_mean(discounts, t * t * t) * math.sqrt(sum_ordered(discounts) / 6)
     joint_z_score = abs(bias_z_score + tail_z_score) / math.sqrt(2)
     if max(z_score, abs(tail_z_score), joint_z_score) > _MAX_Z_SCORE:
         return by_count, 0.0
@@ -71,30 +75,12 @@ def _estimate_effect_variance(estimates: Floats, variances: Floats, discounts: F
     return excess / slope if excess > 0 and slope > 0 else 0.0
 
 
-def _measure_rank_correlation(first: Floats, second: Floats) -> float:
-    """Return the magnitude of Spearman's correlation, in standard errors."""
-    first, second = _center_ranks(first), _center_ranks(second)
-    squares = sum_ordered(np.square(first)) * sum_ordered(np.square(second))
-    if not squares:
-        return 0.0
-    return abs(sum_ordered(first * second)) * math.sqrt((len(first) - 1) / squares)
+def _standardize(values: Floats, weights: Floats) -> Floats:
+    """Return `values` with a weighted mean of 0 and, unless they are all equal, a variance of 1."""
+    deviations = values - compute_mean(weights, values)
+    return deviations / (math.sqrt(compute_mean(weights, np.square(deviations))) or 1.0)
 
 
-def _measure_skewness(statistics: Floats, discounts: Floats) -> float:
-    """Return the skewness of the units' t statistics, in standard errors.
-
-    A long tail skews them however much the units' true variances differ.
-    """
-    statistics = statistics - compute_mean(discounts, statistics)
-    variance = compute_mean(discounts, np.square(statistics))
-    if not variance:
-        return 0.0
-    statistics /= math.sqrt(variance)
-    skewness = compute_mean(discounts, np.square(statistics) * statistics)
-    return skewness * math.sqrt(sum_ordered(discounts) / 6)
-
-
-def _center_ranks(values: Floats) -> Floats:
+def _standardize_ranks(values: Floats) -> Floats:
     _, indexes, counts = np.unique(values, return_inverse=True, return_counts=True)
-    ranks: Floats = (np.cumsum(counts) - (counts + len(values)) / 2)[indexes]
-    return ranks
+    return _standardize((np.cumsum(counts) - counts / 2)[indexes], np.ones(len(values)))
