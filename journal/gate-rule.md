@@ -80,8 +80,22 @@ the largest. With `--where`, the missing workers may hold the whole slice, so th
 | **A key in each record's `metadata`, and a column** | Record IDs and results do not change. It survives `head`, `grep`, `cat` and a pipe |
 
 An archive already had its run's result, but it was read only from an uncompressed regular file, and the
-backup of an open run had none and passed. Both are fixed. The HTTP export stays as stored, because
-backups and amendments copy runs through it.
+backup of an open run had none and passed. Both are fixed.
+
+The HTTP export first stayed as stored, because backups and amendments copy runs through it, and so a file
+from `curl` passed. The node now marks it, and those two ask for `raw=true`. The default is the safe one. A
+complete run's export keeps its bytes, so it lacks the mark of its options, which only the CLI adds.
+
+## A percentage for a bound
+
+`--at-most 65` passed any rate whose range was unknown. A rate of 0.08 and a cost of 0.08 give the same
+records, so any rule refuses some honest bound or passes some percentage.
+
+| Rule, for a mean between 0 and 1 | Outcome |
+|---|---|
+| Refuse every bound above 1 | Refuses a latency of 0.8 s with `--at-most 2` |
+| Pass only if the bound passes as a percentage too | Refuses that too, and accepts 65 for 0.58 without a word |
+| **Refuse if a hundredth of the bound is within a factor of 10 of the interval** | Refuses a cost of 0.08 with 5, and passes a rate of 0.3 with 2 |
 
 ## Three readings that a later check found open
 
