@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import gc
 import io
 import re
 from collections.abc import Iterator, Sequence
@@ -42,6 +43,8 @@ from forkline.run_gaps import describe_gap, get_run_arguments, list_unbounded_ga
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
+# Allocations between collections. With the default, they take a third of a table's import.
+GC_THRESHOLD = 1_000_000
 FILE_SUFFIXES = (
     ".json",
     ".jsonl",
@@ -106,6 +109,7 @@ class FileSource:
         options: ImportOptions,
         allow_unused_options: bool = False,
     ) -> None:
+        gc.set_threshold(GC_THRESHOLD)
         self.name = format_names(paths)
         self._print_notice_once = functools.cache(print_notice)
         self.files = FileSet(

@@ -4,7 +4,7 @@ import contextlib
 import os
 import warnings
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from pathlib import Path
 from typing import Any, Self
@@ -28,8 +28,13 @@ from forkline.importers.reader import (
     name_file_in_errors,
     open_file,
 )
-from forkline.records import Record, limits
+from forkline.records import limits
+from forkline.records.canonical import encode_fields
+from forkline.records.ingest import encode_mapping
 from forkline.records.layout import DEFAULT_METRIC
+
+# Pure Python encodes fewer scores in less time than Numba takes to load.
+_MIN_COMPILED_SCORE_COUNT = 50_000
 
 
 class FileSet:
@@ -144,10 +149,12 @@ class FileSet:
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records. `forkline.pool` accepts them as they are."""
+        score_count = sum(len(column) for log in self.logs for column in log.scores.values())
+        encode = encode_mapping if score_count >= _MIN_COMPILED_SCORE_COUNT else encode_fields
         for log in self.logs:
             if test_ids := list(dict.fromkeys(chain.from_iterable(log.scores.values()))):
                 with name_file_in_errors(log.file_name):
-                    yield from _encode_log(log, test_ids)
+                    yield from _encode_log(log, test_ids, encode)
         for path, records in self._record_files:
             opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
             with opened as content, name_file_in_errors(get_file_name(path)):
@@ -277,30 +284,38 @@ def _build_file_labels(paths: list[str | Path]) -> list[str]:
     ]
 
 
-def _encode_log(log: ImportedLog, test_ids: list[str]) -> Iterator[bytes]:
-    """Yield the record of `test_ids`, or several if one would be past a limit."""
+def _build_fields(log: ImportedLog, test_ids: list[str]) -> dict[str, Any]:
     metrics = sorted(log.scores, key=lambda name: name != log.metric)
-    columns = {name: log.scores[name] for name in metrics[: limits.MAX_METRICS_PER_RECORD]}
-    scores = {
-        test_id: {name: column[test_id] for name, column in columns.items() if test_id in column}
-        for test_id in test_ids
+    scores: dict[str, dict[str, Any]] = {}
+    for name in metrics[: limits.MAX_METRICS_PER_RECORD]:
+        column = log.scores[name]
+        for test_id in filter(column.__contains__, test_ids):
+            scores.setdefault(test_id, {})[name] = column[test_id]
+    return {
+        "worker_id": log.worker_id,
+        "lineage": list(log.lineage),
+        "metadata": log.metadata or None,
+        "scores": scores,
+        "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
     }
-    try:
-        record = Record(
-            log.worker_id,
-            lineage=log.lineage,
-            metadata=log.metadata or None,
-            scores={test_id: item for test_id, item in scores.items() if item},
-            tags={key: log.tags[key] for key in test_ids if key in log.tags and scores[key]}
-            or None,
-        )
-    except LimitExceededError:
-        if len(test_ids) == 1:
-            raise
-        middle = len(test_ids) // 2
-        yield from chain(_encode_log(log, test_ids[:middle]), _encode_log(log, test_ids[middle:]))
-    else:
-        yield record.to_stored()
+
+
+def _encode_log(
+    log: ImportedLog, test_ids: list[str], encode: Callable[[dict[str, Any]], bytes]
+) -> list[bytes]:
+    """Return the record of `test_ids`, or several if one would be past a limit."""
+    # A test that has only omitted metrics does not count toward the limit.
+    if (
+        len(test_ids) <= limits.MAX_IDS_PER_RECORD
+        or len(log.scores) > limits.MAX_METRICS_PER_RECORD
+    ):
+        try:
+            return [encode(_build_fields(log, test_ids))]
+        except LimitExceededError:
+            if len(test_ids) == 1:
+                raise
+    middle = len(test_ids) // 2
+    return _encode_log(log, test_ids[:middle], encode) + _encode_log(log, test_ids[middle:], encode)
 
 
 def read_records(

@@ -8,6 +8,7 @@ import re
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain
+from types import NoneType
 from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
@@ -62,8 +63,10 @@ def _select_rows(table: Table, options: ImportOptions, file_label: str) -> Table
     if FILE_COLUMN in (*options.test_columns, *options.repeat_columns):
         names.append(FILE_COLUMN)
         columns.append([file_label] * len(table.positions))
-    columns = [[cells[index] for index in indexes] for cells in columns]
-    positions = [table.positions[index] for index in indexes]
+    positions = table.positions
+    if len(indexes) < len(positions):
+        positions = [positions[index] for index in indexes]
+        columns = [[cells[index] for index in indexes] for cells in columns]
     return Table(names, positions, columns.__getitem__, table.unquoted_rows)
 
 
@@ -100,7 +103,7 @@ class _TableImport:
                 scored_metrics.add(metric)
         metric = self._select_metric(scored_metrics)
         rows, tags = self._describe_rows(keys), self._select_tags()
-        rows.content_hash = hash_content(list(workers.items()))
+        rows.content = [(key, dict(scores)) for key, scores in workers.items()]
         score_name = self._header.normalized_names[self._columns.scores[0]]
         logs = [
             ImportedLog(
@@ -149,7 +152,7 @@ class _TableImport:
             if text == name and index in self._columns.tests:
                 problem = f"{name!r} is also a cell of its column, so the table may lack a header"
                 raise self._build_error(row_index, problem)
-            if _ROUNDED_NUMBER.fullmatch(text) and not self._header.is_export:
+            if "E+" in text and _ROUNDED_NUMBER.fullmatch(text) and not self._header.is_export:
                 problem = f"{name} {text!r} was rounded by a spreadsheet; save the column as text"
                 raise self._build_error(row_index, problem)
             texts.append(text)
@@ -181,11 +184,18 @@ class _TableImport:
             self._read_texts(header.names.index("execution")) if header.is_export else empty
         )
         keys: list[_WorkerKey] = []
-        for index, position in enumerate(self._table.positions):
+        key_columns = [worker_ids, executions, *model_columns, *lineage_columns]
+        previous_cells = None
+        for index, row_cells in enumerate(zip(*key_columns, strict=True)):
+            # A worker's rows are usually adjacent. Equal cells of other types can differ as text.
+            if row_cells == previous_cells:
+                keys.append(keys[-1])
+                continue
+            previous_cells = row_cells if {str, NoneType}.issuperset(map(type, row_cells)) else None
             try:
                 lineage = _parse_lineage([cells[index] for cells in lineage_columns])
             except InvalidRecordError as error:
-                raise prefix_error(error, position) from None
+                raise prefix_error(error, self._table.positions[index]) from None
             model = "@".join(filter(None, (texts[index] for texts in model_columns)))
             keys.append((worker_ids[index], lineage, model or None, executions[index]))
         return keys
@@ -204,13 +214,15 @@ class _TableImport:
             self._check_readable(index)
             name, is_first = self._header.names[index], index == self._columns.scores[0]
             rows_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
+            parse = functools.partial(parse_score, column=name, score_values=score_values)
+            parse_text = functools.cache(parse)
             for row_index, cell in enumerate(self._table.read_column(index)):
                 metric = column_metric
                 if (row_metric := self._row_metrics[row_index]) is not None:
                     metric = row_metric if is_first else f"{row_metric}/{column_metric}"
                 for item in (cell or [None]) if isinstance(cell, list) else [cell]:
                     try:
-                        score = parse_score(item, name, score_values)
+                        score = parse_text(item) if type(item) is str else parse(item)
                     except InvalidRecordError as error:
                         raise prefix_error(error, self._table.positions[row_index]) from None
                     if not (math.isnan(score) and is_skipped(item, score_values)):

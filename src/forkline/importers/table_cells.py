@@ -4,9 +4,10 @@ import contextlib
 import csv
 import io
 import re
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
+from operator import itemgetter
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import format_names
@@ -58,7 +59,7 @@ def format_cell(cell: object) -> str | None:
 
 def normalize_cell(cell: object) -> str | None:
     """Return the text of a cell, with 7.0 as 7. One NaN makes pandas write integers as floats."""
-    text = format_cell(cell)
+    text = cell if type(cell) is str else format_cell(cell)
     match = _WHOLE_NUMBER.fullmatch(text) if text and text[-1] == "0" else None
     return match[1] or match[2] if match else text
 
@@ -67,8 +68,12 @@ def _strip_cell(cell: object) -> object:
     return cell.strip() or None if isinstance(cell, str) else cell
 
 
-def _unguard_formula(cell: str) -> str | None:
-    return cell[1:] if cell.startswith("'") and FORMULA_PATTERN.match(cell) else cell or None
+def _convert_text_cells(cells: Iterable[str]) -> list[object]:
+    """Return None for an empty cell, and a formula without the apostrophe that guards it."""
+    return [
+        cell[1:] if cell[:1] == "'" and FORMULA_PATTERN.match(cell) else cell or None
+        for cell in cells
+    ]
 
 
 def _iterate_text_rows(lines: list[str], delimiter: str) -> Iterator[tuple[range, list[str]]]:
@@ -80,7 +85,7 @@ def _iterate_text_rows(lines: list[str], delimiter: str) -> Iterator[tuple[range
         if cells and cells[-1].endswith(_END_MARKER):
             if cells != [_END_MARKER]:
                 yield range(start, reader.line_num), [_END_MARKER]
-        elif any(cells := [cell.strip() for cell in cells]):
+        elif any(cells := list(map(str.strip, cells))):
             yield range(start, reader.line_num), cells
         start = reader.line_num
 
@@ -119,7 +124,7 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
         raise InvalidRecordError("the table is empty")
     known_count, negated_index, _, delimiter, header = max(candidates)
     rows: list[list[str]] = []
-    table = Table(header, [], lambda index: [_unguard_formula(row[index]) for row in rows])
+    table = Table(header, [], lambda index: _convert_text_cells(map(itemgetter(index), rows)))
     width = max(index for index, name in enumerate(header) if name) + 1
     # The error about an unknown header is more useful than one about the rows below it.
     for indexes, cells in _iterate_text_rows(lines, delimiter) if known_count == 2 else ():

@@ -28,7 +28,7 @@ class TableRows:
     test_names: list[str]  # of the test columns
     alias_names: list[str]  # of the columns that could have been chosen as the test
     is_export: bool
-    content_hash: str = ""
+    content: object = None  # equal for copies of a table
     file_name: str = ""
 
     @cached_property
@@ -48,7 +48,7 @@ class TableRows:
         """Return whether this table and `other` may give the same ID to different tests."""
         # `check_aliases` compares the tests of tables that name them twice.
         is_identified = any(table.is_export or table.alias_names for table in (self, other))
-        if is_identified or self.content_hash == other.content_hash:
+        if is_identified or self.content == other.content:
             return False
         prefix = self.counter_prefix
         is_counter = prefix is not None and prefix == other.counter_prefix

@@ -130,10 +130,10 @@ def decode_partial(data: Buffer) -> list[bytes]:
     return list(iterate_partial(data))
 
 
-def _encode_mapping(fields: Mapping[str, Any]) -> bytes:
-    return (_HAS_NUMBA and _load_shortcuts().encode_ordinary_fields(fields)) or encode_fields(
-        fields
-    )
+def encode_mapping(fields: Mapping[str, Any]) -> bytes:
+    """Return `canonical.encode_fields(fields)`, faster once the kernels are loaded."""
+    stored = _load_shortcuts().encode_ordinary_fields(fields) if _HAS_NUMBA else None
+    return stored or encode_fields(fields)
 
 
 def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
@@ -155,7 +155,7 @@ def iterate_encoded_records(records: Iterable[RecordLike]) -> Iterator[bytes]:
                     verify_record(record)
                 stored = record
             else:
-                stored = _encode_mapping(record)
+                stored = encode_mapping(record)
         except InvalidRecordError as error:
             raise prefix_error(error, f"record index {index}", index=index) from None
         yield stored
