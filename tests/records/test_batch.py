@@ -21,6 +21,7 @@ from tests.records.factories import (
     make_stored_records,
     valid_fields,
 )
+from tests.records.fuzz import describe_index
 
 
 @PROPERTY_SETTINGS
@@ -100,6 +101,21 @@ def test_chunk_has_only_the_names_of_scored_records():
     entries = [texts[2 * entry : 2 * entry + 2] for entry in chunk.references[:10].tolist()]
     unnamed = [[b"", b""]] * 2
     assert entries == [*unnamed, [b"\xa6shared", b"\x81\xa1t\xa1v"], *unnamed] * 2
+
+
+@pytest.mark.parametrize(
+    ("largest", "size"),
+    [(1.27, 1), (1.28, 2), (-3.2767, 2), (32768, 4), (2.147483647, 4), (2**31, 8), (1 / 3, 8)],
+)
+def test_decimal_scores_take_the_smallest_exact_size(largest, size):
+    records = [
+        encode_record({"worker_id": "w", "scores": {"a": [largest, None, -1, 0] * count}})
+        for count in (8, 16)
+    ]
+    batches = [pack_coded_batch([stored]) for stored in records]
+    assert len(batches[1]) - len(batches[0]) == 32 * size
+    assert unpack_batches(b"".join(batches)) == b"".join(records)
+    assert describe_index(b"".join(batches), True) == describe_index(b"".join(records), False)
 
 
 def test_runs_of_every_length_round_trip():

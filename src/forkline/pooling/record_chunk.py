@@ -288,7 +288,7 @@ def _finish_record(
     if present_masks & 1 or union > ALL_KINDS_MASK or not 0 < depth <= path_end - path_offset:
         return False
     is_unscored = load_uint32(data, header_offset + VERSION_OFFSET) == UNSCORED_VERSION
-    return is_unscored or are_columns_valid(data, scores_offset, scores_end, masks, key_count)
+    return is_unscored or are_columns_valid(data, scores_offset, scores_end, masks, key_count, True)
 
 
 @compile_inline_helper
@@ -352,7 +352,7 @@ def _read_block(
         if size == 0 or len(references) < key_count:
             return _MALFORMED
         is_scored = load_uint32(data, header_offset + VERSION_OFFSET) != UNSCORED_VERSION
-        tags_size = load_uint32(data, position - 4) if is_scored else 0
+        tags_size = load_uint32(data, position - 8) if is_scored else 0
         path_offset, count, _ = read_tokens(
             data, (position, count, 0), BLOCK_VERSION, dictionary, final_count, references
         )

@@ -23,7 +23,7 @@ from forkline.records.encoding import Buffer
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.record_ids import find_incorrect_id, list_records
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.records.span_dictionary import MAX_SPAN_BYTES, SpanDecoder
+from forkline.records.span_dictionary import MAX_SPAN_BYTES, SpanDecoder, SpanMemory
 
 
 def read_archive_info(path: str | Path) -> ArchiveInfo:
@@ -128,11 +128,11 @@ def verify_checksums(path: str | Path) -> ArchiveInfo:
         return reader.info
 
 
-def verify_batches(path: str | Path) -> ArchiveInfo:
+def verify_batches(path: str | Path, memory: SpanMemory) -> ArchiveInfo:
     """Check that an archive of the current version decodes to the batches that were written."""
     with open(path, "rb") as file:
         reader = FrameReader(file)
-        for _ in _decode_chunks(reader, SpanDecoder().decode):
+        for _ in _decode_chunks(reader, SpanDecoder(memory).decode):
             pass
         _read_record_ids(reader)
         return reader.info

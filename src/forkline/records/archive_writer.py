@@ -2,6 +2,7 @@
 
 import os
 import tempfile
+from collections import deque
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -19,7 +20,7 @@ from forkline.records.encoding import Buffer, rank_metadata
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.record_ids import list_records
 from forkline.records.set_digest import hash_sorted_ids
-from forkline.records.span_dictionary import SpanEncoder
+from forkline.records.span_dictionary import SpanEncoder, SpanMemory
 
 # Of decoded records. A smaller batch repeats too many dictionary entries for each record, so
 # several are coded again as one, and a larger one than CHUNK_SIZE as several.
@@ -28,6 +29,8 @@ RECODED_BATCH_SIZE = 2**20
 CHUNK_SIZE = 4 * 2**20
 SYNC_SIZE = 2**20  # a commit of the log can wait behind all that one fsync writes
 _COMPRESSION_LEVEL = 1
+# Kept for the next archive, because new pages cost a fifth of its time. At most 92 MiB.
+_spare_memories: deque[SpanMemory] = deque(maxlen=1)
 
 
 class _CopyTable:
@@ -120,7 +123,11 @@ def write_archive(
     temporary path, renames the file and fsyncs the directory. `description` is stored with a
     checksum and is not interpreted.
     """
-    encoder, compressor = SpanEncoder(), zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL)
+    try:
+        memory = _spare_memories.pop()
+    except IndexError:
+        memory = SpanMemory()
+    encoder, compressor = SpanEncoder(memory), zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL)
     with open(path, "wb") as file, tempfile.TemporaryFile(dir=Path(path).parent) as metadata_file:
         copies = _CopyTable(metadata_file)
         file.write(archive_format.HEADER)
@@ -142,4 +149,6 @@ def write_archive(
         )
         file.flush()
         os.fsync(file.fileno())
-    return archive.verify_batches(path)
+    info = archive.verify_batches(path, memory)
+    _spare_memories.append(memory)
+    return info

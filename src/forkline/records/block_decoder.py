@@ -6,6 +6,7 @@ import numpy as np
 
 from forkline.errors import CorruptDataError
 from forkline.records.block_format import (
+    COLUMNS_SIZE_FIELD,
     FIRST_REFERENCE_TOKEN,
     HAS_NAME,
     HAS_VALUE,
@@ -23,6 +24,7 @@ from forkline.records.compiled.workspace import (
     Workspace,
     thread_memory,
 )
+from forkline.records.decimal_columns import unpack_columns
 from forkline.records.encoding import Buffer
 from forkline.records.intrinsics import (
     Bytes,
@@ -215,13 +217,12 @@ def measure_coded_record(block: Bytes, position: int, max_size: int) -> tuple[in
     path_size = load_uint32(block, position + PATH_SIZE_OFFSET)
     tail_size = load_uint32(block, position + TAIL_SIZE_OFFSET)
     if load_uint32(block, position + VERSION_OFFSET) != UNSCORED_VERSION:
-        tokens_offset += TAIL_HEADER_SIZE
+        tokens_offset += TAIL_HEADER_SIZE + COLUMNS_SIZE_FIELD
         if tokens_offset > len(block):
             return 0, 0, 0, (0, 0, 0)
-        coded_size = load_uint32(block, tokens_offset - 8) + load_uint32(block, tokens_offset - 4)
-        scores_size = tail_size - TAIL_HEADER_SIZE - coded_size
+        scores_size = load_uint32(block, tokens_offset - COLUMNS_SIZE_FIELD)
     rest_size = size - KEYS_OFFSET - key_count * (KEY_SIZE + 1) - path_size - tail_size
-    return size * (scores_size >= 0), key_count, tokens_offset, (path_size, scores_size, rest_size)
+    return size, key_count, tokens_offset, (path_size, scores_size, rest_size)
 
 
 @compile_helper
@@ -293,6 +294,13 @@ def _decode_record(
         names_end = tags_end = names_offset
     if tags_end > scores_end:
         return _MALFORMED, 0, 0
+    columns_size = 0
+    if is_scored and version >= 3:
+        if position + COLUMNS_SIZE_FIELD > len(block):
+            return _MALFORMED, 0, 0
+        columns_size, position = load_uint32(block, position), position + COLUMNS_SIZE_FIELD
+    else:
+        scores_end = tags_end
     indexes = workspace.entry_indexes[:key_count]
     cursor = read_tokens(block, (position, count, 0), version, dictionary, final_count, indexes)
     if cursor[0] == _MALFORMED:
@@ -311,20 +319,20 @@ def _decode_record(
         cursor = read_tokens(block, cursor, version, dictionary, final_count, indexes)
     elif names_offset < names_end and not is_scored:
         indexes = indexes[: _sort_named_entries(dictionary, indexes, workspace)]
-    position, count, rest_size = cursor[0], cursor[1], size - tags_end
+    position, count, rest_size = cursor[0], cursor[1], size - scores_end
+    rest_offset = position + path_size + columns_size
     if (
-        not 0 <= position <= len(block) - path_size - rest_size
+        position == _MALFORMED
+        or rest_offset + rest_size > len(block)
         or not _fill_section(dictionary, indexes, field, output[names_offset:names_end])
         or not _fill_section(dictionary, indexes, 1, output[names_end:tags_end])
     ):
         return _MALFORMED, 0, 0
     copy_text(block, position, output[:tail_offset], masks_offset + key_count, path_size)
-    copy_text(block, position + path_size, output, tags_end, rest_size)
-    return (
-        position + path_size + rest_size if has_valid_columns(output, 0) else _MALFORMED,
-        size,
-        count,
-    )
+    copy_text(block, rest_offset, output, scores_end, rest_size)
+    columns, scores = block[position + path_size : rest_offset], output[tags_end:scores_end]
+    is_valid = unpack_columns(columns, key_count, scores) and has_valid_columns(output, 0)
+    return rest_offset + rest_size if is_valid else _MALFORMED, size, count
 
 
 @compile_helper

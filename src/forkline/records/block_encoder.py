@@ -6,6 +6,7 @@ import numpy as np
 
 from forkline.records.block_format import (
     BLOCK_VERSION,
+    COLUMNS_SIZE_FIELD,
     FIRST_REFERENCE_TOKEN,
     HAS_NAME,
     HAS_VALUE,
@@ -16,6 +17,7 @@ from forkline.records.block_format import (
 )
 from forkline.records.compiled.record_names import locate_names
 from forkline.records.compiled.workspace import OFFSET, SIZE, Workspace
+from forkline.records.decimal_columns import pack_columns
 from forkline.records.intrinsics import (
     VECTOR_SIZE,
     Bytes,
@@ -57,7 +59,9 @@ def allocate_scratch(buffer_size: int) -> tuple[Any, Any, Bytes]:
     """Return the rows, slots and output for `encode_block`, which touches only what it needs."""
     key_count = buffer_size // (KEY_SIZE + 1) + 1
     # A block is at most as large as its records and tokens, and so is its stream.
-    max_block_size = buffer_size + key_count * MAX_TOKEN_SIZE + 2 * VECTOR_SIZE
+    max_block_size = (
+        buffer_size + key_count * (MAX_TOKEN_SIZE + COLUMNS_SIZE_FIELD) + 2 * VECTOR_SIZE
+    )
     rows, slots = np.empty((key_count, _COLUMN_COUNT), np.int32), np.empty(4 * key_count, np.int32)
     return rows, slots, np.empty(2 * max_block_size, np.uint8)
 
@@ -145,6 +149,7 @@ def _encode_record(
     if tags_end < scores_end:
         tail_offset, name_flags = names_offset - TAIL_HEADER_SIZE, HAS_NAME
         position = copy_text(records, tail_offset, stream, position, TAIL_HEADER_SIZE)
+        position += COLUMNS_SIZE_FIELD
     has_tags = tags_offset < tags_end
     if has_tags:
         tags_offset = read_container(records, tags_offset, tags_end)[1]
@@ -187,8 +192,12 @@ def _encode_record(
         load_uint32(records, offset + PATH_SIZE_OFFSET),
     )
     position = copy_text(records, masks_offset + key_count, stream, position, path_size)
-    rest_size = offset + load_uint32(records, offset + STORED_SIZE_OFFSET) - tags_end
-    return copy_text(records, tags_end, stream, position, rest_size), count
+    if tags_end < scores_end:
+        start = position
+        position = pack_columns(records[tags_end:scores_end], key_count, stream, position)
+        store_uint32(stream, KEYS_OFFSET + TAIL_HEADER_SIZE, position - start)
+    rest_size = offset + load_uint32(records, offset + STORED_SIZE_OFFSET) - scores_end
+    return copy_text(records, scores_end, stream, position, rest_size), count
 
 
 @compile_inline_helper

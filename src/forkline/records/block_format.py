@@ -7,15 +7,16 @@ dictionary, and holds records with tokens in place of their entries:
     keys         of the new entries, except those with a name, whose key is its hash
     descriptors  one byte for each new entry: the mask, HAS_NAME, HAS_VALUE and IS_UNSCORED
     texts        for each new entry its name, and its value: the tags
-    stream       each record's header; the two sizes of a scored record's tail; its tokens; the
-                 path; and what follows the names and tags
+    stream       each record's header; if it has scores, the two sizes of its tail and the size of
+                 its `decimal_columns`; its tokens; the path; those columns; and its metadata
 
 A token is a LEB128 number. 0 is the next new entry. From 32, token - 32 is the zigzag-coded
 distance of an entry from the prediction, which is the entry that followed the previous entry last
 time. Records that share evidence list it in the same sorted order, so most entries are predicted,
 and a token from 1 to 31 stands for token + 1 of those.
 
-Versions 1 and 2 are only read. In both, every token below 32 is the next new entry.
+Versions 1 and 2 are only read. In both, every token below 32 is the next new entry, and the scores
+are unchanged and have no size.
 
 - In version 2 a name of an unscored record is the value of an entry with mask 0 and no key. The
   number of those names and a token for each follow the tokens of the keys.
@@ -40,6 +41,7 @@ IS_UNSCORED = 128  # with HAS_NAME: the entry is for records without scores
 FIRST_REFERENCE_TOKEN = ALL_KINDS_MASK + 1
 MAX_RUN_LENGTH = FIRST_REFERENCE_TOKEN
 MAX_TOKEN_SIZE = 5
+COLUMNS_SIZE_FIELD = 4  # bytes
 TEXT_MARGIN = BLOCK_SIZE  # around the texts of a dictionary, for `hash_messages`
 
 # Keys, descriptors, successors, boundaries, texts and a job table. successors[i + 1] is the

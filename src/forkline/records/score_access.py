@@ -15,7 +15,15 @@ that these functions rely on, and every buffer from a batch or an archive has pa
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.records.intrinsics import Bytes, load_float, load_uint16, load_uint32
+from forkline.records.intrinsics import (
+    Bytes,
+    load_byte,
+    load_float,
+    load_uint16,
+    load_uint32,
+    load_word,
+    to_int,
+)
 from forkline.records.kernel_helpers import compile_inline_helper
 from forkline.records.layout import (
     COLUMN_HEADER_SIZE,
@@ -30,6 +38,10 @@ from forkline.records.layout import (
     UNSCORED_VERSION,
     VERSION_OFFSET,
 )
+
+BITS_OFFSET = COLUMN_HEADER_SIZE - 1
+DECIMAL_FLAG = 128  # in the bits field of a column of a block: see `decimal_columns`
+POWERS_OF_TEN = np.array([float(10**exponent) for exponent in range(16)])
 
 
 @compile_inline_helper
@@ -58,10 +70,21 @@ def read_column(data: Bytes, offset: int, key_count: int) -> tuple[int, int, boo
     """
     value_count, repeat_count = load_uint32(data, offset), load_uint16(data, offset + 4)
     name_offset, name_size = offset + COLUMN_HEADER_SIZE, load_uint16(data, offset + 6)
-    is_pass_fail = data[offset + 8] == PASS_FAIL_BITS
+    bits = load_byte(data, offset + BITS_OFFSET)
+    is_pass_fail, size_shift = bits == PASS_FAIL_BITS, bits >> 4 & 3 if bits & DECIMAL_FLAG else 3
     values_offset = name_offset + name_size + (0 if repeat_count else 2 * key_count)
-    values_size = (value_count + 7) >> 3 if is_pass_fail else 8 * value_count
+    values_size = (value_count + 7) >> 3 if is_pass_fail else value_count << size_shift
     return name_offset, name_size, is_pass_fail, value_count, values_offset + values_size
+
+
+@compile_inline_helper
+def load_score(data: Bytes, values_offset: int, bits: int, index: int) -> float:
+    """Return one score of a column that has DECIMAL_FLAG in its `bits`."""
+    size = 1 << (bits >> 4 & 3)
+    # The load ends with the integer, and the column's header is long enough to precede it.
+    word = to_int(load_word(data, values_offset + (index + 1) * size - 8))
+    integer = word >> 64 - 8 * size
+    return np.nan if integer == -1 << 8 * size - 1 else float(integer / POWERS_OF_TEN[bits & 15])
 
 
 @compile_inline_helper
@@ -83,10 +106,14 @@ def expand_column(
         for index in range(key_count):
             counts[index] = load_uint16(data, position + 2 * index)
         position += 2 * key_count
+    bits_field = load_byte(data, offset + BITS_OFFSET)
     if is_pass_fail:
         bits = data[position:]
         for index in range(value_count):
             values[index] = (bits[index >> 3] >> (index & 7)) & 1
+    elif bits_field & DECIMAL_FLAG:
+        for index in range(value_count):
+            values[index] = load_score(data, position, bits_field, index)
     else:
         for index in range(value_count):
             values[index] = load_float(data, position + 8 * index)

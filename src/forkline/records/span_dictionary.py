@@ -50,18 +50,21 @@ _INDEX_BITS = 32  # a slot is a span's 31-bit hash, followed by its index + 1
 _HASH_SEED = secrets.randbits(63)
 
 
-def _allocate_dictionary() -> tuple[Any, Any]:
-    """Return the spans' bytes and their boundaries. Only used pages become resident."""
-    boundaries = np.empty(MAX_SPAN_COUNT + 1, np.int32)
-    boundaries[0] = 0
-    return np.empty(MAX_SPAN_BYTES, np.uint8), boundaries
+class SpanMemory:
+    """The arrays of one encoder or decoder at a time. Only used pages become resident."""
+
+    def __init__(self) -> None:
+        self.dictionary = np.empty(MAX_SPAN_BYTES, np.uint8), np.zeros(MAX_SPAN_COUNT + 1, np.int32)
+        # A growing hash table alternates between the two.
+        self.slot_tables = [np.empty(2 * MAX_SPAN_COUNT >> shift, np.int64) for shift in (0, 1)]
 
 
 class SpanEncoder:
     """Codes consecutive chunks for one `SpanDecoder`."""
 
-    def __init__(self) -> None:
-        self._dictionary = _allocate_dictionary()
+    def __init__(self, memory: SpanMemory | None = None) -> None:
+        self._memory = memory or SpanMemory()
+        self._dictionary = self._memory.dictionary
         self._slots = np.zeros(1, np.int64)
         self._count = 0
 
@@ -78,10 +81,13 @@ class SpanEncoder:
         ):
             self._count = self._slots[:] = 0
         first = self._count
-        if len(self._slots) < 2 * (first + len(spans)):
-            slots = np.zeros(
-                min(2 * MAX_SPAN_COUNT, 4 << (first + len(spans)).bit_length()), np.int64
-            )
+        while len(self._slots) < 2 * (first + len(spans)):
+            # Each size is twice the last, so they are in different tables.
+            size = 2 * len(self._slots)
+            slots = self._memory.slot_tables[(2 * MAX_SPAN_COUNT // size).bit_length() % 2 ^ 1][
+                :size
+            ]
+            slots[:] = 0
             _copy_slots(self._slots, slots)
             self._slots = slots
         data, hashes = view_bytes(buffer), np.zeros(len(spans) + _PREFETCH_DISTANCE, np.int64)
@@ -100,8 +106,8 @@ class SpanEncoder:
 class SpanDecoder:
     """Decodes the chunks of a `SpanEncoder`, in order."""
 
-    def __init__(self) -> None:
-        self._dictionary = _allocate_dictionary()
+    def __init__(self, memory: SpanMemory | None = None) -> None:
+        self._dictionary = (memory or SpanMemory()).dictionary
         self._count = 0
 
     def decode(self, chunk: Buffer) -> memoryview:

@@ -18,7 +18,7 @@ from forkline.records.layout import (
     UNSCORED_VERSION,
     VERSION_OFFSET,
 )
-from forkline.records.score_access import locate_tail, read_column
+from forkline.records.score_access import BITS_OFFSET, DECIMAL_FLAG, locate_tail, read_column
 
 
 @compile_inline_helper
@@ -59,11 +59,13 @@ def has_valid_columns(data: Bytes, offset: int) -> bool:
     key_count = load_uint32(data, offset + EVIDENCE_COUNT_OFFSET)
     masks = data[offset + KEYS_OFFSET + key_count * KEY_SIZE :]
     _, _, position, end = locate_tail(data, offset)
-    return are_columns_valid(data, position, end, masks, key_count)
+    return are_columns_valid(data, position, end, masks, key_count, False)
 
 
 @compile_inline_helper
-def are_columns_valid(data: Bytes, position: int, end: int, masks: Bytes, key_count: int) -> bool:
+def are_columns_valid(
+    data: Bytes, position: int, end: int, masks: Bytes, key_count: int, allows_decimals: bool
+) -> bool:
     """Return whether `data[position:end]` is the scores section of a record with `masks`."""
     test_count = 0
     for index in range(key_count):
@@ -72,7 +74,9 @@ def are_columns_valid(data: Bytes, position: int, end: int, masks: Bytes, key_co
         name_offset, name_size, _, value_count, next_position = read_column(
             data, position, key_count
         )
-        if next_position > end:
+        if next_position > end or (
+            data[position + BITS_OFFSET] & DECIMAL_FLAG and not allows_decimals
+        ):
             return False
         repeat_count = load_uint16(data, position + 4)
         score_count = repeat_count * test_count

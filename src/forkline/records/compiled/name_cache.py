@@ -6,8 +6,9 @@ a name, at its second miss: most names of one worker alone never recur. A full c
 
 A cached name is known by the offset of its text, which a quote follows. Its key, its size and two
 predictions precede it: the name that followed it last time in JSON, and in a stored record. Only a
-name that was not predicted is looked up in `cache_slots`, where a slot is 0, or part of the name's
-hash and its offset in the cache.
+name that was not predicted is looked up in `cache_slots`, where a slot is part of the name's
+hash and its offset in the cache. `cache_occupancy` has a bit for each slot that is in use: unlike
+the slots, it stays in the CPU's cache.
 """
 
 from typing import Any
@@ -28,6 +29,7 @@ from forkline.records.intrinsics import (
     define_intrinsic,
     find_special_byte,
     get_pointer,
+    load_byte,
     load_uint32,
     mix_word,
     prefetch,
@@ -102,8 +104,8 @@ def _is_full(workspace: Workspace) -> bool:
 def prepare_cache(workspace: Workspace) -> None:
     """Call this between records: the entries of a record refer to the cache."""
     if _is_full(workspace) or not workspace.cache_used_size:
-        for slot in range(len(workspace.cache_slots) if workspace.cache_count else 0):
-            workspace.cache_slots[slot] = 0
+        for index in range(len(workspace.cache_occupancy)):
+            workspace.cache_occupancy[index] = 0
         workspace.cache_count, workspace.cache_used_size = 0, _KEY_FIELD
         store_word(workspace.text, FIRST_NAME - STORED_ORDER, 0)
     workspace.previous_name = FIRST_NAME
@@ -127,7 +129,7 @@ def _find_slot(workspace: Workspace, offset: int, size: int, name_hash: Any) -> 
     """Return the cached name and its slot, or 0 and a free slot."""
     data, slots = workspace.text, workspace.cache_slots
     slot, tag = to_int(name_hash) & len(slots) - 1, to_int(name_hash >> np.uint64(32)) & -CACHE_SIZE
-    while slots[np.uint64(slot)]:
+    while load_byte(workspace.cache_occupancy, slot >> 3) >> (slot & 7) & 1:
         name = CACHE_OFFSET + (to_int(slots[np.uint64(slot)]) ^ tag)
         if (
             name < CACHE_OFFSET + CACHE_SIZE
@@ -182,5 +184,6 @@ def admit_names(workspace: Workspace) -> None:
         store_byte(data, copy_text(data, offset, data, name, size), QUOTE)
         tag = to_int(name_hash >> np.uint64(32)) & -CACHE_SIZE
         workspace.cache_slots[slot] = tag | name - CACHE_OFFSET
+        workspace.cache_occupancy[slot >> 3] |= 1 << (slot & 7)
         workspace.cache_used_size = name + size + 1 - CACHE_OFFSET
         workspace.cache_count += 1

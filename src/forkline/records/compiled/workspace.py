@@ -75,6 +75,7 @@ _MEMBERS = {
     "cache_used_size": (np.int64,),
     "previous_name": (np.int64,),
     "cache_slots": (np.uint32, 2**16),
+    "cache_occupancy": (np.uint8, 2**16 // 8),
     "cache_fingerprints": (np.uint16, 2**15),
     "key_slots": (np.int32, 4 * MAX_ENTRY_COUNT),
     "entry_indexes": (np.uint32, MAX_ENTRY_COUNT),
