@@ -172,6 +172,10 @@ are left out of the estimate instead, if they are at most 0.2% of the records: 1
 118 ms of CPU instead of 242 (the best of 5, on a loaded machine). A first limit, that of strays, was 1 record
 in 9 for small runs, and visibly changed their estimates and floors.
 
+The propagation costs only runs that are searched for a partition. With 40,000 records of 100 IDs and no
+private ones, in three alternating measurements: a uniform pool took 216 to 281 ms and not 216 to 238, and
+sliding windows 112 to 122 ms and not 92 to 108, in 29 rounds and not 15. 400 windows take 57 rounds.
+
 The package grew from 2,260 lines to 2,408, and is now at 2,254. Deleted: the rule that discarded forks, the
 count of shards, the merging of clones into units, the treatment of workers without a lineage, the batching of
 products (`gather_rounds` does that), the smooth step, and one of two rules for a negligible cluster.
