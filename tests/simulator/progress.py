@@ -94,15 +94,27 @@ async def complete_membership_changes(cluster: Cluster, removed_names: list[str]
     require(False, f"no progress: cannot remove {unremoved}")
 
 
+async def remove_late_nodes(cluster: Cluster, removed_names: list[str]) -> None:
+    """Until cancelled, remove each destroyed node whose delayed first commit has registered it."""
+    names = [name for name in removed_names if NODES_PREFIX + name not in cluster.metadata.entries]
+    while names:
+        await asyncio.sleep(0.3)
+        if late_names := [name for name in names if name in list_nodes(cluster, "member")]:
+            await complete_membership_changes(cluster, late_names)
+            names = [name for name in names if name not in late_names]
+
+
 def list_needed_nodes(cluster: Cluster) -> list[str]:
     """Return the destroyed nodes without which a stream cannot be archived.
 
     They leave it no majority, or a forced recovery has forgotten them, so none can be removed.
+    `accept-loss` suffices for an unfinished stream whose destroyed nodes are all removed.
     """
-    needed_names = []
+    needed_names, removed_names = [], set(list_nodes(cluster, "removed"))
     for stream in (stream for stream in list_streams(cluster) if stream.state != "archived"):
         names = [name for name in stream.replicas if name not in cluster.nodes]
-        if len(stream.replicas) - len(names) >= stream.majority:
+        is_acceptable = not stream.is_final and removed_names.issuperset(names)
+        if is_acceptable or len(stream.replicas) - len(names) >= stream.majority:
             names = [name for name in names if NODES_PREFIX + name not in cluster.metadata.entries]
         needed_names += names
     return needed_names

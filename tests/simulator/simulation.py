@@ -26,6 +26,7 @@ from forkline.replication import (
     witness_service,
 )
 from forkline.rpc import liveness
+from forkline.service import cluster as cluster_service
 from forkline.service import maintenance, replica_node, runs
 from forkline.storage import batch_store, log
 from tests.simulator import progress
@@ -81,6 +82,7 @@ SHORT_DELAYS = {
 }
 PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
+UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
 MAX_SEED_SECONDS = 1000.0
 NOT_PROMISED_EVENT = "not_promised"  # the simulation has ended at a fault that nothing could detect
 # The weight of each node count and replication factor.
@@ -117,6 +119,8 @@ def run_seed(
         (batch_store, "READ_BYTES"): rng.choice((100, 2**22)),
         (reconciler, "POLL_INTERVAL_SECONDS"): rng.choice((0.25, 0.5)),
     }
+    if rng.random() < UNCHECKED_REMOVAL_PROBABILITY:
+        constants[cluster_service, "_require_remaining_majorities"] = lambda *_: None
     try:
         with _patch_constants(constants):
             scenario = functools.partial(_run_random_scenario, fault_name)
@@ -189,6 +193,7 @@ async def _run_random_scenario(fault_name: str | None, cluster: Cluster) -> None
     await operator.recover_cluster()
     operator.check_only_copies()
     await progress.complete_membership_changes(cluster, faults.removed_names)
+    cluster.start_task(progress.remove_late_nodes(cluster, faults.removed_names))
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))

@@ -1,6 +1,7 @@
 """A lost metadata store together with lost disks, missing nodes or removals, step by step."""
 
 import asyncio
+import contextlib
 import random
 
 import msgspec
@@ -494,7 +495,8 @@ def test_status_does_not_pass_before_the_replicas_have_noticed_a_removal():
     run_steps(steps, node_count=4)
 
 
-def test_status_names_an_open_run_whose_majority_an_earlier_release_removed(monkeypatch):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_open_run_whose_majority_an_earlier_release_removed_can_go_on(monkeypatch, is_replaced):
     monkeypatch.setattr(cluster_service, "_require_remaining_majorities", lambda *_: None)
 
     async def steps(cluster):
@@ -505,9 +507,18 @@ def test_status_names_an_open_run_whose_majority_an_earlier_release_removed(monk
         expected = f"run x are unavailable without the removed nodes {', '.join(sorted(names))}"
         [problem] = await get_problems(other)
         assert expected in problem
-        with pytest.raises(ConflictError, match=expected):
-            await accept_loss(other)
-        await assert_replacements_restore_service(cluster, other, names)
+        assert "accept-loss x" in problem
+        if is_replaced:
+            await start_machines([cluster.add_machine(name) for name in names])
+        await accept_loss(other)
+        with contextlib.suppress(UnavailableError):  # makes the ingress read the run again
+            await submit_records(other, [5])
+        await asyncio.sleep(0.1)
+        await submit_records(other, [5])
+        document = await seal_run(other)
+        assert (len(document.records), document.lost_disks) == (6, sorted(names))
+        await asyncio.sleep(4)
+        assert sum(bool(list_paths(machine, ".archive")) for machine in cluster.nodes.values()) >= 3
         assert await get_problems(other) == []
 
     run_steps(steps, node_count=6)
@@ -521,6 +532,8 @@ def test_status_names_a_sealed_run_without_nodes_until_it_is_deleted():
         await asyncio.sleep(2)
         [problem] = await get_problems(other)
         assert "run x are unavailable without the removed nodes" in problem
+        with pytest.raises(ConflictError, match="give them up with `forkline runs delete`"):
+            await accept_loss(other)
         await call_ingress(other, lambda i: i.runs.delete_run(RUN_ID))
         await asyncio.sleep(2)
         assert await get_problems(other) == []

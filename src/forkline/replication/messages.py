@@ -120,11 +120,12 @@ class SurveyReply(QuorumReply, frozen=True):
 
 
 class Obstacle(msgspec.Struct, frozen=True):
-    """Why a stream cannot be recovered or served. Exactly one field is not empty."""
+    """Why a stream cannot be recovered or served. Exactly one tuple is not empty."""
 
     damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
     awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
     removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
+    is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
 
 
 class ListObstacles(Request, frozen=True):

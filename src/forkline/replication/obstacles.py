@@ -18,7 +18,8 @@ def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, O
         names = tuple(sorted(name for name in stream.replicas if name in removed_names))
         min_count = 1 if stream.state == "archived" else stream.majority
         if len(stream.replicas) - len(names) < min_count:
-            obstacles[stream.stream_id] = Obstacle(removed_nodes=names)
+            is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
+            obstacles[stream.stream_id] = Obstacle(removed_nodes=names, is_acceptable=not is_lost)
     return obstacles
 
 
@@ -34,17 +35,18 @@ def describe_obstacle(obstacle: Obstacle, stream_ids: Sequence[str]) -> str:
     """Name the runs, the nodes that they wait for, and the commands that end the wait."""
     run_ids = sorted(set(map(get_run_id, stream_ids)))
     runs = format_runs(run_ids)
+    acceptance = f"cluster accept-loss {run_ids[0] if len(run_ids) == 1 else '--all'}"
     if obstacle.removed_nodes:
+        command = acceptance if obstacle.is_acceptable else "runs delete"
         return (
             f"the records of {runs} are unavailable without the removed "
-            f"{advise_start(obstacle.removed_nodes)}; or give them up with `forkline runs delete`"
+            f"{advise_start(obstacle.removed_nodes)}; or give them up with `forkline {command}`"
         )
     if obstacle.damaged_nodes:
-        argument = run_ids[0] if len(run_ids) == 1 else "--all"
         return (
             f"{runs} may lack acknowledged records: the disks of "
             f"{format_nodes(obstacle.damaged_nodes)} are empty, old or damaged. Restart them "
-            f"on their original data directories, or run `forkline cluster accept-loss {argument}`"
+            f"on their original data directories, or run `forkline {acceptance}`"
         )
     return f"the recovery of {runs} waits for {advise_start(obstacle.awaited_nodes)}"
 

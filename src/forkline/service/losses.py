@@ -3,6 +3,8 @@
 import asyncio
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from forkline.context import NodeContext
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Run, get_run_id
@@ -20,14 +22,15 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
     """Let the replicas recover the runs from what is left. A repeated call is harmless.
 
     Raises:
-        ConflictError: a run of `request.run_ids` does not wait for damaged disks.
+        ConflictError: a run of `request.run_ids` does not wait for damaged or removed nodes.
     """
-    damage_by_run = await _find_damage(lifecycle.context)
+    context = lifecycle.context
+    damage_by_run = await _find_damage(context)
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
     for run_id in sorted(set(run_ids) - damage_by_run.keys()):
         run = await lifecycle.read_run(run_id)
-        removed_names = lifecycle.context.directory.list_removed_names()
-        for stream_id, obstacle in find_removed_quorum(run, removed_names).items():
+        obstacles = find_removed_quorum(run, context.directory.list_removed_names())
+        for stream_id, obstacle in obstacles.items():
             raise ConflictError(f"no loss was accepted: {describe_obstacle(obstacle, [stream_id])}")
         if not any(stream.accepted_losses for stream in run.streams):
             raise ConflictError(
@@ -39,28 +42,59 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
             await _accept_stream_loss(lifecycle, stream_id, epochs)
     with suppress(TimeoutError, UnavailableError):
         async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
-            while (await _find_damage(lifecycle.context)).keys() & run_ids:
+            while (await _find_damage(context)).keys() & run_ids:
                 await asyncio.sleep(ADOPTION_POLL_SECONDS)
     return AcceptedLosses(run_ids)
 
 
 async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, int]]]:
-    """Return the epoch of each damaged node, by run ID and stream ID."""
+    """Return the epoch of each damaged or removed node, by run ID and stream ID."""
     # Read first, so that the acceptance cannot cover a disk that is lost after the reports.
     nodes = await context.directory.refresh()
     damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
     for stream_id, obstacle in await collect_obstacles(context, list(nodes)):
-        for name in obstacle.damaged_nodes:
+        for name in obstacle.removed_nodes if obstacle.is_acceptable else obstacle.damaged_nodes:
             streams = damage_by_run.setdefault(get_run_id(stream_id), {})
             streams.setdefault(stream_id, {})[name] = nodes[name].epoch
     return damage_by_run
 
 
 async def _accept_stream_loss(lifecycle: Lifecycle, stream_id: str, epochs: dict[str, int]) -> None:
+    run_id, directory = get_run_id(stream_id), lifecycle.context.directory
+
     def add_losses(run: Run) -> Run:
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
         return run.replace_stream(stream_id, accepted_losses=stream.accepted_losses | epochs)
 
-    await lifecycle.runs.modify_run(get_run_id(stream_id), add_losses)
+    run = await lifecycle.runs.modify_run(run_id, add_losses)
+    obstacle = find_removed_quorum(run, directory.list_removed_names()).get(stream_id)
+    if obstacle and obstacle.is_acceptable:
+        await _fence_remaining_replicas(lifecycle, run, stream_id, obstacle.removed_nodes)
+
+
+async def _fence_remaining_replicas(
+    lifecycle: Lifecycle, run: Run, stream_id: str, removed_names: tuple[str, ...]
+) -> None:
+    """Let a stream close without its removed majority. It acknowledges nothing on fewer disks.
+
+    A successor needs no announcement, since no reader of the earlier placement finds a majority.
+    """
+    nodes, stream = lifecycle.context.directory.nodes, run.get_stream(stream_id)
+    changed = run.replace_stream(
+        stream_id,
+        state="fenced",
+        replicas=tuple(name for name in stream.replicas if name not in removed_names),
+        accepted_losses={n: nodes[n].epoch for n in removed_names} | stream.accepted_losses,
+    )
+    if (stream.kind, stream.state) == ("records", "open"):
+        changed = changed.replace_stream(stream_id, is_evacuated=True, is_routed=False)
+        if not changed.routed_streams:
+            successor = await lifecycle._plan_stream(run.run_id, len(run.streams), nodes)
+            successor = replace(successor, placement_version=run.placement_version + 1)
+            changed = replace(changed, streams=(*changed.streams, successor))
+        changed = changed.set_placement_version(run.placement_version + 1)
+    if (committed := await lifecycle.context.registry.replace_run(changed, run)) is None:
+        raise UnavailableError(f"run {run.run_id!r} changed while its loss was being accepted")
+    await lifecycle.runs.confirm_run(committed)
