@@ -42,6 +42,7 @@ from forkline.service import lifecycle, replica_node, run_listing, submissions
 from forkline.service.maintenance import Maintenance
 from forkline.service.retention import Retention
 from forkline.service.run_mover import RunMover
+from forkline.service.runs import RunService
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
 from forkline.storage.log import Log
@@ -441,6 +442,53 @@ def accept_older_layout() -> Patch:
 @register_bug
 def vote_with_new_disk() -> Patch:
     return mock.patch.object(Handoffs, "_require_peer_checks", do_nothing)
+
+
+@register_bug
+def vote_with_old_disk() -> Patch:
+    async def mark_incomplete(owner):
+        owner.copies.header = replace(owner.copies.header, completeness="complete")
+
+    return mock.patch.object(witness.Witness, "mark_incomplete", mark_incomplete)
+
+
+@register_bug
+@contextmanager
+def trust_old_disk() -> Iterator[None]:
+    async def load(original, local_checkpoint, host):
+        await original(local_checkpoint, host)
+        local_checkpoint.original = None
+
+    with (
+        wrap_method(LocalCheckpoint, "load", load),
+        mock.patch.object(LocalCheckpoint, "has_missed_epoch", return_value=False),
+    ):
+        yield
+
+
+@register_bug
+def mark_only_missing_majority() -> Patch:
+    def mark_lost_disks(original, run, missing_names):
+        stream = run.primary_stream
+        is_majority = len(missing_names.intersection(stream.replicas)) >= stream.majority
+        return original(run, missing_names) if is_majority else run
+
+    return wrap_method(metadata_recovery, "mark_lost_disks", mark_lost_disks)
+
+
+@register_bug
+def skip_late_stream_after_forced_recovery() -> Patch:
+    async def select_export(original, service, run_id, late):
+        selections = await original(service, run_id, late)
+        is_forced = service._lifecycle.context.registry.generation.last_forced_number
+        return selections[1:] if late and is_forced else selections
+
+    return wrap_method(RunService, "select_export", select_export)
+
+
+@register_bug
+def ignore_accepted_loss() -> Patch:
+    return mock.patch.object(StreamTable, "_is_loss_accepted", return_value=False)
 
 
 @register_bug

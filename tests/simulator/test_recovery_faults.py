@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from forkline.errors import ConflictError, UnavailableError
+from forkline.errors import ConflictError, RunSealedError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
 from forkline.replication.checkpoints import HISTORIES_PREFIX
+from forkline.replication.handoff import Handoffs
 from forkline.replication.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness_store import WITNESS_FILE_NAME
 from forkline.schema import LossAcceptance, RunConfig, RunFilter
@@ -539,3 +541,103 @@ def test_status_names_a_sealed_run_without_nodes_until_it_is_deleted():
         assert await get_problems(other) == []
 
     run_steps(steps, node_count=6)
+
+
+def test_status_fails_until_the_replication_factor_is_reached():
+    async def steps(cluster):
+        [problem] = await get_problems(cluster.machines[0])
+        assert "only 2 of the 3 nodes" in problem
+        await start_machines([cluster.add_node()])
+        assert await get_problems(cluster.machines[0]) == []
+
+    run_steps(steps, node_count=2)
+
+
+def test_returning_disk_frees_a_late_stream_that_the_tombstone_lacks():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_run(first)
+        await submit_records(first, [0])
+        await seal_run(first)
+        await asyncio.sleep(2)
+        third.kill_node()
+        with pytest.raises(RunSealedError):
+            await submit_records(first, [1])
+        await recover_from_third_node(cluster)
+        volumes = [delete_files(machine, "") for machine in (first, second)]
+        await start_machines(cluster.machines)
+        await call_ingress(third, lambda i: i.runs.delete_run(RUN_ID))
+        for machine, volume in zip((first, second), volumes, strict=True):
+            machine.lose_power()
+            machine.file_system.mount_volume(volume)
+        assert list_paths(first, ".segment")
+        await start_machines(cluster.machines)
+        assert not list_paths(first, ".segment")
+
+    run_steps(steps)
+
+
+def test_status_names_a_replica_that_a_forced_recovery_has_forgotten():
+    """No command can remove a node that the store lacks. Starting it serves the run."""
+
+    async def steps(cluster):
+        first, *destroyed = cluster.machines
+        await create_run(first)
+        await submit_records(first, range(5))
+        await asyncio.sleep(1)
+        for machine in cluster.machines:
+            machine.lose_power()
+        cluster.replace_store(EMPTY_STORE)
+        new_machines = [cluster.add_node() for _ in range(2)]
+        for machine in new_machines:
+            machine.settings = replace(machine.settings, allow_missing_nodes=True)
+            restart_to_recover(machine)
+        await start_machines(new_machines)
+        await start_machines([first])
+        for machine in destroyed:
+            problems = " ".join(await get_problems(first))
+            assert f"`forkline node --name {machine.node_name}`" in problems
+            await start_machines([cluster.add_machine(machine.node_name)])
+        await accept_loss(first)
+        document = await seal_run(first)
+        assert (len(document.records), document.lost_disks) == (5, ["n1", "n2"])
+
+    run_steps(steps)
+
+
+def test_recovery_during_the_first_handoff_counts_removed_nodes_as_lost(monkeypatch):
+    monkeypatch.setattr(Handoffs, "_transfer_slots", Mock(side_effect=UnavailableError("delayed")))
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        new_machines = [cluster.add_node() for _ in range(2)]
+        await asyncio.sleep(1)
+        first.lose_power()
+        await remove_node(third, first.node_name)
+        second.lose_power()
+        cluster.replace_store(EMPTY_STORE)
+        for machine in third, *new_machines:
+            restart_to_recover(machine)
+        await start_machines([third, *new_machines])
+        assert not cluster.metadata.is_in_order()
+        await start_machines([second])
+        assert cluster.metadata.is_in_order()
+
+    run_steps(steps)
+
+
+def test_node_that_has_stored_no_layout_gives_no_404_from_an_emptied_store():
+    async def steps(cluster):
+        first, *others = cluster.machines
+        await asyncio.sleep(1)
+        hidden_names = frozenset([first.replica_name])
+        cluster.network.blockages.append(Blockage(hidden_names, frozenset([METADATA_NAME]), False))
+        await start_machines([cluster.add_node()])
+        await create_run(others[0])
+        first.kill_ingress()
+        first.start()
+        cluster.replace_store(EMPTY_STORE)
+        with pytest.raises(UnavailableError):
+            await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
+
+    run_steps(steps, node_count=2)

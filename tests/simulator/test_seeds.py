@@ -23,6 +23,7 @@ SEARCHED_BUGS = {
     "skip_directory_fsync": ("cut_all_power", 3, ""),
     "compact_without_copying": ("kill_process", 3, ""),
     "recover_from_damaged_majority": ("damage_majority", 3, "lacks"),
+    "ignore_accepted_loss": ("damage_majority", 3, "no progress"),
     "list_without_audit": ("empty_store", 3, "a list with"),
     "confirm_on_replicas_only": ("restore_after_creation", 9, "201 for a run that existed"),
     "discard_returning_seal": ("replace_store_without_majority", 3, "the only copy"),

@@ -215,11 +215,12 @@ async def drain_group(script: Script, client: RunClient, machines: list[Machine]
     await asyncio.sleep(SETTLE_SECONDS)
 
 
-def test_delayed_value_does_not_bring_back_a_run_that_has_left_the_node():
+@pytest.mark.parametrize("is_first_version", [False, True])
+def test_delayed_value_does_not_bring_back_a_run_that_has_left_the_node(is_first_version):
     async def steps(script):
         client = await create_run_outside_its_home(script)
         drained = split_groups(script, client)[0][0]
-        assert await client.pin_run(drained) == "ok"
+        assert is_first_version or await client.pin_run(drained) == "ok"
         entry = script.cluster.metadata.entries[RUNS_PREFIX + client.run_id]
         delayed = _decode_run(entry)
         await drain_group(script, client, [drained])
