@@ -40,8 +40,8 @@ def test_second_record_stream_keeps_its_kind():
 
 def test_returning_stream_joins_an_open_run_and_contradicts_a_seal():
     for own, stored in (SPREAD_RUN, RUN), (RUN, SPREAD_RUN):
-        merged = merge_returning_copy(own, stored)
+        merged = merge_returning_copy(own, stored, was_replaced=False)
         assert [stream.placement_version for stream in merged.record_streams] == [3, 3]
-    assert merge_returning_copy(SPREAD_RUN, seal_run(RUN)) is None
-    assert merge_returning_copy(seal_run(RUN), SPREAD_RUN) is None
-    assert merge_returning_copy(seal_run(SPREAD_RUN), RUN).state == "sealed"
+    assert merge_returning_copy(SPREAD_RUN, seal_run(RUN), was_replaced=False) is None
+    assert merge_returning_copy(seal_run(RUN), SPREAD_RUN, was_replaced=False) is None
+    assert merge_returning_copy(seal_run(SPREAD_RUN), RUN, was_replaced=False).state == "sealed"

@@ -16,7 +16,7 @@ from forkline.errors import ConfigurationError, CorruptDataError, SupersededErro
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.layout import HomeGroup, Layout, build_initial_layout
 from forkline.metadata.model import Node, NodeRestartError, decode_value
-from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, Registry
+from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, RUNS_PREFIX, Registry
 from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
 from forkline.replication.messages import GetStatus
@@ -96,6 +96,7 @@ class Cluster:
         self.event_counts: Counter[str] = Counter()
         self.trace_digest = 0
         self._is_verbose = is_verbose
+        self._run_commits: set[tuple[str, int]] = set()  # key and revision, in any history
 
     def start_nodes(self) -> None:
         for index in range(self.options.node_count):
@@ -175,6 +176,10 @@ class Cluster:
         self.old_disks.observe_writes(writes, replaced)
         stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
         self.checker.check_metadata_writes(writes)
+        for key in (key for key in writes if key.startswith(RUNS_PREFIX)):
+            if (commit := (key, self.metadata.revision)) in self._run_commits:
+                self.record_event("repeated_revision", key)
+            self._run_commits.add(commit)
         for run_id, checker in self.checker.runs.items():
             for stream in (
                 checker.stored.streams[stream_counts.get(run_id, 0) :] if checker.stored else ()

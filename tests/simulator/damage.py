@@ -8,7 +8,7 @@ from forkline.metadata.model import Stream, decode_value
 from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.disk_history import Checkpoint, DiskHistory, hash_stream_id
 from forkline.storage.archive_store import ArchiveStore
-from forkline.storage.segment import scan_segment
+from forkline.storage.segment import TableEntry, scan_segment
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import File, Volume
 from tests.simulator.old_disks import reaches_checkpoint
@@ -139,12 +139,17 @@ def is_destroyed(cluster: Cluster, stream: Stream) -> bool:
         return False
     batches: BatchSet = {}
     for path, file in (item for files in volumes for item in files.items()):
-        if path.endswith(".segment"):
-            salt = bytes.fromhex(path.removesuffix(".segment").rpartition("-")[2])
-            for entry in scan_segment(salt, file.cached)[0]:
-                if entry.stream_id == stream.stream_id:
-                    add_batch(batches, entry.origin, entry.sequence)
+        for entry in list_log_entries(path, file):
+            if entry.stream_id == stream.stream_id:
+                add_batch(batches, entry.origin, entry.sequence)
     return stream.manifest is None or bool(subtract_batches(stream.manifest, batches))
+
+
+def list_log_entries(path: str, file: File) -> list[TableEntry]:
+    if not path.endswith(".segment"):
+        return []
+    salt = bytes.fromhex(path.removesuffix(".segment").rpartition("-")[2])
+    return scan_segment(salt, file.cached)[0]
 
 
 def _has_lost_log(cluster: Cluster, machine: Machine, volume: Volume) -> bool:

@@ -4,9 +4,11 @@ import asyncio
 
 from msgspec.structs import replace
 
+from forkline.metadata.model import get_run_id
 from tests.simulator import progress
 from tests.simulator.checker import require_subset
 from tests.simulator.cluster import Cluster, Machine
+from tests.simulator.damage import list_log_entries
 from tests.simulator.disk import Volume
 from tests.simulator.store_faults import (
     bring_online,
@@ -44,6 +46,18 @@ class MissingNodesOperator:
             await self._workload.send_requests(rng.choice((0, 0, 0.3)))
         await self._recover_store()
 
+    async def delete_runs_with_remains(self) -> None:
+        """Only a tombstone frees the batches of a given-up run whose ID was created again."""
+        machines = list(self._cluster.nodes.values())
+        files = [item for machine in machines for item in machine.file_system.files.items()]
+        stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
+        for client in self._workload.clients:
+            run = client.checker.stored
+            own_ids = {key for key in stream_ids if get_run_id(key) == client.run_id}
+            if client.checker.abandoned_records and own_ids - {s.stream_id for s in run.streams}:
+                self._cluster.record_event("given_up_batches", client.run_id)
+                await client.delete_run(self._rng.choice(machines))
+
     def check_only_copies(self) -> None:
         """Giving up nodes permits no deletion. Accepting a run's loss gives up its logs."""
         contents = [
@@ -62,7 +76,13 @@ class MissingNodesOperator:
     async def _recover_store(self) -> bool:
         """Returns whether nodes were given up."""
         cluster = self._cluster
-        if await recover_store(cluster, self.damaged_names):
+        is_accepted = await recover_store(cluster, self.damaged_names)
+        if is_accepted and cluster.event_counts["repeated_revision"]:
+            # That can deceive the anchors. A request for a lost run then marks the store as stale.
+            machine = self._rng.choice(cluster.list_online_machines())
+            await asyncio.gather(*(client.get_run(machine) for client in self._workload.clients))
+            is_accepted = await recover_store(cluster, self.damaged_names)
+        if is_accepted:
             return False
         cluster.record_event("allow_missing_nodes")
         self._note_copies()

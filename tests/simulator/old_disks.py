@@ -53,6 +53,7 @@ class OldDiskOracle:
     def __init__(self, cluster: "Cluster") -> None:
         self.witness_writes: defaultdict[str, list[Writes]] = defaultdict(list)  # by node name
         self._cluster = cluster
+        self._exposed_run_ids: set[str] = set()  # at a fork; a returning disk can end that later
         self._epoch_labels: dict[str, str] = {}  # by node name: the volume of its last epoch
         self._starts: dict[str, _DiskAtStart] = {}  # by volume label
 
@@ -61,7 +62,9 @@ class OldDiskOracle:
         start = _DiskAtStart(machine.node_name, volume, machine.kernel.get_boot_id())
         self._starts[volume.label] = start
         labels = [label for label, s in self._starts.items() if s.node_name == start.node_name]
-        is_intact = len(labels) == 1 and not machine.file_system.displaced_contents
+        is_intact = len(labels) == 1 and not (
+            machine.may_be_corrupt or machine.file_system.displaced_contents
+        )
         if is_intact and not _is_complete(read_witness_header(volume.files)):
             values = (writes[HEADER_KEY] for writes in self.witness_writes[start.node_name])
             was_complete = any(_is_complete(_decode_header(value)) for value in values)
@@ -81,6 +84,10 @@ class OldDiskOracle:
                     self._judge_volume(machine.file_system.label, cluster.metadata.entries)
 
     def is_undetectable(self, run_id: str) -> bool:
+        """Whether a quorum may have answered for the run without a fact, through a fork."""
+        return run_id in self._exposed_run_ids or self._is_exposed(run_id)
+
+    def _is_exposed(self, run_id: str) -> bool:
         """Whether the store and a quorum with a forked node lack a fact that it had stored."""
         cluster, checker = self._cluster, self._cluster.checker.runs[run_id]
         groups = [(group.names, group.quorum_size) for group in cluster.list_homes(run_id)]
@@ -109,6 +116,7 @@ class OldDiskOracle:
             start, entries
         ):
             self._cluster.checker.handle_fork(start.node_name)
+            self._exposed_run_ids.update(filter(self._is_exposed, self._cluster.checker.runs))
 
     def _has_evidence(self, start: _DiskAtStart, entries: Mapping[str, Entry]) -> bool:
         name, volume, boot_id = start

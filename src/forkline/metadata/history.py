@@ -64,10 +64,13 @@ def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
     copies = (stored or witnessed, witnessed)
     member = max(copies, key=lambda node: node.membership_version)
     newest = max(copies, key=lambda node: node.epoch)
+    # A restored store can give one epoch to two starts, of which only one has found damage.
+    starts = [node for node in copies if node.epoch == newest.epoch]
+    is_repaired = any(node.is_repaired for node in starts)
     return replace(
         newest,
-        # Within an epoch, this changes only to 0, once the node has recovered.
-        damaged_before_epoch=min(n.damaged_before_epoch for n in copies if n.epoch == newest.epoch),
+        damaged_before_epoch=0 if is_repaired else max(n.damaged_before_epoch for n in starts),
+        is_repaired=is_repaired,
         membership=member.membership,
         membership_version=member.membership_version,
         shutdown_marker=None,
@@ -122,9 +125,10 @@ def _list_possibly_confirmed_facts(
     """Only the witnesses count: replicas also store values that the home group refuses."""
     facts: set[Fact] = set()
     for group in (group for layout in layouts for group in _list_witnesses(copies, layout)):
-        held = [copies[name] for name in group.names if name in copies]
-        holder_counts = Counter(fact for run in held for fact in list_facts(run))
-        unknown_count = sum(name in missing_names and name not in copies for name in group.names)
+        holder_counts: Counter[Fact] = Counter()
+        for name in copies.keys() & group.names:  # an old disk's node may have held any fact
+            holder_counts.update(dict.fromkeys(list_facts(copies[name]), name not in missing_names))
+        unknown_count = sum(name in missing_names for name in group.names)
         facts |= {f for f, n in holder_counts.items() if n + unknown_count >= group.quorum_size}
     return facts
 

@@ -56,6 +56,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     directory_id: str = ""
     # Other disks ran the epochs before this one. 0 once the node has recovered their streams.
     damaged_before_epoch: int = 0
+    is_repaired: bool = False  # `damaged_before_epoch` has become 0 in this epoch
     protocol_version: int = 1  # the `WIRE_VERSION` of its processes
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"

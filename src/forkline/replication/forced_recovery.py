@@ -25,17 +25,18 @@ def mark_lost_disks(run: Run, missing_names: Set[str]) -> Run:
     return run if marked == run else replace(marked, version=run.version + 1)
 
 
-def merge_returning_copy(own: Run, stored: Run) -> Run | None:
+def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | None:
     """Return `stored` with the facts of a disk that the recovery went on without.
 
     Returns None if the two contradict each other: the ID was created again, or a stream that `own`
     shows closed was closed differently, or was continued on other disks, or one of them was
-    sealed without a record stream of the other.
+    sealed without a record stream of the other. `was_replaced` tells whether the disk's node has
+    been removed or has run on another disk since.
     """
     streams = []
     for own_stream, stored_stream in zip_longest(own.streams, stored.streams):
         if own_stream and stored_stream:
-            if (stream := _merge_streams(own_stream, stored_stream)) is None:
+            if (stream := _merge_streams(own_stream, stored_stream, was_replaced)) is None:
                 return None
             streams.append(stream)
         else:
@@ -62,12 +63,14 @@ def merge_returning_copy(own: Run, stored: Run) -> Run | None:
     return merged if list_facts(merged) >= list_facts(own) | list_facts(stored) else None
 
 
-def _merge_streams(own: Stream, stored: Stream) -> Stream | None:
+def _merge_streams(own: Stream, stored: Stream, was_replaced: bool) -> Stream | None:
     if own.is_final and not stored.is_final:
         is_continued = any(
             epoch > own.accepted_losses.get(name, 0)
             for name, epoch in stored.accepted_losses.items()
         )
+        # Without a majority among the lost disks, a stream goes on once they are replaced.
+        is_continued |= was_replaced and len(stored.accepted_losses) < stored.majority
         return None if is_continued else own
     if (own.state, stored.state) == ("fenced", "open"):
         return replace(

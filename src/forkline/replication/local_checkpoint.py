@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 class CheckpointSlot(msgspec.Struct, frozen=True):
     sequence: int
     checkpoint: Checkpoint
-    # The disk may have begun the epochs up to this one, but has not served in any of them.
+    # The disk may have begun the epochs up to this one, and has served in no later one.
     claimed_epoch: int
     # The last processes whose logs a later start on this disk has found complete.
     verified_processes: list[ProcessIdentity] = []
@@ -54,7 +54,8 @@ class LocalCheckpoint:
             self.original = last.process if is_copy else None
 
     async def write(self, checkpoint: Checkpoint) -> None:
-        await self._write_slot(checkpoint, checkpoint.epoch)
+        claimed_epoch = self._slot.claimed_epoch if self._slot else 0  # a restore repeats epochs
+        await self._write_slot(checkpoint, max(checkpoint.epoch, claimed_epoch))
 
     async def claim_epoch(self, epoch: int) -> None:
         if self._slot and self._slot.claimed_epoch < epoch:

@@ -399,7 +399,11 @@ class _Recovery:
             return True
         has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
         if (is_given_up or has_other_seal) and not stored.is_deleted:
-            if (merged := merge_returning_copy(own, stored)) is None:
+            node, _ = await self._registry.read_node(self._node.name)
+            was_replaced = node is not None and (
+                node.membership == "removed" or self._local_checkpoint.is_old_disk(node.epoch)
+            )
+            if (merged := merge_returning_copy(own, stored, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
                 logger.warning("adding this disk's value of run %s to the store", own.run_id)

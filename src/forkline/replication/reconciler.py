@@ -271,7 +271,8 @@ class Reconciler:
         def clear_damage(node: Node | None) -> Node:
             if node is None:
                 raise UnavailableError(f"the metadata store has lost node {replica.name!r}")
-            return replace(node, damaged_before_epoch=0) if node.epoch == replica.epoch else node
+            repaired = replace(node, damaged_before_epoch=0, is_repaired=True)
+            return repaired if node.epoch == replica.epoch else node
 
         node = replica.context.directory.nodes[replica.name]
         if node.damaged_before_epoch and not self._has_damaged_streams():

@@ -136,7 +136,7 @@ class Lifecycle:
     async def open_late_stream(self, run: Run) -> Run:
         """Add a stream after the final streams of `run`, unless another process has done so."""
         nodes = await self.context.directory.refresh()
-        stream = await self._plan_stream(run.run_id, len(run.streams), nodes)
+        stream = await self.plan_stream(run.run_id, len(run.streams), nodes)
         stream = replace(stream, kind="late_records")
 
         def add_stream(current: Run) -> Run:
@@ -317,7 +317,7 @@ class Lifecycle:
     ) -> Run:
         """The home group is asked first: a creation that it refuses must not stay in the store."""
         stream, is_absent = await asyncio.gather(
-            self._plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
+            self.plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
         )
         roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1), kind="roster")
         streams = (stream, roster_stream) if config.roster_digest else (stream,)
@@ -327,7 +327,7 @@ class Lifecycle:
             return run
         raise UnavailableError(f"the metadata store has lost run {run_id!r}")
 
-    async def _plan_stream(self, run_id: str, index: int, nodes: dict[str, Node]) -> Stream:
+    async def plan_stream(self, run_id: str, index: int, nodes: dict[str, Node]) -> Stream:
         replicas = await request_replicas(self.context, run_id if index == 0 else None)
         if not nodes.keys() >= set(replicas):
             raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")
