@@ -29,6 +29,7 @@ from forkline.replication.reducers import Reducers
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_FRACTION, Replica
 from forkline.rpc.broadcast import call_replicas
 from forkline.rpc.transport import Endpoint
+from forkline.storage.log import CONGESTION_WINDOW_SECONDS
 
 COPY_CHUNK_BYTES = 2**20
 CHECK_TIMEOUT_SECONDS = 1.0
@@ -39,6 +40,9 @@ QUIET_TURN_FRACTION = 0.2
 # Archives are never urgent, and share the disk and this process with the log's commits.
 MAX_CONCURRENT_BUILDS = 1
 MAX_CONCURRENT_COPIES = 2
+# A larger stream stays in a congested log for up to this long: see journal/long-trials.md.
+MIN_DEFERRED_BYTES = 2**20
+MAX_DEFERRAL_SECONDS = 120.0
 
 logger = logging.getLogger(__name__)
 
@@ -141,8 +145,24 @@ class Archiver:
             logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
 
     def _measure_wait_seconds(self, stream: Stream) -> float:
-        now = asyncio.get_running_loop().time()
-        return now - self._closed_since.setdefault(stream.stream_id, now)
+        """Return for how long the stream's archive has been due. Negative while it is deferred."""
+        now, store = asyncio.get_running_loop().time(), self._replica.store
+        due_at = self._closed_since.setdefault(stream.stream_id, now)
+        if (
+            store.log.congested_until > due_at
+            and store.get_size(stream.stream_id) >= MIN_DEFERRED_BYTES
+            and store.log.has_room_to_double()
+        ):
+            due_at = min(store.log.congested_until, due_at + MAX_DEFERRAL_SECONDS)
+        return now - due_at
+
+    @asynccontextmanager
+    async def _acquire_slot(self, slots: asyncio.Semaphore, stream: Stream) -> AsyncIterator[None]:
+        """Wait for one of `slots`, and then until the log leaves the disk some capacity."""
+        async with slots:
+            while (wait_seconds := self._measure_wait_seconds(stream)) < 0:
+                await asyncio.sleep(max(-wait_seconds, CONGESTION_WINDOW_SECONDS))
+            yield
 
     def _is_waiting_for_builder(self, stream: Stream) -> bool:
         return (
@@ -182,7 +202,7 @@ class Archiver:
         holder = self._holders.pop(stream.stream_id, None)
         for peer in [holder] if holder else await self._find_holders(stream):
             try:
-                async with self._copy_slots:
+                async with self._acquire_slot(self._copy_slots, stream):
                     await self._download(peer, stream, path)
                     await self._verify_file(stream, path)
             except CorruptDataError:
@@ -222,9 +242,9 @@ class Archiver:
             stream = self._guess_manifest(stream)
         await self._replica.pull_batches(stream, stream.manifest or {}, ())
         turn = get_turn(stream, self._replica.name)
-        if self._measure_wait_seconds(stream) < BUILD_TURN_SECONDS * turn:
+        if turn and self._measure_wait_seconds(stream) < BUILD_TURN_SECONDS * turn:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
-        async with self._build_slots:
+        async with self._acquire_slot(self._build_slots, stream):
             # A peer may have taken its turn while this one waited for a slot.
             is_late = self._measure_wait_seconds(stream) >= BUILD_TURN_SECONDS
             if not (is_late and await self._copy_archive(stream, path)):

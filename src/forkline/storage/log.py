@@ -34,6 +34,10 @@ SPARE_LIFETIME_SECONDS = 10.0
 # While new segments are being started. Runs that end together free gigabytes that the next runs
 # need, and removing them delays commits on a disk that discards: see journal/long-trials.md.
 BUSY_SPARE_LIFETIME_SECONDS = 120.0
+# The log is congested for a while after commits have filled most of one window.
+CONGESTION_WINDOW_SECONDS = 0.1
+MAX_COMMITTING_FRACTION = 0.75
+CONGESTION_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -81,6 +85,8 @@ class Log:
         self.unsynced_bytes = 0
         self.damaged_batch_count = 0
         self.has_stopped_for_damage = False  # in the previous process
+        self.congested_until = -math.inf  # event loop time
+        self._window_started_at, self._committing_seconds = -math.inf, 0.0
         self._rng = rng
         self._segment_bytes = segment_bytes
         self._next_number = 1
@@ -158,6 +164,7 @@ class Log:
 
     async def run_writer(self) -> NoReturn:
         """Write commits. Raises on the first disk error, since a retried fsync can lie."""
+        loop = asyncio.get_running_loop()
         while True:
             await self._has_work.wait()
             self._has_work.clear()
@@ -165,8 +172,9 @@ class Log:
             operations, self._queued_operations = self._queued_operations, []
             self._running_waiters, self._queued_waiters = self._queued_waiters, []
             positions, self._queued_positions = self._queued_positions, []
-            size = self.unsynced_bytes
+            size, started_at = self.unsynced_bytes, loop.time()
             await self.disk.run_commit(functools.partial(_run_operations, operations))
+            self._record_commit_time(started_at, loop.time())
             self.unsynced_bytes -= size
             for position in positions:
                 self._record_position(position)
@@ -212,6 +220,9 @@ class Log:
             if is_busy:
                 return
 
+    def has_room_to_double(self) -> bool:
+        return self.disk.get_free_bytes() > sum(segment.size for segment in self.segments.values())
+
     def report_damage(self, segment: Segment) -> None:
         """Stop the process. Its next start scans `segment`, and recovers what that lost."""
         self._damaged_segments.append(segment)
@@ -227,6 +238,13 @@ class Log:
         """Identify the log's content as the shutdown marker of 0.1.0 does."""
         summary = [(segment.get_path(), segment.batch_count) for segment in self.segments.values()]
         return hashlib.sha256(repr(summary).encode()).digest()
+
+    def _record_commit_time(self, started_at: float, now: float) -> None:
+        self._committing_seconds += now - started_at
+        if (window_seconds := now - self._window_started_at) >= CONGESTION_WINDOW_SECONDS:
+            if self._committing_seconds > MAX_COMMITTING_FRACTION * window_seconds:
+                self.congested_until = now + CONGESTION_SECONDS
+            self._window_started_at, self._committing_seconds = now, 0.0
 
     def _record_position(self, position: SegmentPosition) -> None:
         self.positions[position.number] = position
