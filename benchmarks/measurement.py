@@ -1,5 +1,6 @@
 """Runs one load against a system and collects its latencies and resource use."""
 
+import itertools
 import resource
 import time
 from collections import Counter
@@ -47,6 +48,8 @@ class Usage(msgspec.Struct, frozen=True):
     peak_resident_bytes: int
     peak_anonymous_bytes: int
     drain_seconds: float  # from the last acknowledgement until idle
+    write_ms_by_second: list[float]  # the mean latency of the machine's disk writes
+    stolen_cores_by_second: list[float]
 
 
 class Measurement(msgspec.Struct, frozen=True):
@@ -87,6 +90,8 @@ def _measure_stored_bytes(system: System) -> int:
 
 def _summarize_usage(samples: list[Sample], stored_bytes: int, drain_seconds: float) -> Usage:
     first, last = samples[0], samples[-1]
+    by_second = {int(sample.time - first.time): sample for sample in reversed(samples)}
+    seconds = list(itertools.pairwise(reversed(by_second.values())))
     return Usage(
         cpu_seconds={
             role: seconds - first.cpu_seconds.get(role, 0)
@@ -97,6 +102,15 @@ def _summarize_usage(samples: list[Sample], stored_bytes: int, drain_seconds: fl
         peak_resident_bytes=max(sample.resident_bytes for sample in samples),
         peak_anonymous_bytes=max(sample.anonymous_bytes for sample in samples),
         drain_seconds=drain_seconds,
+        write_ms_by_second=[
+            (end.write_milliseconds - start.write_milliseconds)
+            / max(1, end.write_count - start.write_count)
+            for start, end in seconds
+        ],
+        stolen_cores_by_second=[
+            (end.stolen_seconds - start.stolen_seconds) / (end.time - start.time)
+            for start, end in seconds
+        ],
     )
 
 

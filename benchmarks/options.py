@@ -95,6 +95,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
 
     add = parser.add_argument_group("output").add_argument
     add("--skip-verification", action="store_true", help="do not check the sealed results")
+    add("--timeline", action="store_true", help="print latency and disk figures for each second")
     add("--output", type=Path, help="write the report and its histograms to this JSON file")
     return parser
 

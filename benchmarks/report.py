@@ -73,6 +73,19 @@ def summarize_measurement(measurement: Measurement, warmup_seconds: int) -> Figu
     }
 
 
+def print_timeline(measurement: Measurement) -> None:
+    """Print one value for each second of the load, to tell the causes of a slow p99 apart."""
+    seconds = range(int(measurement.plan.duration_seconds))
+    latencies = [measurement.select_latencies("acknowledgement", [second]) for second in seconds]
+    print("ack_p99_ms", *(f"{each.get_quantile_ms(0.99) or 0:.0f}" for each in latencies))
+    if usage := measurement.usage:
+        for name, values in (
+            ("disk_write_ms", usage.write_ms_by_second),
+            ("stolen_cores", usage.stolen_cores_by_second),
+        ):
+            print(name, *(f"{value:.1f}" for value in values[: len(seconds)]))
+
+
 def print_figures(figures: Figures) -> None:
     """Print a table, and then the same figures as one line of JSON."""
     for name, value in figures.items():
@@ -84,6 +97,8 @@ def publish_report(options: argparse.Namespace, report: Report) -> None:
     """Print the figures, and write --output if it is given."""
     if options.output:
         options.output.write_bytes(msgspec.json.encode(report))
+    if options.timeline:
+        print_timeline(report.measurement)
     print_figures(report.figures)
 
 

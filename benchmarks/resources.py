@@ -24,6 +24,9 @@ class Sample:
     time: float
     cpu_seconds: dict[str, float]  # by process role
     written_bytes: int  # to all block devices, by any process of the machine
+    write_count: int  # likewise
+    write_milliseconds: int  # the sum of those writes' latencies
+    stolen_seconds: float  # for which the host kept the machine's CPUs waiting
     resident_bytes: int  # a page counts once for each process that maps it
     anonymous_bytes: int  # resident, and neither file-backed nor shared
 
@@ -78,10 +81,16 @@ class ResourceMonitor:
             for role, seconds in self._counters.values():
                 cpu_seconds[role] += seconds
             # The per-process counter overstates repeated small writes (journal/peers.md).
-            disk_counters = psutil.disk_io_counters()
-            written_bytes = disk_counters.write_bytes if disk_counters else 0
+            disk = psutil.disk_io_counters()
             sample = Sample(
-                time.monotonic(), cpu_seconds, written_bytes, resident_bytes, anonymous_bytes
+                time.monotonic(),
+                cpu_seconds,
+                disk.write_bytes if disk else 0,
+                disk.write_count if disk else 0,
+                disk.write_time if disk else 0,
+                psutil.cpu_times().steal,
+                resident_bytes,
+                anonymous_bytes,
             )
             self.samples.append(sample)
             return sample
