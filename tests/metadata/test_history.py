@@ -75,3 +75,17 @@ def test_node_gets_the_newest_epoch_and_the_newest_membership():
     drained = Node(name="a", url="old", epoch=2, membership="draining", membership_version=1)
     expected = replace(restarted, membership="draining", membership_version=1)
     assert merge_nodes(restarted, drained) == merge_nodes(drained, restarted) == expected
+
+
+def test_damage_outlasts_another_start_in_the_same_epoch_until_it_is_repaired():
+    intact = Node(name="a", url="", epoch=2)
+    damaged = replace(intact, damaged_before_epoch=2)
+    repaired = replace(intact, is_repaired=True)
+    assert merge_nodes(intact, damaged) == merge_nodes(damaged, intact) == damaged
+    assert merge_nodes(repaired, damaged) == merge_nodes(damaged, repaired) == repaired
+
+
+def test_copy_on_an_old_disk_does_not_outvote_a_seal():
+    pinned = replace(OPEN, version=OPEN.version + 1, pin_version=1)
+    chosen = choose_run(pinned, {"a": FIRST, "b": pinned, "c": pinned}, {"c"})
+    assert (chosen.result, chosen.is_pinned) == (FIRST.result, True)

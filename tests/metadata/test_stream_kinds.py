@@ -45,3 +45,11 @@ def test_returning_stream_joins_an_open_run_and_contradicts_a_seal():
     assert merge_returning_copy(SPREAD_RUN, seal_run(RUN), was_replaced=False) is None
     assert merge_returning_copy(seal_run(RUN), SPREAD_RUN, was_replaced=False) is None
     assert merge_returning_copy(seal_run(SPREAD_RUN), RUN, was_replaced=False).state == "sealed"
+
+
+@pytest.mark.parametrize(("lost_names", "is_merged"), [("", False), ("a", False), ("ab", True)])
+def test_returning_seal_contradicts_a_stream_that_went_on_without_it(lost_names, is_merged):
+    run = RUN.replace_stream("run#0", replicas=tuple("abc"))
+    stored = run.replace_stream("run#0", accepted_losses=dict.fromkeys(lost_names, 0))
+    assert merge_returning_copy(seal_run(run), stored, was_replaced=False).state == "sealed"
+    assert bool(merge_returning_copy(seal_run(run), stored, was_replaced=True)) == is_merged

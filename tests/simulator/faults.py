@@ -106,6 +106,7 @@ class FaultInjector:
 
     def fill_disk(self, machine: Machine) -> None:
         free_bytes = self._rng.choice((0, RESERVED_DISK_BYTES // 16, RESERVED_DISK_BYTES // 2))
+        machine.was_full |= free_bytes == 0
         self._set_temporarily(machine.file_system, "free_bytes", free_bytes, CAPACITY_BYTES)
 
     def wipe_disk(self, machine: Machine) -> None:

@@ -146,7 +146,7 @@ class OldDiskOracle:
         if node and node.epoch > slot.claimed_epoch:
             return True
         unaware_count = sum(
-            _read_witnessed_epoch(machine, name) <= slot.claimed_epoch
+            read_witnessed_epoch(machine, name) <= slot.claimed_epoch
             for machine in self._cluster.nodes.values()
             if machine.node_name != name
         )
@@ -188,7 +188,7 @@ def _list_copy_facts(value: bytes | None) -> set[Fact]:
     return list_promised_facts(msgspec.msgpack.decode(value, type=RunCopy).run if value else None)
 
 
-def _read_witnessed_epoch(machine: "Machine", node_name: str) -> int:
+def read_witnessed_epoch(machine: "Machine", node_name: str) -> int:
     value = _read_table(machine).get(NODES_KEY)
     nodes = msgspec.msgpack.decode(value, type=dict[str, Node]) if value else {}
     return nodes[node_name].epoch if node_name in nodes else 0

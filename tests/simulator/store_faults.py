@@ -11,7 +11,7 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
 from tests.simulator.metadata import METADATA_NAME, StoreImage
-from tests.simulator.old_disks import read_witness_header
+from tests.simulator.old_disks import read_witness_header, read_witnessed_epoch
 from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
@@ -230,6 +230,17 @@ def list_unfilled_names(cluster: Cluster) -> list[str]:
     return [name for name, header in headers.items() if not (header and header.is_complete)]
 
 
+def _list_full_starts(cluster: Cluster) -> list[str]:
+    """Return the nodes whose full disks have not stored an epoch, and so look rolled back."""
+    return [
+        name
+        for name, machine in cluster.nodes.items()
+        if machine.was_full
+        and read_witnessed_epoch(machine, name)
+        < max(read_witnessed_epoch(peer, name) for peer in cluster.machines)
+    ]
+
+
 def is_store_accepted(cluster: Cluster) -> bool:
     statuses = [machine.get_status() for machine in cluster.list_online_machines()]
     return cluster.metadata.is_in_order() and all(
@@ -250,7 +261,7 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     if not is_store_accepted(cluster):
         for machine in cluster.list_online_machines():
             restart_to_recover(machine)
-    missing_names = {*damaged_names, *list_unfilled_names(cluster)}
+    missing_names = {*damaged_names, *list_unfilled_names(cluster), *_list_full_starts(cluster)}
     missing_names.update(machine.node_name for machine in cluster.machines if machine.is_offline)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
     earlier_conflict_count = cluster.event_counts["undecidable_recovery"]

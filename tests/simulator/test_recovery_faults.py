@@ -641,3 +641,21 @@ def test_node_that_has_stored_no_layout_gives_no_404_from_an_emptied_store():
             await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
 
     run_steps(steps, node_count=2)
+
+
+def test_store_that_is_emptied_during_a_start_leaves_the_disk_complete(monkeypatch):
+    async def steps(cluster):
+        def empty_store_and_read(key):
+            if key == NODES_PREFIX + first.node_name and not cluster.metadata.was_replaced:
+                cluster.replace_store(EMPTY_STORE)
+            return cluster.metadata.entries.get(key)
+
+        first = cluster.machines[0]
+        await store_records_without_third_node(cluster)
+        monkeypatch.setattr(cluster.metadata, "get_entry", empty_store_and_read)
+        restart_to_recover(first)
+        await start_machines(cluster.machines[:2])
+        assert cluster.metadata.was_replaced
+        assert cluster.metadata.is_in_order()
+
+    run_steps(steps)

@@ -143,7 +143,8 @@ class _Start:
         history = advance_history(history, last, epoch, self._judge_disk)
         trust, _ = self._judge_disk(last)
         self._local_checkpoint.record_verdict(is_damaged=trust == Trust.DAMAGED)
-        if trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch):
+        is_old = trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch)
+        if is_old and last.epoch >= self._witness.get_stored_epoch():  # else the store is old
             await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
         if trust > Trust.DAMAGED:
             await self._local_checkpoint.claim_epoch(epoch)
