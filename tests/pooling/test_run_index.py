@@ -173,6 +173,16 @@ def test_kernel_threads_return_the_value_of_every_thread_that_has_begun():
     assert sorted(threads.run_shared(lambda _: barrier.wait())) == [0, 1, 2]
 
 
+@pytest.mark.parametrize("thread_count", [0, 2])
+def test_kernel_threads_keep_the_order_and_the_errors_of_items(thread_count):
+    threads, taken = KernelThreads(), []
+    threads.extra_thread_count = thread_count
+    assert threads.map_items(hex, range(50)) == {item: hex(item) for item in range(50)}
+    with pytest.raises(ZeroDivisionError):
+        taken.extend(threads.iterate_ahead(item + 0 // item for item in range(-50, 50)))
+    assert taken == list(range(-50, 0))
+
+
 def test_freed_mappings_are_reused_only_after_their_last_view():
     pool = MappingPool(max_idle_bytes=2**21)
     array, is_reused = pool.allocate_bytes(2**20 - 1)

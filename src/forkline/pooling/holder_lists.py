@@ -25,7 +25,7 @@ _PREFETCH_DISTANCE = np.uint64(24)
 
 
 class HolderLists:
-    """Has the methods of `LogReplay`, with the classes in another order. Thread-safe.
+    """Has the methods of `LogReplay`, for the classes with holders, reordered. Thread-safe.
 
     `holder_counts` has the number of segments with a position that hold each class.
     """
@@ -42,15 +42,16 @@ class HolderLists:
         numbers[self._segments] = np.arange(len(segments))
         # Lists of equal length are adjacent, so that the CPU predicts where each loop ends.
         sort_keys = np.minimum(holder_counts, _MAX_SORTED_HOLDER_COUNT).astype(np.uint8)
-        order = np.argsort(sort_keys, kind="stable")
+        order = np.flatnonzero(sort_keys)
+        order = order[np.argsort(sort_keys[order], kind="stable")]
         counts, self.class_sizes = holder_counts[order], class_sizes[order]
-        ends, starts = np.cumsum(counts), np.empty(len(order), np.uint32)
-        starts[order] = ends - counts
-        holders = allocate_empty((int(ends[-1]),), np.uint32)
+        bounds, starts = np.zeros(len(order) + 1, np.uint32), np.zeros(len(sort_keys), np.uint32)
+        np.cumsum(counts, out=bounds[1:])
+        starts[order] = bounds[:-1]
+        holders = allocate_empty((int(bounds[-1]),), np.uint32)
         _fill_lists(log, numbers, starts, starts.copy(), holders)
-        chunk_bounds = np.searchsorted(ends, np.arange(0, ends[-1] + 1, _CHUNK_ENTRY_COUNT))
-        bounds = np.concatenate([[0], ends], dtype=np.uint32, casting="unsafe")
-        self._lists = bounds, holders, np.append(chunk_bounds, len(ends))
+        chunk_starts = np.arange(0, bounds[-1], _CHUNK_ENTRY_COUNT, np.uint32)
+        self._lists = bounds, holders, np.append(np.searchsorted(bounds, chunk_starts), len(order))
 
     def scatter_weights(self, positions: Array, weights: Array) -> Array:
         return self._map_lists(_sum_lists, self._get_holder_values(positions, weights, 0))

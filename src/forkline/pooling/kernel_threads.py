@@ -1,7 +1,8 @@
-"""Runs one kernel on several threads, which claim its chunks from a shared counter."""
+"""Extra threads for the kernels of one operation, which release the interpreter lock."""
 
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+import itertools
+from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
 import numpy as np
@@ -10,6 +11,7 @@ from numba import types
 from forkline.pooling.arrays import Array
 from forkline.records.intrinsics import define_intrinsic
 
+K = TypeVar("K")
 T = TypeVar("T")
 
 # The kernels are limited by the memory's bandwidth beyond this.
@@ -31,6 +33,27 @@ class KernelThreads:
         counter = np.zeros(1, np.int64)
         futures = [self._executor.submit(function, counter) for _ in range(self.extra_thread_count)]
         return [function(counter), *(item.result() for item in futures if not item.cancel())]
+
+    def map_items(self, function: Callable[[K], T], items: Collection[K]) -> dict[K, T]:
+        """Return `function` of each of `items`."""
+        remaining = iter(list(items))  # whose `next` is atomic
+        parts = self.run_shared(lambda _: {item: function(item) for item in remaining})
+        return {item: value for part in parts for item, value in part.items()}
+
+    def iterate_ahead(self, items: Iterator[T]) -> Iterator[T]:
+        """Yield `items`, and compute the next one while the caller uses the current one."""
+        if not self.extra_thread_count:
+            yield from items
+            return
+        taken = list(itertools.islice(items, 1))
+        while taken:
+            future = self._executor.submit(list, itertools.islice(items, 1))
+            try:
+                yield taken[0]
+            finally:  # no thread may read the caller's files after it has closed them
+                if not future.cancel():
+                    wait([future])
+            taken = list(itertools.islice(items, 1)) if future.cancelled() else future.result()
 
 
 KERNEL_THREADS = KernelThreads()

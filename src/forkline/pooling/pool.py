@@ -1,14 +1,17 @@
 """Offline pooling: the cluster's reduce in one process."""
 
+import itertools
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol, TypedDict, TypeVar, Unpack
 
 import msgspec
 
 from forkline.documents import build_pooling_options
+from forkline.pooling.kernel_threads import KERNEL_THREADS
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
-from forkline.pooling.queries import Query, RecordColumns, Rounds, merge_answers
+from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
 from forkline.pooling.record_chunk import CHUNK_BYTES
 from forkline.pooling.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
@@ -135,14 +138,27 @@ def run_rounds(rounds: Rounds[T], snapshots: Sequence[QuerySource]) -> T:
     try:
         queries = next(rounds)
         while True:
-            answers = [
-                merge_answers(query, [snapshot.answer_query(query) for snapshot in snapshots])
-                for query in queries
-            ]
-            queries = rounds.send(answers)
+            parts = [answer_queries(snapshot, queries) for snapshot in snapshots]
+            queries = rounds.send(
+                [merge_answers(query, items) for query, *items in zip(queries, *parts, strict=True)]
+            )
     except StopIteration as stop:
         value: T = stop.value
         return value
+
+
+def answer_queries(snapshot: QuerySource, queries: Sequence[Query]) -> list[Any]:
+    """Return one partition's answers to a round. The sides of a comparison get a thread each."""
+    sides = [query.side if isinstance(query, SideQuery) else 0 for query in queries]
+    if len(set(sides)) <= 1:
+        return list(map(snapshot.answer_query, queries))
+
+    def answer_side(side: int) -> deque[Any]:
+        selected = itertools.compress(queries, map(side.__eq__, sides))
+        return deque(map(snapshot.answer_query, selected))
+
+    answers = KERNEL_THREADS.map_items(answer_side, set(sides))
+    return [answers[side].popleft() for side in sides]
 
 
 def encode_records(records: Iterable[RecordLike]) -> Iterable[bytes]:

@@ -77,13 +77,14 @@ class RunIndex:
 
     def add_records(self, buffer: Buffer) -> Array:
         """Index a record buffer and return the row of each record. Copies share a row."""
-        return self._add_chunks(iterate_chunks(buffer, has_batches=False))
+        return self.add_chunks(iterate_chunks(buffer, has_batches=False))
 
     def add_batches(self, buffer: Buffer) -> Array:
         """Index a concatenation of batches as `add_records` would their records."""
-        return self._add_chunks(iterate_chunks(buffer, has_batches=True))
+        return self.add_chunks(iterate_chunks(buffer, has_batches=True))
 
-    def _add_chunks(self, chunks: Iterable[RecordChunk]) -> Array:
+    def add_chunks(self, chunks: Iterable[RecordChunk]) -> Array:
+        """Index `chunks` as `add_records` would their records."""
         assert self.is_consistent
         self.is_consistent = False
         rows = [self._add_chunk(chunk) for chunk in chunks]

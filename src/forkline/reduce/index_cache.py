@@ -38,7 +38,7 @@ MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any bud
 # An evicted index of an open run goes to disk, if its size is in this range. Loads are not admitted
 # by size as builds are, and a smaller index is rebuilt about as fast.
 MIN_SPILLED_BYTES = 4 * 2**20
-MAX_SPILLED_BUDGET_FRACTION = 1 / 16
+MAX_SPILLED_BUDGET_FRACTION = 1 / 8
 # While spills of this size are in progress, further indexes are dropped.
 MAX_SPILLING_BUDGET_FRACTION = 1 / 4
 # Spill files exist only while the disk has this multiple of its reserve free.

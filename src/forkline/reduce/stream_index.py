@@ -6,17 +6,18 @@ import logging
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
 from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
 from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling.arrays import Array, GrowingArray
+from forkline.pooling.kernel_threads import KERNEL_THREADS
 from forkline.pooling.kinds import build_fixed_mask
+from forkline.pooling.record_chunk import RecordChunk, iterate_chunks
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.records.archive import iterate_archive_batches
-from forkline.records.encoding import Buffer
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.spill_file import SpillFile
@@ -27,6 +28,7 @@ from forkline.storage.extents import EXTENT
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
 _ORDER_BYTES = 40  # for each record: its ID and its row
 _RECORD_COUNT_FIELD = 3  # among the 32-bit fields of an extent
+_MIN_READ_AHEAD_RECORD_COUNT = 4096  # more than a tailer adds that keeps up
 
 logger = logging.getLogger(__name__)
 
@@ -114,8 +116,13 @@ class StreamIndex:
         def add_files(files: StreamFiles) -> None:
             path = files.archive_path
             buffers = iterate_archive_batches(path) if path else files.iterate_batch_buffers()
+            chunks: Iterator[RecordChunk] = (
+                chunk for buffer in buffers for chunk in iterate_chunks(buffer, has_batches=True)
+            )
+            if path or _get_record_counts(files).sum() >= _MIN_READ_AHEAD_RECORD_COUNT:
+                chunks = KERNEL_THREADS.iterate_ahead(chunks)
             with self._thread_lock:
-                rows = [np.empty(0, np.uint32), *map(self._add_buffer, buffers)]
+                rows = [np.empty(0, np.uint32), *map(self._add_chunk, chunks)]
                 stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
@@ -151,9 +158,9 @@ class StreamIndex:
                     return order
         return self.index.sort_records(np.concatenate(part_rows))
 
-    def _add_buffer(self, buffer: Buffer) -> Array:
+    def _add_chunk(self, chunk: RecordChunk) -> Array:
         pause_for_urgent_work(holds_index=True)
-        rows = self.index.add_batches(buffer)
+        rows = self.index.add_chunks([chunk])
         self.copy_count += len(rows)
         self.size_bytes = self._measure_size()
         if self.size_bytes > self._max_size_bytes:
@@ -190,9 +197,7 @@ class _StreamRows:
         if files.archive_path is not None:
             self.archive_rows = rows
             return
-        record_counts = np.frombuffer(files.extent_table, "<u4")[
-            _RECORD_COUNT_FIELD :: EXTENT.size // 4
-        ]
+        record_counts = _get_record_counts(files)
         if record_counts.sum() != len(rows):
             raise CorruptDataError(f"expected {record_counts.sum()} records, read {len(rows)}")
         batch_numbers = np.concatenate([np.arange(*pair) for pair in self._number_ranges(batches)])
@@ -214,3 +219,8 @@ class _StreamRows:
             first_number = origin_index << _SEQUENCE_BITS
             ranges.append((first_number + start, first_number + end))
         return ranges
+
+
+def _get_record_counts(files: StreamFiles) -> Array:
+    """Return the number of records in each extent."""
+    return np.frombuffer(files.extent_table, "<u4")[_RECORD_COUNT_FIELD :: EXTENT.size // 4]

@@ -12,6 +12,7 @@ import msgspec
 
 from forkline.errors import CorruptDataError
 from forkline.pooling.pair_snapshot import PairSnapshot
+from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
@@ -129,5 +130,4 @@ def merge_partitions(queries: Sequence[Query], message: PartitionSums) -> list[A
 
 
 def _answer_queries(snapshot: Any, queries: EncodedValue) -> PartitionAnswer:
-    answers = [snapshot.answer_query(query) for query in decode_value(queries)]
-    return PartitionAnswer(encode_value(answers), [])
+    return PartitionAnswer(encode_value(answer_queries(snapshot, decode_value(queries))), [])
