@@ -50,7 +50,7 @@ class HolderLists:
         starts[order] = bounds[:-1]
         holders = allocate_empty((int(bounds[-1]),), np.uint32)
         _fill_lists(log, numbers, starts, starts.copy(), holders)
-        chunk_starts = np.arange(0, bounds[-1], _CHUNK_ENTRY_COUNT, np.uint32)
+        chunk_starts = np.arange(0, bounds[-1], _CHUNK_ENTRY_COUNT, dtype=np.uint32)
         self._lists = bounds, holders, np.append(np.searchsorted(bounds, chunk_starts), len(order))
 
     def scatter_weights(self, positions: Array, weights: Array) -> Array:

@@ -15,7 +15,7 @@ from forkline.pooling.per_test.missing_scores import measure_missing_scores
 from forkline.pooling.per_test.score_comparison import compare_scores
 from forkline.pooling.per_test.score_explanation import explain_scores
 from forkline.pooling.per_test.scored_run import PooledRun, pool_scores
-from forkline.pooling.queries import RecordColumns, Rounds, route_queries
+from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.layout import DEFAULT_METRIC
 from forkline.records.scores import select_default_metric
@@ -118,9 +118,11 @@ def compute_comparison(
         if result := (yield from route_queries(side, _report_no_estimate(run, options, metric))):
             check_metric(result)
     if not needs_union(a, b):
-        pooled_a = yield from route_queries(0, _pool_by_test(a, options, metric))
-        pooled_b = yield from route_queries(1, _pool_by_test(b, options, metric))
-        return (yield from compare_scores(pooled_a, pooled_b))
+        pooled = yield from gather_rounds(
+            route_queries(side, _pool_by_test(run, options, metric))
+            for side, run in enumerate((a, b))
+        )
+        return (yield from compare_scores(*pooled))
     assert union
     means_a, means_b, means_union = (_get_means(item, options, metric) for item in (a, b, union))
     comparison = yield from compute_mean_comparison(means_a, means_b, means_union, options)
