@@ -105,18 +105,16 @@ async def remove_late_nodes(cluster: Cluster, removed_names: list[str]) -> None:
 
 
 def list_needed_nodes(cluster: Cluster) -> list[str]:
-    """Return the destroyed nodes without which a stream cannot be archived.
+    """Return the destroyed nodes that leave no majority of a stream that has yet to be archived.
 
-    They leave it no majority, or a forced recovery has forgotten them, so none can be removed.
     `accept-loss` suffices for an unfinished stream whose destroyed nodes are all removed.
     """
     needed_names, removed_names = [], set(list_nodes(cluster, "removed"))
     for stream in (stream for stream in list_streams(cluster) if stream.state != "archived"):
         names = [name for name in stream.replicas if name not in cluster.nodes]
         is_acceptable = not stream.is_final and removed_names.issuperset(names)
-        if is_acceptable or len(stream.replicas) - len(names) >= stream.majority:
-            names = [name for name in names if NODES_PREFIX + name not in cluster.metadata.entries]
-        needed_names += names
+        if not is_acceptable and len(stream.replicas) - len(names) < stream.majority:
+            needed_names += names
     return needed_names
 
 

@@ -577,11 +577,9 @@ def test_returning_disk_frees_a_late_stream_that_the_tombstone_lacks():
     run_steps(steps)
 
 
-def test_status_names_a_replica_that_a_forced_recovery_has_forgotten():
-    """No command can remove a node that the store lacks. Starting it serves the run."""
-
+def test_run_that_returns_with_replicas_that_the_store_lacks_can_go_on():
     async def steps(cluster):
-        first, *destroyed = cluster.machines
+        first = cluster.machines[0]
         await create_run(first)
         await submit_records(first, range(5))
         await asyncio.sleep(1)
@@ -594,13 +592,12 @@ def test_status_names_a_replica_that_a_forced_recovery_has_forgotten():
             restart_to_recover(machine)
         await start_machines(new_machines)
         await start_machines([first])
-        for machine in destroyed:
-            problems = " ".join(await get_problems(first))
-            assert f"`forkline node --name {machine.node_name}`" in problems
-            await start_machines([cluster.add_machine(machine.node_name)])
+        assert any("accept-loss x" in problem for problem in await get_problems(first))
         await accept_loss(first)
         document = await seal_run(first)
         assert (len(document.records), document.lost_disks) == (5, ["n1", "n2"])
+        page = await call_ingress(first, lambda i: i.runs.list_runs(RunFilter(), 10, None))
+        assert [run.state for run in page.runs] == ["sealed"]
 
     run_steps(steps)
 

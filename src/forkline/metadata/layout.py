@@ -81,7 +81,7 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
 
     def is_home(self, node_name: str, run_id: str) -> bool:
         """Whether the node must keep a copy of the run for its slot."""
-        return self._holds_slot(node_name, get_slot(run_id))
+        return any(node_name in g.names for g in self._list_holding_groups(get_slot(run_id)))
 
     def list_holders(self, run_id: str) -> set[str]:
         """Return the nodes for which `is_home` is true."""
@@ -90,7 +90,13 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
         }
 
     def list_slots(self, node_name: str) -> set[int]:
-        return {slot for slot in range(SLOT_COUNT) if self._holds_slot(node_name, slot)}
+        """Return the slots of the run IDs for which `is_home` is true."""
+        return {
+            slot
+            for groups in (self.groups, self.source_groups if self.has_homes else ())
+            for slot, index in enumerate(_assign_slots(len(groups)) if groups else ())
+            if node_name in groups[index].names
+        }
 
     def includes(self, earlier: "Layout") -> bool:
         """Whether this can be `earlier`, or follow it in the same history."""
@@ -124,9 +130,6 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
             return [home]
         source = self.source_groups[_assign_slots(len(self.source_groups))[slot]]
         return [home] if source == home else [source, home]
-
-    def _holds_slot(self, node_name: str, slot: int) -> bool:
-        return any(node_name in group.names for group in self._list_holding_groups(slot))
 
     def _list_holding_groups(self, slot: int) -> list[HomeGroup]:
         homes = self._list_slot_homes(slot)

@@ -306,6 +306,7 @@ class _Recovery:
         }
         sources[STORE_SOURCE] = self._registry.iterate_runs()
         epochs: Counter[str] = Counter()
+        replica_names: set[str] = set()
         changes: list[tuple[Run, Run | None]] = []
         size = 0
         async for copies in _join_runs(sources):
@@ -313,6 +314,7 @@ class _Recovery:
             run = self._choose_value(stored, copies, missing, removed)
             for stream in run.streams:
                 epochs |= Counter(stream.epochs)
+                replica_names.update(stream.replicas)
             if run is not stored:
                 run_size = len(encode_value(run)) * (1 + run.is_active)
                 if len(changes) == MAX_TRANSACTION_RUNS or size + run_size > MAX_TRANSACTION_BYTES:
@@ -324,6 +326,7 @@ class _Recovery:
         for node in await self._registry.list_nodes():
             if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
                 await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
+        await self._register_unknown_nodes(replica_names)
         generation = replace(self._registry.generation, state="current")
         if self._is_forced:
             generation = replace(generation, last_forced_number=generation.number)
@@ -363,6 +366,14 @@ class _Recovery:
         if changes and not await self._registry.restore_runs(changes):
             raise UnavailableError("another node has changed the runs in the metadata store")
 
+    async def _register_unknown_nodes(self, names: set[str]) -> None:
+        """Store as removed the replicas that the store lacks. Each rejoins if it starts."""
+        directory = self._context.directory
+        nodes = directory.nodes if names <= directory.nodes.keys() else await directory.refresh()
+        for name in sorted(names - nodes.keys()):
+            node = Node(name=name, url="", membership="removed", membership_version=1)
+            await self._registry.commit_node(node, 0, {}, {})
+
     async def _adopt_generation(self) -> None:
         """Make the disk agree with a recovered store, whose revisions are unrelated to its own."""
         if own_node := self._copies.nodes.get(self._node.name):
@@ -394,6 +405,7 @@ class _Recovery:
 
     async def _reconcile_copy(self, own: Run, stored: Run | None, *, is_given_up: bool) -> bool:
         """Make the store and the disk agree on a run. Returns False if that could lose records."""
+        await self._register_unknown_nodes({name for s in own.streams for name in s.replicas})
         if stored is None:
             await self._restore_runs([(own, None)])
             return True
