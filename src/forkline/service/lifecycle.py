@@ -119,10 +119,8 @@ class Lifecycle:
             raise RunIncompleteError(f"run {selection.run_id!r} has no records")
         min_worker_count = 0 if allow_incomplete else selection.config.expected_workers or 0
         await self.reducers.prepare_seal(selection, min_worker_count)
-        if selection.config.roster_digest and not allow_incomplete:
-            await self._require_roster_reported(selection)
-        elif min_worker_count:
-            await self._require_worker_count(selection, min_worker_count)
+        if not allow_incomplete:
+            await self._require_complete(selection)
         return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:
@@ -200,15 +198,18 @@ class Lifecycle:
             return await select(run, streams[0])
         return unite_parts(run, await asyncio.gather(*(select(run, item) for item in streams)))
 
-    async def _require_worker_count(self, selection: Selection, expected_workers: int) -> None:
-        worker_count = (await self.reducers.count_records(selection)).worker_count
-        if worker_count < expected_workers:
-            raise RunIncompleteError(
-                f"run {selection.run_id!r} has {worker_count} of {expected_workers} expected "
-                "workers; wait, or seal with allow_incomplete",
-                worker_count=worker_count,
-                expected_workers=expected_workers,
-            )
+    async def _require_complete(self, selection: Selection) -> None:
+        if selection.config.roster_digest:
+            await self._require_roster_reported(selection)
+        elif (expected_workers := selection.config.expected_workers) is not None:
+            worker_count = (await self.reducers.count_records(selection)).worker_count
+            if worker_count < expected_workers:
+                raise RunIncompleteError(
+                    f"run {selection.run_id!r} has {worker_count} of {expected_workers} expected "
+                    "workers; wait, or seal with allow_incomplete",
+                    worker_count=worker_count,
+                    expected_workers=expected_workers,
+                )
 
     async def _require_roster_reported(self, selection: Selection) -> None:
         document = await self.reducers.find_missing_workers(selection, MAX_NAMED_WORKER_COUNT)
