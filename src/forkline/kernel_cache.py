@@ -63,15 +63,25 @@ def _create_fallback_directory() -> str | None:
 
 
 @functools.cache
+def _read_module(path: Path) -> tuple[bytes, list[Path]]:
+    """Return the source at `path`, and the modules of this package that it imports."""
+    source, candidates = path.read_text(encoding="utf-8"), []
+    for module, names in _IMPORT_PATTERN.findall(source):
+        base = _PACKAGE_DIRECTORY.joinpath(*module.split("."))
+        if base.is_dir():
+            candidates += [base / f"{name}.py" for name in ("__init__", *re.findall(r"\w+", names))]
+        else:
+            candidates.append(base.with_suffix(".py"))
+    return source.encode(), [file for file in candidates if file.is_file()]
+
+
+@functools.cache
 def _hash_sources(path: Path) -> str:
     """Hash the file at `path` and every module of this package that it imports, transitively."""
-    paths, digest = [path], hashlib.sha256()
+    paths, seen_paths, digest = [path], {path}, hashlib.sha256()
     for current in paths:
-        source = current.read_text(encoding="utf-8")
-        digest.update(source.encode())
-        for module, names in _IMPORT_PATTERN.findall(source):
-            base = _PACKAGE_DIRECTORY.joinpath(*module.split("."))
-            candidates = [base.parent / f"{base.name}.py", base / "__init__.py"]
-            candidates += [base / f"{name}.py" for name in re.findall(r"\w+", names)]
-            paths += [file for file in candidates if file not in paths and file.is_file()]
+        source, imported_paths = _read_module(current)
+        digest.update(source)
+        paths += [file for file in dict.fromkeys(imported_paths) if file not in seen_paths]
+        seen_paths.update(imported_paths)
     return digest.hexdigest()[:16]
