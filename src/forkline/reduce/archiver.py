@@ -6,7 +6,7 @@ import os
 import secrets
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.records import archive
 from forkline.records.archive_writer import write_archive
 from forkline.records.canonical import join_sections, split_sections
-from forkline.records.encoding import get_metadata, rank_metadata, split_records
+from forkline.records.encoding import Buffer, get_metadata, iterate_record_views, rank_metadata
 from forkline.records.export import render_ndjson
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.reduce.local_storage import LocalStorage, StreamFiles, iterate_all_buffers
@@ -24,6 +24,8 @@ from forkline.replication.reducers import Selection
 
 MAX_OPEN_EXPORTS = 32
 EXPORT_EXPIRY_SECONDS = 30
+# Of stored records. A page is copied about ten times on its way, so it should stay in the cache.
+EXPORT_PAGE_BYTES = 2**19
 
 
 @dataclass
@@ -31,6 +33,20 @@ class _Export:
     selection: Selection
     pages: Iterator[ExportPage]
     copies: ExitStack  # of the streams of other groups
+
+    def __post_init__(self) -> None:
+        # It is rendered while the previous page is sent.
+        self.next_page = asyncio.create_task(asyncio.to_thread(next, self.pages, None))
+
+    def close(self) -> None:
+        """Remove the copies once no thread reads them."""
+
+        def close_copies(task: asyncio.Task[ExportPage | None]) -> None:
+            self.copies.close()
+            if not task.cancelled():
+                task.exception()  # marks it as retrieved
+
+        self.next_page.add_done_callback(close_copies)
 
 
 class Archiver:
@@ -78,9 +94,9 @@ class Archiver:
         if request not in self._exports:
             raise UnavailableError("the export has expired")
         export = self._take_export(request)
-        with export.copies:
+        with closing(export):
             try:
-                page = await asyncio.to_thread(next, export.pages, None)
+                page = await asyncio.shield(export.next_page)
             except (CorruptDataError, OSError) as error:
                 raise self._storage.report_corruption(export.selection.stream, error) from None
             if page is not None:
@@ -94,7 +110,7 @@ class Archiver:
         return export
 
     def _drop_export(self, request: ReadExport) -> None:
-        self._take_export(request).copies.close()
+        self._take_export(request).close()
 
     def _suspend_export(self, next_request: ReadExport, export: _Export) -> None:
         """Keep an export for its next page. The client of a dropped export opens another."""
@@ -124,32 +140,41 @@ def iterate_pages(parts: list[StreamFiles], exported_ids: bytes) -> Iterator[Exp
     """Yield the distinct records of `parts` whose IDs are not in `exported_ids`."""
     offsets = range(0, len(exported_ids), RECORD_ID_SIZE)
     excluded = {exported_ids[offset : offset + RECORD_ID_SIZE] for offset in offsets}
-    for records in _iterate_distinct_records(parts):
-        records = [stored for stored in records if stored[:RECORD_ID_SIZE] not in excluded]
-        if records:
-            record_ids = b"".join(stored[:RECORD_ID_SIZE] for stored in records)
-            yield ExportPage(render_ndjson(b"".join(records)), record_ids)
+    records: list[Buffer] = []
+    record_ids, size = bytearray(), 0
+    for record_id, stored in _iterate_distinct_records(parts):
+        if record_id not in excluded:
+            records.append(stored)
+            record_ids += record_id
+            size += len(stored)
+        if size >= EXPORT_PAGE_BYTES:
+            yield ExportPage(render_ndjson(b"".join(records)), bytes(record_ids))
+            records, record_ids, size = [], bytearray(), 0
+    if records:
+        yield ExportPage(render_ndjson(b"".join(records)), bytes(record_ids))
 
 
-def _iterate_distinct_records(parts: list[StreamFiles]) -> Iterator[list[bytes]]:
-    """Yield each record at its last copy, with the smallest metadata of all its copies."""
+def _iterate_records(parts: list[StreamFiles]) -> Iterator[tuple[bytes, memoryview]]:
+    for buffer in iterate_all_buffers(parts):
+        for stored in iterate_record_views(buffer):
+            yield bytes(stored[:RECORD_ID_SIZE]), stored
+
+
+def _iterate_distinct_records(parts: list[StreamFiles]) -> Iterator[tuple[bytes, Buffer]]:
+    """Yield each ID and record at its last copy, with the smallest metadata of all its copies."""
     copy_counts: Counter[bytes] = Counter()
     if len(parts) > 1 or parts[0].archive_path is None:
-        for buffer in iterate_all_buffers(parts):
-            copy_counts.update(stored[:RECORD_ID_SIZE] for stored in split_records(buffer))
+        copy_counts.update(record_id for record_id, _ in _iterate_records(parts))
     best_ranks: dict[bytes, tuple[int, bytes]] = {}
-    for buffer in iterate_all_buffers(parts):
-        records = []
-        for stored in split_records(buffer):
-            record_id = stored[:RECORD_ID_SIZE]
-            copy_count = copy_counts.pop(record_id, 1)
-            if copy_count == 1 and record_id not in best_ranks:
-                records.append(stored)
-                continue
-            rank = rank_metadata(get_metadata(stored))
-            rank = min(rank, best_ranks.pop(record_id, rank))
-            if copy_count > 1:
-                copy_counts[record_id], best_ranks[record_id] = copy_count - 1, rank
-            else:
-                records.append(join_sections(*split_sections(stored)._replace(metadata=rank[1])))
-        yield records
+    for record_id, stored in _iterate_records(parts):
+        copy_count = copy_counts.pop(record_id, 1)
+        if copy_count == 1 and record_id not in best_ranks:
+            yield record_id, stored
+            continue
+        rank = rank_metadata(get_metadata(stored))
+        rank = min(rank, best_ranks.pop(record_id, rank))
+        if copy_count > 1:
+            copy_counts[record_id], best_ranks[record_id] = copy_count - 1, rank
+        else:
+            sections = split_sections(bytes(stored))
+            yield record_id, join_sections(*sections._replace(metadata=rank[1]))
