@@ -18,7 +18,11 @@ def test_decoders_stay_in_bounds_and_agree_with_the_reference(pytestconfig):
         [sys.executable, "-m", "tests.records.fuzz", str(TRIAL_COUNT)],
         cwd=pytestconfig.rootpath,
         env=os.environ
-        | {"NUMBA_BOUNDSCHECK": "1", "NUMBA_CACHE_DIR": str(cache_path), "NUMBA_CPU_NAME": "generic"},
+        | {
+            "NUMBA_BOUNDSCHECK": "1",
+            "NUMBA_CACHE_DIR": str(cache_path),
+            "NUMBA_CPU_NAME": "generic",
+        },
     )
     accepted_counts = json.loads(output)
     assert len(accepted_counts) == 7
