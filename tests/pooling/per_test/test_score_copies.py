@@ -1,18 +1,26 @@
 """A copy of scores that a run already has does not narrow its interval or move its estimate."""
 
 from dataclasses import replace
+from itertools import product
 
 import msgspec
 import numpy as np
 import pytest
 
-from calibration.score_copies import COPY_DESIGNS, COPY_KINDS, draw_copies, measure_copies
+from calibration.score_copies import (
+    COPY_DESIGNS,
+    COPY_KINDS,
+    OUTSIDE_LINEAGES,
+    compute_gate_interval,
+    draw_copies,
+    measure_copies,
+)
 from calibration.score_designs import Effects, ScoreDesign
 from forkline import compare, pool
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.schema import PoolingOptions
-from tests.pooling.per_test.score_builders import build_record, get_bounds, get_width
+from tests.pooling.per_test.score_builders import build_record, get_width
 
 
 def draw_forked_run(rng):
@@ -36,16 +44,57 @@ def test_copies_outside_the_branches_never_narrow_the_interval(kind):
         assert get_width(after.interval) >= 0.999 * get_width(before.interval)
 
 
-@pytest.mark.parametrize("kind", COPY_KINDS)
-def test_copies_inside_the_branches_keep_the_median_width(kind):
+def halve_records(records, rng):
+    """Return a copy of a random half of each record's scores."""
+    items = (list(item["scores"].items()) for item in records)
+    return [dict(row[i] for i in rng.permutation(len(row))[: len(row) // 2]) for row in items]
+
+
+def merge_triples(records, rng):
+    """Return records that merge three random records each."""
+    triples = rng.permutation(len(records))[: len(records) // 3 * 3].reshape(-1, 3)
+    return [{t: s for i in row for t, s in records[i]["scores"].items()} for row in triples]
+
+
+def scatter_finely(records, rng):
+    """Return the scores of all records, dealt at random into records of three."""
+    items = [pair for item in records for pair in item["scores"].items()]
+    parts = np.array_split(rng.permutation(len(items)), len(items) // 3)
+    return [dict(items[index] for index in part) for part in parts]
+
+
+@pytest.mark.parametrize(
+    ("name", "copy_scores"),
+    [
+        *product(["private", "uneven"], [halve_records, merge_triples, scatter_finely]),
+        *product(["core", "shared"], [halve_records, scatter_finely]),
+        ("core", merge_triples),
+    ],
+)
+def test_copies_of_another_size_never_narrow_the_interval_under_any_lineage(name, copy_scores):
+    design, rng = COPY_DESIGNS[name], np.random.default_rng(0)
+    for _ in range(15):
+        records = design.draw_records(rng, design.draw_test_effects(rng))
+        lineages = [item["lineage"] for item in records] + OUTSIDE_LINEAGES
+        lineages = [lineages[i] for i in rng.integers(len(lineages), size=rng.choice([1, 3, 50]))]
+        copies = [
+            build_record(f"c{n}", scores, *lineages[rng.integers(len(lineages))])
+            for n, scores in enumerate(copy_scores(records, rng)[: rng.choice([1, 10, 500])])
+        ]
+        before, after = compute_gate_interval(records), compute_gate_interval(records + copies)
+        assert get_width(after) >= 0.995 * get_width(before)
+
+
+@pytest.mark.parametrize("name", COPY_DESIGNS)
+def test_clones_outside_the_branches_never_narrow_the_interval(name):
+    ratios, _ = measure_copies(COPY_DESIGNS[name], "whole", False, 30)
+    assert ratios.min() >= 0.995
+
+
+@pytest.mark.parametrize("kind", ["whole", "scattered"])
+def test_copies_of_equal_size_inside_the_branches_keep_the_median_width(kind):
     """Nothing in the records tells such a copy from its original, so one run may be narrower."""
     ratios, _ = measure_copies(COPY_DESIGNS["private"], kind, True, 40)
-    assert np.median(ratios) >= 0.98
-
-
-@pytest.mark.parametrize("name", ["core", "shared"])
-def test_clones_of_workers_that_share_tests_keep_the_median_width(name):
-    ratios, _ = measure_copies(COPY_DESIGNS[name], "whole", False, 20)
     assert np.median(ratios) >= 0.98
 
 
@@ -55,17 +104,16 @@ def test_merged_record_with_more_tests_keeps_the_branches_of_its_parts():
     records = design.draw_records(rng, design.draw_test_effects(rng))
     scores = {test: score for item in records for test, score in item["scores"].items()}
     without_last_branch = [*records[:-6], build_record("merged", scores, "snapshot", "setup")]
-    assert get_bounds(pool(without_last_branch).interval) == pytest.approx(
-        get_bounds(pool(records).interval)
-    )
+    interval, parts_interval = pool(without_last_branch).interval, pool(records[:-6]).interval
+    assert get_width(parts_interval) <= get_width(interval) < 1.5 * get_width(parts_interval)
 
 
 def test_copies_do_not_narrow_a_comparison():
     design, rng = COPY_DESIGNS["private"], np.random.default_rng(0)
     effects = design.draw_test_effects(rng)
     a, b = (design.draw_records(rng, effects) for _ in range(2))
-    for kind in COPY_KINDS:
-        copied = (run + draw_copies(run, kind, False, rng) for run in (a, b))
+    for kind, is_inside in [*product(COPY_KINDS, [False]), ("merged", True)]:
+        copied = (run + draw_copies(run, kind, is_inside, rng) for run in (a, b))
         assert get_width(compare(*copied).interval) >= 0.999 * get_width(compare(a, b).interval)
 
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from forkline import InvalidRecordError, InvalidRequestError, Partial, explain, pool
+from forkline import InvalidRecordError, InvalidRequestError, Partial, compare, explain, pool
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Explanation
@@ -142,6 +142,23 @@ def test_shards_that_disagree_warn_unless_branch_depth_says_why():
     assert get_bounds(as_workers.interval) == pytest.approx(get_bounds(pool(forked).interval))
     for declared in (as_shards, as_workers):
         assert (declared.warnings, declared.worker_effects_interval) == ((), None)
+
+
+def test_gate_interval_covers_the_effects_of_two_seeds():
+    rng, covered_count = np.random.default_rng(0), 0
+    for _ in range(400):
+        difficulties = rng.normal(size=100)
+        a, b = (
+            [
+                build_record(n, name_scores((difficulties + rng.normal(effect, 1, 100)).tolist()))
+                for n, effect in enumerate(rng.normal(0, 0.15, 2))
+            ]
+            for _ in range(2)
+        )
+        comparison = compare(a, b)
+        interval = comparison.worker_effects_interval or comparison.interval
+        covered_count += interval.lower <= 0 <= interval.upper
+    assert covered_count >= 0.91 * 400
 
 
 def test_shards_that_agree_have_no_warning():

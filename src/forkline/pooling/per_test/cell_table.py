@@ -20,8 +20,10 @@ from forkline.pooling.per_test.score_index import (
 )
 from forkline.pooling.per_test.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
+    NO_HOLDER_COUNT,
     ContextQuery,
     Grouping,
+    NewScoresQuery,
 )
 from forkline.pooling.per_test.tag_table import TagTable
 from forkline.records.limits import MAX_REPEATS
@@ -154,14 +156,40 @@ class SelectedScores:
         kernels.rank_context(self._log_arrays, order[0], positions, labels, limits, answer)
         return answer
 
+    def count_min_holders(self, table: CellTable, has_retries: bool) -> Array:
+        """Return this partition's answer to a `MinHoldersQuery` about `table`."""
+        counts = np.full((2, self._record_count), NO_HOLDER_COUNT, np.int32)
+        segments, scratch = np.sort(table.order[0]), np.empty(table.cells.max_segment_size)
+        order = segments, self.positions[segments]
+        columns = table.means, table.holders, has_retries
+        kernels.count_min_holders(table.cells.log_arrays, order, columns, scratch, counts)
+        return counts
+
+    def count_new_scores(self, query: NewScoresQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(query.metric)
+        segments, ranks, _ = self._sort_segments(is_metric, query.order)
+        buffer = np.empty(self.log.segments[:, KEY_COUNT][segments].max(initial=0))
+        scratch = buffer, allocate_zeros((self.key_count, 3), np.int64)
+        order, counts = (
+            (segments, self.positions[segments], ranks),
+            np.zeros(self._record_count, np.int64),
+        )
+        log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
+        kernels.count_new_scores(log_arrays, order, query.order.has_retries, scratch, counts)
+        return counts
+
+    def _get_min_repeat_count(self, is_metric: Array) -> int:
+        counts = self.log.summaries[:, MIN_REPEAT_COUNT][is_metric & (self.positions >= 0)]
+        return int(counts.min(initial=MAX_REPEATS))
+
     def _sort_segments(self, is_subject: Array, grouping: Grouping) -> tuple[Array, Array, Array]:
         """Return the selected segments in the order of `grouping`, and their groups and workers."""
         segments = np.flatnonzero(is_subject & (self.positions >= 0))
-        ranks = np.empty(self._record_count, np.int64)
-        ranks[grouping.positions] = np.arange(self._record_count)
-        ranks, segments = np.divmod(
-            np.sort(ranks[self.positions[segments]] << 32 | segments), 1 << 32
-        )
+        ranks = np.full(self._record_count, -1)
+        ranks[grouping.positions] = np.arange(len(grouping.positions))
+        pairs = np.sort(ranks[self.positions[segments]] << 32 | segments)
+        ranks, segments = np.divmod(pairs[np.searchsorted(pairs, 0) :], 1 << 32)
         return segments, grouping.groups[ranks], grouping.workers[ranks]
 
     def build_table(self, metric: str, grouping: Grouping, repeat_limit: int = 0) -> CellTable:
@@ -169,11 +197,12 @@ class SelectedScores:
 
         The default is the number that every test has, which no rule for retries can bias.
         """
-        subject = self.log.find_subject(metric)
-        order = self._sort_segments(self.log.segments[:, SUBJECT] == subject, grouping)
+        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(metric)
+        order = self._sort_segments(is_metric, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         is_copied = np.bincount(order[1])[order[1]] > 1
-        max_cell_count = min(key_counts[is_copied].sum(), self.key_count * grouping.group_count)
+        shared_cell_count = np.count_nonzero(self.log.is_known) * grouping.group_count
+        max_cell_count = min(key_counts[is_copied].sum(), self.key_count + shared_cell_count)
         cells = (
             *_allocate_cells(int(max_cell_count)),
             np.empty(grouping.group_count + 1, np.int64),
@@ -189,8 +218,19 @@ class SelectedScores:
             np.empty(self.key_count + 1, np.uint32),
             np.empty((2, max_key_count)),
         )
-        min_counts = self.log.summaries[:, MIN_REPEAT_COUNT][order[0]]
-        log_arrays = *self._log_arrays, repeat_limit or int(min_counts.min(initial=MAX_REPEATS))
+        log_arrays = *self._log_arrays, repeat_limit or self._get_min_repeat_count(is_metric)
         columns = means, holders, self.log.is_known
         kernels.build_cells(log_arrays, order, cells, columns, scratch)
-        return CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
+        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
+        return self._discard_retries(metric, table) if grouping.has_retries else table
+
+    def _discard_retries(self, metric: str, table: CellTable) -> CellTable:
+        """Give every cell the score of its test's first attempt, which failed if any did."""
+        positions = np.arange(self._record_count, dtype=np.int32)
+        all_records = Grouping(positions, 0 * positions, positions, 1, False, b"")
+        means = np.floor(self.build_table(metric, all_records).means)
+        cells = table.cells.allocate_subset(count := int(table.cells.count_by_group().sum()))
+        output = cells.keys, cells.values, cells.bounds
+        kernels.select_cells(table.cells.get_arguments(), table.is_held, output)
+        cells.values[:count] = means[cells.keys[:count]]
+        return replace(table, cells=cells, means=means)

@@ -5,12 +5,13 @@ in multiples of the square of a fit's `unit`, so that none underflows.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from itertools import combinations
+from typing import Any
 
 import numpy as np
 
-from forkline.pooling.arrays import Array
 from forkline.pooling.method.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
@@ -20,19 +21,14 @@ from forkline.pooling.method.arithmetic import (
 )
 from forkline.pooling.method.cluster_design import compute_cluster_design
 from forkline.pooling.per_test import score_queries as queries
-from forkline.pooling.per_test.copy_readings import (
-    find_representatives,
-    get_max_copy_counts,
-    lacks_private_test,
-    list_cell_readings,
-)
 from forkline.pooling.per_test.factors import Factor
 from forkline.pooling.per_test.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.per_test.score_queries import Moments, MomentsQuery, Sample, Totals
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 
 _MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
-_WORKER_EFFECT_CONFIDENCE = 0.95
+# More groups than this that have one score on a test have reproduced it, and not copied it.
+_MAX_COPY_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -41,8 +37,7 @@ class SampleSums:
 
     totals: Totals
     query: MomentsQuery
-    readings: list[Moments]  # of the copies; only the sums of the groups differ
-    representatives: Integers  # of each group: the first one with identical cells
+    moments: Moments
 
     @property
     def test_count(self) -> int:
@@ -52,23 +47,26 @@ class SampleSums:
         """Return an element of `Moments.test_sums`."""
         is_weighted = index == queries.WORKER_WEIGHTED_SUM
         count = self.totals.worker_test_count if is_weighted else self.test_count
-        return float(self.readings[0].test_sums[index] / queries.get_fixed_point_scale(count))
+        return float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
 
 
 @dataclass(frozen=True)
 class GroupEffects:
     """The groups of one factor. The arrays have an element for each group of its grouping."""
 
-    weights: Floats  # in the mean; they sum to 1
-    exposures: Floats  # the part of the mean that each group's effect moves; 0 for a later clone
+    factor: Factor
+    exposures: Floats  # the part of the mean that each group's effect may move
     deviations: Floats  # from the mean, on the same tests
     noise_variances: Floats  # of the group's mean, without an effect
-    cell_count: int  # without copies
-    repeated_share: float  # of these cells: those that are not private
-    replicate_count: int = 0  # groups with identical cells count once
+    repeated_share: float  # of the cells: those that are not private
+    replicate_count: int = 0
     degrees_of_freedom: float = 0.0  # 0 if there are no replicates
     variance: float = 0.0  # of one group's mean
     noise_variance: float = 0.0  # the part of it that the tests explain
+
+    @property
+    def weights(self) -> Floats:
+        return normalize_weights(self.exposures)
 
 
 @dataclass(frozen=True)
@@ -76,8 +74,7 @@ class FactorTerm:
     """What a factor adds to the squared margin."""
 
     factor: Factor
-    square: float
-    worker_square: float  # the square if shards that disagree have effects of their own
+    squares: Floats  # by default, and if shards that disagree have effects of their own
     group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
     cell_count: int = 0
 
@@ -94,7 +91,8 @@ class SampleFit:
     cluster_degrees_of_freedom: float
     mean_cluster_size: float  # of a test's cluster
     branches: GroupEffects | None = None
-    terms: tuple[FactorTerm, ...] = ()  # without double counting
+    terms: tuple[FactorTerm, ...] = ()  # the branches' first, and without double counting
+    reading: "SampleFit | None" = None  # the widest fit without copies, whose `terms` these are
 
     @property
     def mean(self) -> float:
@@ -107,60 +105,62 @@ class SampleFit:
     @property
     def evidence_square(self) -> float:
         """The square that is conditional on the observed branches."""
-        squares = (term.square for term in self.terms if term.factor.kind == "context")
+        squares = (term.squares[0] for term in self.terms if term.factor.kind == "context")
         return self.cluster_square + math.fsum(squares)
 
     @property
-    def total_square(self) -> float:
-        return self.cluster_square + math.fsum(term.square for term in self.terms)
+    def total_squares(self) -> Floats:
+        """The whole square, in the two cases of `FactorTerm.squares`."""
+        return sum((term.squares for term in self.terms), np.full(2, self.cluster_square))
 
     def scale_terms(self, ratio: float) -> tuple[FactorTerm, ...]:
         """Return `terms` with their squares multiplied by `ratio`."""
-        return tuple(
-            replace(term, square=term.square * ratio, worker_square=term.worker_square * ratio)
-            for term in self.terms
-        )
-
-    def assume_worker_effects(self) -> "SampleFit":
-        """Return the fit in which shards that disagree are replicates."""
-        terms = (replace(term, square=term.worker_square) for term in self.terms)
-        return replace(self, terms=tuple(terms))
+        return tuple(replace(term, squares=term.squares * ratio) for term in self.terms)
 
 
 def fit_samples(
-    samples: Sequence[Sample], factors: Sequence[Factor], test_counts: Integers, confidence: float
+    samples: Sequence[Sample], factors: Sequence[Factor], confidence: float
 ) -> Rounds[list[SampleFit | None]]:
-    """Fit samples of one metric, whose grouping is that of `factors[0]`. An empty one gives None.
-
-    `test_counts` has the number of tests of each record.
-    """
-    rows: list[list[tuple[Factor, SampleSums]]] = [[] for _ in samples]
-
-    def add_sums(factors: Sequence[Factor], indexes: Sequence[int]) -> Rounds[None]:
-        for factor in factors:  # one at a time, so that a partition holds few tables
-            tasks = (sum_sample(replace(samples[i], grouping=factor.grouping)) for i in indexes)
-            for index, sums in zip(indexes, (yield from gather_rounds(tasks)), strict=True):
-                rows[index] += [(factor, sums)] if sums else []
-
-    yield from add_sums(factors, range(len(samples)))
-    # Copies hide the subforks only if they leave some branch without a private test.
-    if indexes := [
-        i for i, row in enumerate(rows) if row and lacks_private_test(row[0][1].totals).any()
-    ]:
-        yield from add_sums(factors[0].list_subforks(), indexes)
-    return [_fit_sums(row, test_counts, confidence) if row else None for row in rows]
+    """Fit samples of one metric, weighted by `factors[0]`. An empty one gives None."""
+    columns = []
+    for factor in factors:  # one at a time, so that a partition holds few tables
+        tasks = (sum_sample(sample, factor) for sample in samples)
+        columns.append((yield from gather_rounds(tasks)))
+    rows: Iterable[Any] = zip(*columns, strict=True)
+    return [row[0] and _fit_sums(row, factors, confidence) for row in rows]
 
 
-def sum_sample(sample: Sample) -> Rounds[SampleSums | None]:
-    """Ask for the sums of `sample`. Return None if it has no test."""
+def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> SampleFit | None:
+    """Replace the terms of `fit`, so that its margin reaches as far as that of every reading."""
+    if not fit or not (fits := [item for item in readings if item]):
+        return fit
+    # A reading that leaves no score private to several branches explains all copies.
+    if all(item.branches and sum_ordered(item.branches.exposures) > 1 + 1e-9 for item in fits):
+        fits.append(fit)
+    margins = [np.sqrt(item.total_squares) * item.unit + abs(item.mean - fit.mean) for item in fits]
+    widest = fits[int(np.argmax(np.sum(margins, axis=1)))]
+    ratio = widest.unit / fit.unit if widest.total_squares.any() else 0.0
+    fit = replace(fit, terms=widest.scale_terms(ratio * ratio), reading=widest)
+    rest = np.maximum(0, np.square(np.max(margins, axis=0) / fit.unit) - fit.total_squares)
+    # The groups of any reading may hide a rare failure.
+    others = (term for item in fits if item is not widest for term in item.scale_terms(0))
+    return replace(fit, terms=(*fit.terms, FactorTerm(fit.terms[0].factor, rest), *others))
+
+
+def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
+    """Ask for the sums of `sample` by the groups of `factor`. Return None if it has no test."""
+    sample, records = replace(sample, grouping=factor.grouping), factor.records
     totals: Totals
     [totals] = yield [queries.TotalsQuery(sample)]
     if not totals.test_count:
         return None
     spread = max(totals.highest - totals.lowest, totals.highest_cell - totals.lowest_cell)
-    representatives = find_representatives(totals)
-    multiplicities = np.bincount(representatives, totals.cell_counts > 0, len(representatives))
-    copy_ranks = list_cell_readings(totals)
+    max_copy_counts = np.ones(len(factor.labels), np.int8)
+    if records.max_copy_counts is not None:
+        # A score that most of the groups have moves all of them alike, so it shows no effect.
+        limit = min(_MAX_COPY_COUNT, (int(np.count_nonzero(totals.cell_counts)) + 1) // 2)
+        counts = np.minimum(records.max_copy_counts[records.positions], limit).astype(np.int8)
+        np.maximum.at(max_copy_counts, factor.record_groups, counts)
     query = MomentsQuery(
         sample=sample,
         mean=totals.compute_mean(),
@@ -168,14 +168,12 @@ def sum_sample(sample: Sample) -> Rounds[SampleSums | None]:
         test_count=totals.test_count,
         worker_test_count=totals.worker_test_count,
         cell_counts=totals.cell_counts,
-        multiplicities=multiplicities.astype(np.int64),
-        max_copy_counts=get_max_copy_counts(totals, int(np.count_nonzero(multiplicities))),
+        max_copy_counts=max_copy_counts,
         # What every test has in common is part of the estimand.
         cluster_hashes=totals.cluster_sizes.keys[: None if _count_clusters(totals) > 1 else 0],
-        copy_ranks=copy_ranks[0],
     )
-    readings = yield [replace(query, copy_ranks=ranks) for ranks in copy_ranks]
-    return SampleSums(totals, query, readings, representatives)
+    [moments] = yield [query]
+    return SampleSums(totals, query, moments)
 
 
 def count_unclustered_tests(totals: Totals) -> int:
@@ -194,25 +192,25 @@ def compute_square(confidence: float, variance: float, degrees_of_freedom: float
 
 
 def _fit_sums(
-    row: Sequence[tuple[Factor, SampleSums]], test_counts: Integers, confidence: float
+    sums: Sequence[SampleSums], factors: Sequence[Factor], confidence: float
 ) -> SampleFit:
-    factors, sums = zip(*row, strict=True)
     fit = _fit_tests(sums[0], confidence)
     if sums[0].query.sample.attempt_count:
         return fit
-    term, branches = _fit_factor(fit, factors[0], sums[0])
-    terms = [term]
+    branches = estimate_effects(sums[0], factors[0])
+    terms = [_build_term(fit, sums[0], branches, branches.exposures)]
     if len(factors) == 1:
         return replace(fit, branches=branches, terms=tuple(terms))
-    record_groups = factors[0].record_groups
+    record_groups, test_counts = factors[0].record_groups, factors[0].records.test_counts
     record_weights = branches.weights[record_groups] * test_counts
     record_weights /= np.bincount(record_groups, test_counts)[record_groups]
     for factor, factor_sums in zip(factors[1:], sums[1:], strict=True):
         exposures = sum_by_group(factor.record_groups, record_weights)
         if factor.kind == "context":
             exposures[factor.labels == 0] = 0
-        is_inner = factor.kind == "subforks"
-        terms.append(_fit_factor(fit, factor, factor_sums, None if is_inner else exposures)[0])
+        terms.append(
+            _build_term(fit, factor_sums, estimate_effects(factor_sums, factor), exposures)
+        )
     return replace(fit, branches=branches, terms=_remove_overlaps(terms, record_weights))
 
 
@@ -224,7 +222,7 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     if not len(sums.query.cluster_hashes):
         return SampleFit(sums, confidence, variance, square, square, degrees_of_freedom, 1.0)
     sizes = sums.totals.cluster_sizes.sums[:, 0].astype(np.float64)
-    means = sums.readings[0].cluster_sums / queries.get_fixed_point_scale(test_count) / sizes
+    means = sums.moments.cluster_sums / queries.get_fixed_point_scale(test_count) / sizes
     rows = np.array([sizes / test_count, np.ones(len(sizes)), means, np.square(means)])
     if count := count_unclustered_tests(sums.totals):  # each is a cluster of its own
         total, squares = map(
@@ -244,30 +242,16 @@ def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
     )
 
 
-def estimate_effects(
-    sums: SampleSums, moments: Moments, is_clone: Array | bool = False
-) -> GroupEffects:
-    """Compare each group with the others by the delete-one jackknife, in one reading."""
-    query, test_count = sums.query, sums.test_count
+def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
+    """Compare each group with the others by the delete-one jackknife."""
+    query, moments, test_count = sums.query, sums.moments, sums.test_count
     scales = queries.get_fixed_point_scale(query.cell_counts)
     shifts, squares, shared_weights = moments.group_sums[: queries.PRIVATE_COUNT] / scales
-    private_counts, kept_counts = moments.group_sums[queries.PRIVATE_COUNT :]
+    private_counts = moments.group_sums[queries.PRIVATE_COUNT]
     exposures = (shared_weights + private_counts) / test_count
-    # A group that is mostly copies is no replicate, unless every group is.
-    is_copy = is_clone | (private_counts == 0) & (query.cell_counts - kept_counts > shared_weights)
-    if (exposures * ~is_copy).any():
-        exposures[is_copy] = 0
-        exposures /= min(1.0, sum_ordered(exposures))
-    members, multiplicities = sums.representatives, np.maximum(1, query.multiplicities)
     deviations, noise_variances = np.zeros((2, len(exposures)))
-    effects = GroupEffects(
-        (normalize_weights(exposures) / multiplicities)[members],
-        exposures,
-        deviations,
-        noise_variances,
-        cell_count=(cell_count := int(kept_counts[query.multiplicities > 0].sum())),
-        repeated_share=1 - int(private_counts.sum()) / cell_count,
-    )
+    repeated_share = 1 - int(private_counts.sum()) / int(query.cell_counts.sum())
+    effects = GroupEffects(factor, exposures, deviations, noise_variances, repeated_share)
     active = np.flatnonzero((exposures > 0) & (private_counts < test_count))
     if len(active) < 2:
         return effects
@@ -276,8 +260,7 @@ def estimate_effects(
     block_squares = np.square(blocks[:, 0] / scales[block_groups])
     block_squares /= np.maximum(1, test_count - blocks[:, 1])
     squares = squares / test_count + sum_by_group(block_groups, block_squares, len(exposures))
-    shares = (shared_weights + private_counts)[active] / test_count
-    remaining_counts = test_count - private_counts[active]
+    shares, remaining_counts = exposures[active], test_count - private_counts[active]
     leverages = (1 - shares) / (shares * remaining_counts)
     means = leverages * shifts[active]
     noises = np.square(leverages) * squares[active] * remaining_counts
@@ -286,8 +269,6 @@ def estimate_effects(
     deviations[active], noise_variances[active] = means, noises / (1 - shares)
     return replace(
         effects,
-        deviations=deviations[members],
-        noise_variances=noise_variances[members],
         replicate_count=len(active),
         degrees_of_freedom=spread.degrees_of_freedom,
         variance=spread.variance,
@@ -295,33 +276,16 @@ def estimate_effects(
     )
 
 
-def _fit_factor(
-    fit: SampleFit, factor: Factor, sums: SampleSums, exposures: Floats | None = None
-) -> tuple[FactorTerm, GroupEffects]:
-    """Return the largest term that any reading of the copies gives, and the effects in it."""
-    readings = [estimate_effects(sums, moments) for moments in sums.readings]
-    if not sums.query.copy_ranks.size:  # the cells do not show clones among tests that vary
-        readings += [estimate_effects(sums, sums.readings[0], mask) for mask in factor.clone_masks]
-    terms = [
-        _build_term(fit, factor, item, item.exposures if exposures is None else exposures, sums)
-        for item in readings
-    ]
-    index = max(range(len(terms)), key=lambda i: terms[i].worker_square)
-    square, group_size = max(term.square for term in terms), max(term.group_size for term in terms)
-    cell_count = min(term.cell_count for term in terms)
-    term = FactorTerm(factor, square, terms[index].worker_square, group_size, cell_count)
-    return term, readings[index]
-
-
 def _build_term(
-    fit: SampleFit, factor: Factor, effects: GroupEffects, exposures: Floats, sums: SampleSums
+    fit: SampleFit, sums: SampleSums, effects: GroupEffects, exposures: Floats
 ) -> FactorTerm:
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
-    relevance, group_size = factor.relevance * factor.relevance, 1.0
-    if not factor.is_flat and np.count_nonzero(effects.weights) > 1:
-        weights = effects.weights if factor.kind in ("branches", "subforks") else exposures
+    factor, group_size = effects.factor, 1.0
+    relevance = factor.relevance * factor.relevance
+    if not factor.is_flat and np.count_nonzero(effects.exposures) > 1:
+        weights = effects.weights if factor.kind == "branches" else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
-    term = FactorTerm(factor, 0.0, 0.0, group_size, effects.cell_count)
+    term = FactorTerm(factor, np.zeros(2), group_size, int(sums.totals.cell_counts.sum()))
     if not effects.degrees_of_freedom:
         return term
     unit_ratio = sums.query.unit / fit.unit
@@ -335,31 +299,27 @@ def _build_term(
     retained_share = 1 - min(0.5, copied_share)
     square /= retained_share * retained_share
     if factor.kind != "shards":
-        return replace(term, square=square, worker_square=square)
-    ratio = compute_chi_squared_ratio(_WORKER_EFFECT_CONFIDENCE, effects.degrees_of_freedom)
-    if effects.variance <= ratio * effects.noise_variance:
-        return term
+        return replace(term, squares=np.full(2, square))
+    # With few workers a test at 5% misses effects that matter, so a gate uses a higher level.
+    run_count = 2 if sums.query.sample.other_grouping else 1
+    levels = 0.05, max(0.05, 1 / (run_count * (2 + effects.degrees_of_freedom)))
+    limits = [compute_chi_squared_ratio(1 - level, effects.degrees_of_freedom) for level in levels]
+    is_significant = effects.variance > np.array(limits) * effects.noise_variance
     # Unequal tests cannot explain a disagreement on the same tests: fully from a half of them on.
     repeated = min(1.0, 4 * effects.repeated_share * effects.repeated_share)
-    return replace(term, square=repeated * repeated * square, worker_square=square)
+    return replace(term, squares=is_significant * np.array([repeated * repeated, 1]) * square)
 
 
-def _remove_overlaps(terms: Sequence[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
+def _remove_overlaps(terms: list[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
     """Reduce each square by the part that the effects of finer factors cause."""
-    reduced: list[FactorTerm] = []
-    for term in sorted(terms, key=lambda item: -len(item.factor.labels)):
-        groups = term.factor.record_groups
-        caused = math.fsum(
-            finer.square * compute_overlap(finer.factor.record_groups, groups, record_weights)
-            for finer in reduced
-            if finer.square and term.worker_square
-        )
-        square, worker_square = (
-            max(0.0, term.square - caused),
-            max(0.0, term.worker_square - caused),
-        )
-        reduced.append(replace(term, square=square, worker_square=worker_square))
-    return tuple(reduced)
+    order = sorted(range(len(terms)), key=lambda index: -len(terms[index].factor.labels))
+    for finer, coarser in combinations(order, 2):
+        first, second = terms[finer], terms[coarser]
+        if first.squares.any() and second.squares.any():
+            groups = first.factor.record_groups, second.factor.record_groups
+            caused = first.squares * compute_overlap(*groups, record_weights)
+            terms[coarser] = replace(second, squares=np.maximum(0, second.squares - caused))
+    return tuple(terms)
 
 
 def compute_overlap(groups: Integers, other_groups: Integers, weights: Floats) -> float:

@@ -4,18 +4,18 @@ import math
 import sys
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any
 
 import msgspec
+import numpy as np
 
 from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.sample_fit import FactorTerm, SampleFit, compute_overlap
 from forkline.pooling.per_test.score_explanation import select_slices
-from forkline.pooling.per_test.score_queries import ChangedTests, KeyedSums, Sample
+from forkline.pooling.per_test.score_queries import ChangedTests, Sample
 from forkline.pooling.per_test.score_scale import ScoreScale
 from forkline.pooling.per_test.scored_run import PooledRun, ScoredRun
-from forkline.pooling.queries import Rounds, SideQuery, route_queries
+from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
 from forkline.results import (
     ChangedTest,
     ComparedTestCounts,
@@ -30,8 +30,8 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
     runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
     for metric in a.run.list_metrics():
-        if metric in b.run.columns.metrics.by_name:
-            means = (_get_metric_mean(pooled, metric) for pooled in (a, b))
+        if metric in a.result.metrics and metric in b.result.metrics:
+            means = (pooled.result.metrics[metric].estimate for pooled in (a, b))
             scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric), *means)
             sample = _pair_sample(a.run.build_sample(metric), *runs)
             [fit] = yield from _fit_differences(runs, [sample], confidence)
@@ -94,16 +94,6 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     )
 
 
-def _get_metric_mean(pooled: PooledRun, metric: str) -> float:
-    """Return the estimate of `metric`, or its highest score if the result does not list it."""
-    summary = pooled.result.metrics.get(metric)
-    return (
-        summary.estimate
-        if summary
-        else pooled.run.columns.metrics.by_name[metric].observed_range[1]
-    )
-
-
 def _get_sum_scale(fit: SampleFit) -> float:
     """Return a factor with which the values of `fit` add in int64."""
     magnitude = max(fit.unit, -fit.sums.totals.lowest, fit.sums.totals.highest)
@@ -113,9 +103,8 @@ def _get_sum_scale(fit: SampleFit) -> float:
 
 
 def _pair_sample(sample: Sample, run: ScoredRun, other: ScoredRun) -> Sample:
-    return replace(
-        sample, grouping=run.factors[0].grouping, other_grouping=other.factors[0].grouping
-    )
+    grouping, other_grouping = (item.build_sample(sample.metric).grouping for item in (run, other))
+    return replace(sample, grouping=grouping, other_grouping=other_grouping)
 
 
 def _fit_differences(
@@ -126,38 +115,45 @@ def _fit_differences(
     fits_a = yield from route_queries(0, a.fit_samples(samples, confidence))
     mirrored = [_pair_sample(sample, b, a) for sample in samples]
     fits_b = yield from route_queries(1, b.fit_samples(mirrored, confidence))
-    overlaps: list[Any] = [None] * len(samples)
-    if all(any(map(_has_branch_term, filter(None, fits))) for fits in (fits_a, fits_b)):
-        overlaps = yield [SideQuery(0, queries.BranchPairsQuery(sample)) for sample in samples]
-    return [
-        fit_a and fit_b and _add_terms(fit_a, fit_b, pairs)
-        for fit_a, fit_b, pairs in zip(fits_a, fits_b, overlaps, strict=True)
-    ]
+    tasks = (_add_terms(*pair) for pair in zip(fits_a, fits_b, strict=True))
+    return (yield from gather_rounds(tasks))
 
 
-def _has_branch_term(fit: SampleFit) -> bool:
-    return any(term.worker_square for term in fit.terms)
-
-
-def _add_terms(fit_a: SampleFit, fit_b: SampleFit, pairs: KeyedSums | None) -> SampleFit:
+def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | None]:
     """Where two branches hold the same tests, the effect of each shows in the terms of both."""
-    ratio = fit_b.unit / fit_a.unit
-    terms = [*fit_a.terms, *fit_b.scale_terms(ratio * ratio)]
-    if pairs and len(pairs.keys):
-        first, second = (term for term in terms if term.factor.kind in ("branches", "shards"))
-        groups = divmod(pairs.keys, second.factor.grouping.group_count)
-        if len(first.factor.labels) < len(second.factor.labels):
-            first, second, groups = second, first, groups[::-1]
-        counts = pairs.sums[:, 0] / fit_a.sums.test_count
-        coverage = int(pairs.sums.sum()) / fit_a.sums.test_count
-        overlap = coverage * coverage * compute_overlap(*groups, counts)
-        squares = [[first.square, second.square], [first.worker_square, second.worker_square]]
-        if len(first.factor.labels) == len(second.factor.labels):  # the order of the runs is moot
-            overlap = min(overlap, coverage * coverage * compute_overlap(*groups[::-1], counts))
-            squares = [sorted(pair) for pair in squares]
-        square, worker_square = (-min(coarse, overlap * fine) for fine, coarse in squares)
-        terms.append(FactorTerm(first.factor, square, worker_square))
-    return replace(fit_a, terms=tuple(terms))
+    if not (a and b):
+        return None
+    ratio = b.unit / a.unit
+    terms = [*a.terms, *b.scale_terms(ratio * ratio)]
+    fine, coarse = terms[0], terms[len(a.terms)]
+    if not (fine.squares.any() and coarse.squares.any()):
+        return replace(a, terms=tuple(terms))
+    own, other = fine.factor.grouping, coarse.factor.grouping
+    sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
+    [pairs] = yield [SideQuery(0, queries.BranchPairsQuery(sample))]
+    if len(pairs.keys):
+        (rows, columns), shares = (
+            divmod(pairs.keys, other.group_count),
+            pairs.sums[:, 0] / a.sums.test_count,
+        )
+        if own.group_count < other.group_count:
+            fine, coarse, rows, columns = coarse, fine, columns, rows
+        overlap, squares = (
+            compute_overlap(rows, columns, shares),
+            np.array([fine.squares, coarse.squares]),
+        )
+        if own.group_count == other.group_count:  # the order of the runs is moot
+            overlap, squares = (
+                min(overlap, compute_overlap(columns, rows, shares)),
+                np.sort(squares, 0),
+            )
+        coverage = int(pairs.sums.sum()) / a.sums.test_count
+        terms.append(
+            FactorTerm(
+                fine.factor, -np.minimum(squares[1], coverage * coverage * overlap * squares[0])
+            )
+        )
+    return replace(a, terms=tuple(terms))
 
 
 def _summarize_difference(scale: ScoreScale, fit: SampleFit) -> ScoreDifference:
@@ -177,7 +173,7 @@ def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> 
         math.sqrt(fit.test_variance * fit.sums.test_count) * (fit.unit / unit)
         for fit in (a, b, difference)
     )
-    error_a, error_b = (math.sqrt(fit.total_square) for fit in (a, b))
+    error_a, error_b = (math.sqrt(fit.total_squares[0]) for fit in (a, b))
     if not (deviation_a * deviation_b and error_a and error_b):
         return 0.0
     squares = deviation_a * deviation_a + deviation_b * deviation_b - deviation * deviation

@@ -13,7 +13,6 @@ from forkline.pooling.method.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.method.explanation import get_path
-from forkline.pooling.per_test.factors import build_factor
 from forkline.pooling.per_test.sample_fit import SampleFit, estimate_effects, sum_sample
 from forkline.pooling.per_test.score_queries import Sample, SliceSumsQuery
 from forkline.pooling.per_test.scored_run import PooledRun, name_fork_cause
@@ -58,7 +57,9 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         recommendations=_list_recommendations(pooled, branch_count),
         shared_evidence_count=int(shared_evidence_count),
         deviating_branches=deviating,
-        max_branch_stddev=None if _are_shards(pooled) else _bound_branch_stddev(pooled.fit),
+        max_branch_stddev=None
+        if _are_shards(pooled)
+        else _bound_branch_stddev(pooled.fit.reading or pooled.fit),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -92,7 +93,8 @@ def select_slices(
 
 def _are_shards(pooled: PooledRun) -> bool:
     """Return whether the workers are parts of one evaluation that show no effects."""
-    is_split = pooled.run.factors[0].kind == "shards" and not pooled.fit.sums.totals.shared_count
+    fit = pooled.fit.reading or pooled.fit
+    is_split = fit.terms[0].factor.kind == "shards" and not fit.sums.totals.shared_count
     return is_split and not pooled.result.worker_effects_interval
 
 
@@ -113,10 +115,11 @@ def _find_largest(values: Floats, count: int) -> Integers:
 
 def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     """Return the number of branches, the heaviest, and those that deviate most."""
-    run, fit, effects, result = pooled.run, pooled.fit, pooled.fit.branches, pooled.result
+    run, fit, result = pooled.run, pooled.fit.reading or pooled.fit, pooled.result
+    effects = fit.branches
     assert effects
     assert result.evidence_interval
-    factor, scale = run.factors[0], run.get_scale(run.metric)
+    factor, scale = effects.factor, run.get_scale(run.metric)
     if _are_shards(pooled):
         branch = Branch(
             path=[],
@@ -133,7 +136,7 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     average_noise = sum_ordered(effects.weights * effects.noise_variances * cell_counts)
     noises = np.maximum(effects.noise_variances, average_noise / cell_counts)
     distances = np.abs(effects.deviations) / np.sqrt(np.where(noises > 0, noises, math.inf))
-    record_counts = np.bincount(factor.record_groups)
+    record_counts, weights = np.bincount(factor.record_groups), effects.weights
     margins = compute_critical_value(fit.confidence) * errors
 
     def describe_branch(group: int) -> Branch:
@@ -144,7 +147,7 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
             record_count=int(record_counts[group]),
             estimate=estimate,
             interval=Interval(lower=lower, upper=upper, confidence=fit.confidence),
-            weight=float(effects.weights[group]),
+            weight=float(weights[group]),
         )
 
     return (
@@ -157,13 +160,11 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
 def _list_influential_records(pooled: PooledRun) -> Rounds[list[InfluentialRecord]]:
     """Delete each record from an estimate in which every record is a branch."""
     columns, sample = pooled.run.columns, pooled.fit.sums.query.sample
-    factor = build_factor("branches", np.arange(len(columns.estimates)), columns.worker_indexes)
-    sums = yield from sum_sample(replace(sample, grouping=factor.grouping, cluster_by=None))
+    records = pooled.run.factors[sample.metric][0][0].records
+    factor = replace(records, max_copy_counts=None).build_factor("branches", records.positions)
+    sums = yield from sum_sample(replace(sample, cluster_by=None), factor)
     assert sums
-    effects, column = (
-        estimate_effects(sums, sums.readings[0]),
-        columns.metrics.by_name[sample.metric],
-    )
+    effects, column = estimate_effects(sums, factor), columns.metrics.by_name[sample.metric]
     complements = np.maximum(1 - effects.weights, np.finfo(np.float64).eps)
     influences = effects.weights * effects.deviations / complements * sums.query.unit
     estimates = np.zeros(len(influences))
@@ -190,7 +191,7 @@ def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommen
     context_share = 0.0 if pooled.result.cluster_count else other_share
     if context_square > 0:
         context_share = other_share * context_square / (fit.evidence_square - fit.floor_square)
-    is_flat = name_fork_cause(pooled.run, fit) == "worker_disagreement"
+    is_flat = name_fork_cause(fit) == "worker_disagreement"
     candidates: list[tuple[Action, float, str]] = [
         ("add_test_cases", floor_share, "Score more distinct tests. Each counts only once."),
         (

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 
 from forkline.pooling.intrinsics import compile_kernel, multiply_fold
-from forkline.pooling.key_table import hash_key
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.score_index import (
@@ -31,11 +30,12 @@ from forkline.records.layout import KIND_MASKS
 
 # Columns of `holders`: the groups and the workers that hold a test.
 GROUP_COUNT, WORKER_COUNT = range(2)
-# Cells that differ only in this many last bits differ by rounding, and hash alike.
+# Scores that differ only in this many last bits differ by rounding, and hash alike.
 _ROUNDED_BITS = 16
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
 MANTISSA_COPY_COUNT = 4
+_GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # for Fibonacci hashing
 _LABEL_HASH_BITS = 36
 _PREFETCH_DISTANCE = 3  # in segments
 _MAX_PREFETCHED_COUNT = 256
@@ -413,93 +413,83 @@ def _is_at_mean(value: Any, mean: Any) -> Any:
 
 
 @compile_kernel
-def describe_groups(cells: Any, columns: Any, has_pairs: bool, output: Any) -> None:
-    """Fill `output`: `Totals.cell_hashes`, `min_holder_counts` and the range of the cells.
-
-    After a private test, only the tests with 2 to MAX_COPY_COUNT holders matter. `has_pairs` says
-    whether there are any. `key_hashes` starts as zeros, and caches the hashes that are needed.
-    """
-    means, holders, key_words, key_hashes = columns
-    hashes, counts, limits = output
-    for group in range(len(hashes)):
-        keys, values = _load_group(cells, group)
-        if cells[3][group] >= 0:
-            _prefetch_new_keys(cells[4], cells[3], group, means, holders)
-        _widen_range(values, limits)
-        value_bits, total = values.view(np.int64), np.uint64(0)
-        matching_count = differing_count = np.int64(queries.NO_HOLDER_COUNT)
-        # The new keys of a segment come last, and are usually private.
-        has_private = len(keys) > 0 and holders[keys[len(keys) - 1], GROUP_COUNT] == 1
-        for i in range(0 if has_private else len(keys)):
-            key = keys[i]
-            holder_count = np.int64(holders[key, GROUP_COUNT])
-            if holder_count == 1:
-                has_private = True
-                break
-            is_matching = _is_at_mean(values[i], means[key])
-            matching_count = min(matching_count, holder_count if is_matching else matching_count)
-            differing_count = min(differing_count, differing_count if is_matching else holder_count)
-            bits = np.uint64((value_bits[i] + (1 << (_ROUNDED_BITS - 1))) >> _ROUNDED_BITS)
-            if key_hashes[key] == 0:
-                key_hashes[key] = hash_key(SHARED_SEED, key_words, key)
-            total += multiply_fold(key_hashes[key], bits ^ SHARED_SEED[0])
-        for i in range(len(keys) if has_private and has_pairs else 0):
-            if not _is_at_mean(values[i], means[keys[i]]):
-                differing_count = min(differing_count, np.int64(holders[keys[i], GROUP_COUNT]))
-                if differing_count == 2:
-                    break
-        hashes[group] = np.int64(total)
-        counts[0, group], counts[1, group] = matching_count, 1 if has_private else differing_count
-        counts[2, group] = min(differing_count, queries.MAX_COPY_COUNT + 1)
+def widen_cell_range(cells: Any, limits: Any) -> None:
+    """Widen `limits`, a lowest and a highest value, to the range of the cells."""
+    for group in range(len(cells[3])):
+        _widen_range(_load_group(cells, group)[1], limits)
 
 
 @compile_kernel
-def drop_copies(cells: Any, columns: Any, ranks: Any, best_ranks: Any, output: Any) -> None:
-    """Keep the cells of each test that have its lowest rank, and count them in `kept_holders`.
+def count_min_holders(log: Any, order: Any, columns: Any, scratch: Any, counts: Any) -> None:
+    """Lower `counts` to the answer to `MinHoldersQuery`. `order` is (segments, positions)."""
+    segments, positions = order
+    means, holders, has_retries = columns
+    lowest_count = 0  # of all tests; found when a record first needs it
+    for index in range(len(segments)):
+        segment, position = log[0][segments[index]], positions[index]
+        if segment[KEY_COUNT] == 0:
+            continue
+        # The new keys of a segment come last, and are usually private.
+        if holders[get_key(log[1], segment, segment[KEY_COUNT] - 1), WORKER_COUNT] == 1:
+            counts[0, position] = 1
+            continue
+        if lowest_count == 0:
+            lowest_count = queries.NO_HOLDER_COUNT
+            for count in holders[:, WORKER_COUNT]:
+                lowest_count = min(lowest_count, count if count else lowest_count)
+        values = _load_means(log, segments[index], scratch)
+        for i in range(len(values) - 1, -1, -1):
+            key = get_key(log[1], segment, i)
+            count = holders[key, WORKER_COUNT]
+            row = 0 if count == 1 or has_retries or _is_at_mean(values[i], means[key]) else 1
+            counts[row, position] = min(counts[row, position], count)
+            if count == 1 or (row == 1 and count == lowest_count):
+                break
 
-    A cell that may be a copy has the rank of its group, and any other has rank 0.
+
+@compile_kernel
+def count_new_scores(log: Any, order: Any, has_retries: bool, scratch: Any, counts: Any) -> None:
+    """Add the answer to `NewScoresQuery` to `counts`. `order` is (segments, positions, ranks).
+
+    Each test has a Bloom filter of its scores. A false positive only adds a reading.
     """
-    means, holders, kept_holders = columns
-    count = np.uint64(0)
-    for is_ranked in (False, True):
-        for group in range(len(cells[3])):
-            keys, values = _load_group(cells, group)
-            for i in range(len(keys)):
-                key = keys[i]
-                is_copy = holders[key, GROUP_COUNT] < ranks[1, group]
-                rank = ranks[0, group] * (is_copy & _is_at_mean(values[i], means[key]))
-                if not is_ranked:
-                    best_ranks[key] = min(best_ranks[key], rank)
-                elif rank == best_ranks[key]:
-                    output[0][count], output[1][count] = key, values[i]
-                    kept_holders[key, GROUP_COUNT] += 1
-                    count += np.uint64(1)
-            output[2][group + 1] = count
+    segments, positions, ranks = order
+    buffer, filters = scratch  # columns: the lower ranks, all so far, the latest rank
+    for index in range(len(segments)):
+        _prefetch_segments(log, segments, index)
+        segment, rank = log[0][segments[index]], ranks[index]
+        value_bits = _load_means(log, segments[index], buffer).view(np.int64)
+        for i in range(len(value_bits)):
+            row = filters[get_key(log[1], segment, i)]
+            if row[2] != rank:
+                row[0], row[2] = row[1], rank
+            rounded = (value_bits[i] * (not has_retries) + 2**_ROUNDED_BITS // 2) >> _ROUNDED_BITS
+            bit = 1 << np.int64(np.uint64(rounded) * _GOLDEN_RATIO >> np.uint64(58))
+            counts[positions[index]] += (row[0] & bit) == 0
+            row[1] |= bit
 
 
 @compile_kernel
 def sum_tests(
     is_selected: Any, values: Any, holders: Any, mantissa_sums: Any, limits: Any
-) -> tuple[tuple[int, int, int, int], bool]:
+) -> tuple[int, int, int, int]:
     """Add the selected values exactly, and widen `limits` to their range.
 
-    Returns the four counts of `Totals`, and `has_pairs` for the groups.
+    Returns the four counts of `Totals`.
     `mantissa_sums` has several copies, because additions to one row would wait for each other.
     """
-    test_count = shared_count = worker_sum = max_worker_count = pair_count = 0
+    test_count = shared_count = worker_sum = max_worker_count = 0
     value_bits, limit_bits = values.view(np.int64), limits.view(np.int64)
     lowest, highest = _flip_negative(limit_bits[0]), _flip_negative(limit_bits[1])
     for test in range(len(values)):
         is_test, ordered = is_selected[test], _flip_negative(value_bits[test])
         worker_count = holders[test, WORKER_COUNT] * is_test
-        group_count = holders[test, GROUP_COUNT] * is_test
         lowest = min(lowest, ordered if is_test else 2**63 - 1)
         highest = max(highest, ordered if is_test else -(2**63 - 1))
         test_count += is_test
         shared_count += worker_count > 1
         worker_sum += worker_count
         max_worker_count = max(max_worker_count, worker_count)
-        pair_count += (group_count > 1) & (group_count <= queries.MAX_COPY_COUNT)
     limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
     for test in range(len(values)):
         bits = value_bits[test] * is_selected[test]
@@ -508,7 +498,7 @@ def sum_tests(
         row, copy = np.uint64(max(1, exponent)), test & (MANTISSA_COPY_COUNT - 1)
         mantissa_sums[row, copy, 0] += sign * (mantissa >> queries.MANTISSA_SPLIT_BITS)
         mantissa_sums[row, copy, 1] += sign * (mantissa & ((1 << queries.MANTISSA_SPLIT_BITS) - 1))
-    return (test_count, shared_count, worker_sum, max_worker_count), pair_count > 0
+    return test_count, shared_count, worker_sum, max_worker_count
 
 
 @compile_kernel
@@ -554,27 +544,28 @@ def sum_shifts(
     """
     group_segments, log = cells[3], cells[4]
     means, values, holders, clusters = columns
-    multiplicities, max_copy_counts, group_scales = groups
+    max_copy_counts, group_scales = groups
     mean, inverse_unit, private_square_factor = scales
     last_blocks, dense = scratch
     block_count, min_holder_count, dense_segment, previous_segment = 0, 0, -1, -1
     for group in range(len(group_segments)):
-        multiplicity, scale, first_block = multiplicities[group], group_scales[group], block_count
-        copy_limit, segment = max_copy_counts[group] + multiplicity, group_segments[group]
+        scale, first_block = group_scales[group], block_count
+        max_copy_count, segment = max_copy_counts[group], group_segments[group]
         shift_sum = square_sum = weight_sum = private_count = start = 0
         keys, cell_values = _load_group(cells, group)
         if segment >= 0:
             _prefetch_new_keys(log, group_segments, group, values, holders)
         # Known keys that many groups list alike are gathered once, and summed in vectors.
-        if segment >= 0 and multiplicity == 1 and len(clusters) == 0:
+        if segment >= 0 and len(clusters) == 0:
             if not _have_same_known_keys(log, segment, dense_segment) and _have_same_known_keys(
                 log, segment, previous_segment
             ):
                 known_keys, dense_segment = _get_known_keys(log, segment), segment
                 min_holder_count = _gather_shared_tests(known_keys, means, holders, dense)
             previous_segment = segment
-            if _have_same_known_keys(log, segment, dense_segment) and min_holder_count >= max(
-                2, copy_limit
+            if (
+                _have_same_known_keys(log, segment, dense_segment)
+                and min_holder_count > max_copy_count
             ):
                 start = log[0][segment, KNOWN_COUNT]
                 for i in range(start):
@@ -582,20 +573,20 @@ def sum_shifts(
                     shift_sum += int(shift * scale)
                     square_sum += int(shift * shift * scale)
                     weight_sum += int(dense[2, i] * scale)
-        for cell in range(np.uint64(start), np.uint64(len(keys) if multiplicity else 0)):
+        for cell in range(np.uint64(start), np.uint64(len(keys))):
             intrinsics.prefetch(holders, _get_later_key(keys, cell) * holders.shape[1])
             intrinsics.prefetch(values, _get_later_key(keys, cell))
             key = keys[cell]
             holder_count = holders[key, GROUP_COUNT]
-            is_private = holder_count < copy_limit and (
-                holder_count <= multiplicity or _is_at_mean(cell_values[cell], means[key])
+            is_private = holder_count <= max_copy_count and (
+                holder_count == 1 or _is_at_mean(cell_values[cell], means[key])
             )
             if is_private:
                 shift = (values[key] - mean) * inverse_unit
                 square = shift * shift * private_square_factor
                 private_count += 1
             else:
-                factor, weight = _compute_shift_factors(holder_count, multiplicity)
+                factor, weight = _compute_shift_factors(holder_count)
                 shift = (cell_values[cell] - means[key]) * inverse_unit * factor
                 square = shift * shift
                 weight_sum += int(weight * scale)
@@ -611,19 +602,16 @@ def sum_shifts(
             blocks[last_blocks[clusters[key]] - 1, 1] += int(shift * scale)
             blocks[last_blocks[clusters[key]] - 1, 2] += is_private
         sums[queries.SHIFT_SUM, group], sums[queries.SHIFT_SQUARES, group] = shift_sum, square_sum
-        sums[queries.SHARED_WEIGHT, group], sums[queries.KEPT_COUNT, group] = (
-            weight_sum,
-            len(keys),
-        )
+        sums[queries.SHARED_WEIGHT, group] = weight_sum
         sums[queries.PRIVATE_COUNT, group] = private_count
     return block_count
 
 
 @compile_inline_helper
-def _compute_shift_factors(holder_count: Any, multiplicity: int) -> tuple[float, float]:
+def _compute_shift_factors(holder_count: Any) -> tuple[float, float]:
     """Return a shared test's shift for each unit of a cell's deviation, and the cell's weight."""
-    other_count = holder_count - multiplicity
-    ratio = multiplicity / (np.float64(holder_count) * other_count)
+    other_count = holder_count - 1
+    ratio = 1 / (np.float64(holder_count) * other_count)
     return ratio * holder_count, ratio * other_count
 
 
@@ -633,7 +621,7 @@ def _gather_shared_tests(keys: Any, means: Any, holders: Any, dense: Any) -> int
     min_holder_count = queries.NO_HOLDER_COUNT
     for i in range(len(keys)):
         holder_count, dense[0, i] = holders[keys[i], GROUP_COUNT], means[keys[i]]
-        dense[1, i], dense[2, i] = _compute_shift_factors(holder_count, 1)
+        dense[1, i], dense[2, i] = _compute_shift_factors(holder_count)
         min_holder_count = min(min_holder_count, holder_count)
     return min_holder_count
 

@@ -33,10 +33,8 @@ MANTISSA_SPLIT_BITS = 26
     UNCLUSTERED_SQUARES,
 ) = range(7)
 # Rows of `Moments.group_sums`.
-SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT, KEPT_COUNT = range(5)
+SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
 NO_HOLDER_COUNT = 2**31 - 1
-# More groups than this that have one score on a test have reproduced it, and not copied it.
-MAX_COPY_COUNT = 3
 
 
 def get_fixed_point_scale(term_count: Any) -> Any:
@@ -82,13 +80,14 @@ def _merge_fields(answers: Sequence[Any]) -> Any:
 @register_query_type
 @dataclass(frozen=True)
 class Grouping:
-    """A division of the records into groups. The arrays are sorted by group, worker and record."""
+    """Disjoint groups of records. The arrays are sorted by group, worker and record."""
 
-    positions: Array  # int32: of the records, in record ID order
+    positions: Array  # int32: of the records, in record ID order; any other record is left out
     groups: Array  # int32, from 0 to group_count - 1
     workers: Array  # int32
     group_count: int
-    digest: bytes  # of the arrays
+    has_retries: bool  # if so, a test with any failure has the score 0 in all of its records
+    digest: bytes  # of the other fields
 
 
 @register_query_type
@@ -125,11 +124,6 @@ class Totals:
     lowest_cell: float = field(metadata={"merge": min})
     highest_cell: float = field(metadata={"merge": max})
     cell_counts: Integers  # of each group
-    cell_hashes: Integers  # of each group without a private test; the sum wraps around
-    # For each group, the fewest groups that hold a test of one kind, or else NO_HOLDER_COUNT.
-    # Row 0: its cell equals the test's mean; only defined for a group without a private test.
-    # Row 1: its cell differs or is private. Row 2: its cell differs; at most MAX_COPY_COUNT + 1.
-    min_holder_counts: Array = field(metadata={"merge": np.minimum.reduce})
     cluster_sizes: KeyedSums = field(metadata={"merge": KeyedSums.merge})  # by hash of the tag
 
     def compute_mean(self) -> float:
@@ -176,15 +170,38 @@ class MomentsQuery(MergedQuery):
     test_count: int
     worker_test_count: int
     cell_counts: Integers
-    multiplicities: Integers  # the groups with identical cells that each group stands for, or 0
     max_copy_counts: Array  # int8; see `sum_shifts`
     cluster_hashes: Integers
-    # One reading of the copies: each group's rank (row 0), which applies to its cells at the mean
-    # of a test with fewer holders than row 1. Without copies it has no column.
-    copy_ranks: Integers
 
     def merge_answers(self, answers: Sequence[Moments]) -> Any:
         return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class MinHoldersQuery(MergedQuery):
+    """For each record, the fewest workers that hold a test of one kind, or NO_HOLDER_COUNT.
+
+    In row 0 the record has the test's mean, and in row 1 it differs. Row 0 is 1 if the record has
+    a private test, and row 1 is then undefined. Otherwise row 0 is exact if it is below row 1.
+    """
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[Array]) -> Any:
+        return np.minimum.reduce(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class NewScoresQuery(MergedQuery):
+    """For each record, the number of its scores that no record of an earlier group has."""
+
+    metric: str
+    order: Grouping
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
 
 
 class KeyedSumsQuery(MergedQuery):
@@ -197,7 +214,7 @@ class KeyedSumsQuery(MergedQuery):
 @register_query_type
 @dataclass(frozen=True)
 class AttemptsQuery(KeyedSumsQuery):
-    """The number of tests that have each number of scores."""
+    """By the number of attempts: the tests, their passes, and the tests that never fail."""
 
     sample: Sample
 

@@ -56,11 +56,10 @@ class ScoreScale:
 
     def build_worker_interval(self, fit: SampleFit) -> Interval | None:
         """Return the interval if shards that disagree have effects, or None if it is no wider."""
-        if (wider := fit.assume_worker_effects()).total_square <= fit.total_square:
-            return None
-        return self.build_intervals(wider)[-1]
+        square, worker_square = fit.total_squares
+        return self.build_intervals(fit, True)[-1] if worker_square > square else None
 
-    def build_intervals(self, fit: SampleFit) -> list[Interval]:
+    def build_intervals(self, fit: SampleFit, has_worker_effects: bool = False) -> list[Interval]:
         """Return the floor, the evidence interval and the whole interval. Each holds the last."""
         mean = self.clip(fit.mean)
         # A width below the spacing of floating-point numbers is rounded outward.
@@ -70,7 +69,7 @@ class ScoreScale:
         for square, cluster_size, terms in (
             (fit.floor_square, 1.0, ()),
             (fit.evidence_square, fit.mean_cluster_size, context_terms),
-            (fit.total_square, fit.mean_cluster_size, fit.terms),
+            (float(fit.total_squares[int(has_worker_effects)]), fit.mean_cluster_size, fit.terms),
         ):
             if self.bounds:
                 below, above = _compute_bounded_margins(
@@ -127,7 +126,9 @@ def _compute_bounded_margins(
     mean = min(1.0, max(0.0, (fit.mean - lowest) / width))
     degrees_of_freedom = max(1, test_count - 1)
     critical_value = compute_critical_value(fit.confidence, degrees_of_freedom)
-    error = math.sqrt(square) * (fit.unit / width) / critical_value if square else 0.0
+    error = (
+        math.sqrt(square) * (fit.unit / width) / critical_value if square * critical_value else 0.0
+    )
     variance = error * error * degrees_of_freedom / max(2, test_count)
     pseudo_weight = _compute_pseudo_weight(test_count, mean * (1 - mean), cluster_size, terms)
     lower, upper = compute_bounded_interval(

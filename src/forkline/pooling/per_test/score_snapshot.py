@@ -56,12 +56,16 @@ class ScoreSnapshot:
         with self._lock:
             match query:
                 case queries.TotalsQuery():
-                    return self._compute_totals(query.sample)
+                    return self._get_totals(query.sample)
                 case queries.MomentsQuery():
                     return self._compute_moments(query)
                 case queries.AttemptsQuery():
-                    counts = self._get_table(query.sample).attempts[:, 0]
-                    return _count_values(counts[self._select_tests(query.sample)])
+                    return self._count_attempts(query.sample)
+                case queries.MinHoldersQuery():
+                    table, grouping = self._get_table(query.sample), query.sample.grouping
+                    return self.selection.count_min_holders(table, grouping.has_retries)
+                case queries.NewScoresQuery():
+                    return self.selection.count_new_scores(query)
                 case queries.BranchPairsQuery():
                     return self._count_branch_pairs(query.sample)
                 case queries.TagConflictsQuery():
@@ -83,11 +87,6 @@ class ScoreSnapshot:
         assert self._other
         log = self._other.log
         return find_keys(log.key_slots, log.key_words, self.selection.log.key_words)
-
-    @cached_property
-    def _key_hashes(self) -> Array:
-        """The cache of `describe_groups`."""
-        return np.zeros(self.selection.key_count, np.uint64)
 
     def _join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
@@ -170,6 +169,15 @@ class ScoreSnapshot:
             kernels.select_cells(table.cells.get_arguments(), is_selected, output)
         return replace(subset, cells=cells)
 
+    def _get_totals(self, sample: Sample) -> queries.Totals:
+        """The search for retries asks what the first round of the fit asks next."""
+        self._get_table(sample)
+        key = sample.cluster_by, sample.needs_all_attempts, *_get_cache_key(sample)
+        if self._cache.get(("totals",), [None])[0] != key:
+            self._cache["totals",] = key, self._compute_totals(sample)
+        totals: queries.Totals = self._cache["totals",][1]
+        return totals
+
     def _compute_totals(self, sample: Sample) -> queries.Totals:
         subset = self._build_subset(sample)
         self._cache[_get_cache_key(sample)] = subset
@@ -180,16 +188,10 @@ class ScoreSnapshot:
         )
         bins = np.zeros((_EXPONENT_COUNT, kernels.MANTISSA_COPY_COUNT, 2), np.int64)
         test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
-        counts, has_pairs = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
+        counts = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
         bins = bins.sum(axis=1)
         exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
-        hashes, holder_counts = (
-            np.empty_like(cell_counts),
-            np.empty((3, len(cell_counts)), np.int32),
-        )
-        columns = table.means, table.holders, self.selection.log.key_words, self._key_hashes
-        output = hashes, holder_counts, limits[1]
-        kernels.describe_groups(cells.get_arguments(), columns, has_pairs, output)
+        kernels.widen_cell_range(cells.get_arguments(), limits[1])
         cluster_sizes = _count_values(_NO_GROUPS)
         if sample.cluster_by is not None:
             column = self._get_tag(sample, sample.cluster_by)
@@ -206,8 +208,6 @@ class ScoreSnapshot:
             lowest_cell,
             highest_cell,
             cell_counts,
-            hashes,
-            holder_counts,
             cluster_sizes,
         )
 
@@ -229,20 +229,15 @@ class ScoreSnapshot:
         columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
         kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
 
-        cells, holders = subset.cells, table.holders
-        if query.copy_ranks.size:
-            cells, holders = _drop_copies(cells, table, query.copy_ranks)
-        group_sums = np.zeros((queries.KEPT_COUNT + 1, len(query.multiplicities)), np.int64)
+        cells = subset.cells
+        group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.cell_counts)), np.int64)
         max_block_count = np.minimum(cells.count_by_group(), len(cluster_sums)).sum()
         blocks = np.empty((max_block_count, 3), np.int64)
         square_factor = query.test_count / max(1, query.test_count - 1)
-        groups = (
-            np.array(item, np.int64) for item in (query.multiplicities, query.max_copy_counts)
-        )
         block_count = kernels.sum_shifts(
             cells.get_arguments(),
-            (table.means, values, holders, clusters),
-            (*groups, get_fixed_point_scale(query.cell_counts)),
+            (table.means, values, table.holders, clusters),
+            (np.array(query.max_copy_counts, np.int64), get_fixed_point_scale(query.cell_counts)),
             (*center, square_factor),
             group_sums,
             (np.zeros(len(cluster_sums), np.int64), np.empty((3, cells.max_segment_size))),
@@ -250,6 +245,13 @@ class ScoreSnapshot:
         )
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
         return queries.Moments(test_sums, group_sums, cluster_sums, block_sums)
+
+    def _count_attempts(self, sample: Sample) -> KeyedSums:
+        counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T
+        columns = np.ones(len(counts)), pass_counts, pass_counts == counts
+        sums = np.column_stack([np.bincount(counts, column) for column in columns])
+        keys = np.flatnonzero(sums[:, 0])
+        return KeyedSums(keys, sums[keys].astype(np.int64))
 
     def _sum_missing_scores(self, query: MissingScoresQuery) -> Array:
         scores, sample = self.selection, query.sample
@@ -307,17 +309,6 @@ class ScoreSnapshot:
             for test in tests.tolist()
         ]
         return queries.ChangedTests(count, rows)
-
-
-def _drop_copies(cells: Cells, table: CellTable, copy_ranks: Array) -> tuple[Cells, Array]:
-    """Return the cells that a reading takes as original, and their holder counts."""
-    kept = cells.allocate_subset(int(cells.count_by_group().sum()))
-    kept_holders = np.zeros_like(table.holders)
-    best_ranks = np.full(len(kept_holders), 255, np.uint8)
-    columns = table.means, table.holders, kept_holders
-    ranks, output = np.array(copy_ranks, np.int64), (kept.keys, kept.values, kept.bounds)
-    kernels.drop_copies(cells.get_arguments(), columns, ranks, best_ranks, output)
-    return kept, kept_holders
 
 
 def _get_cache_key(sample: Sample) -> tuple[object, ...]:

@@ -12,9 +12,17 @@ from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.statistics import build_empty_result
 from forkline.pooling.per_test import score_queries as queries
-from forkline.pooling.per_test.factors import Factor, find_factors
+from forkline.pooling.per_test.copy_readings import find_readings
+from forkline.pooling.per_test.factors import (
+    Factor,
+    RecordSet,
+    find_context_factors,
+    find_tree_factors,
+)
+from forkline.pooling.per_test.retry_detection import detect_retries
 from forkline.pooling.per_test.sample_fit import (
     SampleFit,
+    apply_readings,
     count_unclustered_tests,
     fit_samples,
 )
@@ -50,7 +58,8 @@ class ScoredRun:
     columns: RecordColumns
     options: PoolingOptions
     metric: str
-    factors: list[Factor]
+    # Of each metric: the factors of the whole run, and then of each reading of its copies.
+    factors: dict[str, list[list[Factor]]]
 
     def list_metrics(self) -> list[str]:
         """Return the metrics to report. `metric` is last, so that its table stays cached."""
@@ -63,16 +72,18 @@ class ScoredRun:
 
     def build_sample(self, metric: str) -> Sample:
         """Return the tests that have `metric` and match the options."""
-        return Sample(metric, self.factors[0].grouping, self.options.where, self.options.cluster_by)
+        return Sample(
+            metric, self.factors[metric][0][0].grouping, self.options.where, self.options.cluster_by
+        )
 
     def fit_samples(
         self, samples: Sequence[Sample], confidence: float | None = None
     ) -> Rounds[list[SampleFit | None]]:
         """Fit variants of one `build_sample`, by default at the confidence of the options."""
-        test_counts = self.columns.metrics.test_counts
-        return fit_samples(
-            samples, self.factors, test_counts, confidence or self.options.confidence
-        )
+        fits, confidence = [], confidence or self.options.confidence
+        for factors in self.factors[samples[0].metric if samples else self.metric]:
+            fits.append((yield from fit_samples(samples, factors, confidence)))
+        return list(map(apply_readings, *fits))
 
 
 @dataclass(frozen=True)
@@ -91,10 +102,15 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
     Raises:
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
     """
-    factors = yield from find_factors(columns, metric, options.branch_depth)
-    run, summaries = ScoredRun(columns, options, metric, factors), {}
+    records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
+    run, summaries, tree_factors = (
+        ScoredRun(columns, options, metric, {}),
+        {},
+        find_tree_factors(records),
+    )
     for name in run.list_metrics():
         scale = run.get_scale(name)
+        run.factors[name] = yield from _find_factors(tree_factors, name, options.cluster_by)
         [fit] = yield from run.fit_samples([run.build_sample(name)])
         if fit:
             summary = msgspec.structs.asdict(scale.summarize_fit(fit))
@@ -124,14 +140,14 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         interval=interval,
         evidence_interval=evidence,
         floor_interval=floor,
-        disagreement=_compute_disagreement(fit),
+        disagreement=_compute_disagreement(fit.reading or fit),
         naive=NaiveEstimate(
             estimate=scale.clip(fit.mean + weighted_residual * fit.unit),
             standard_error=standard_error / math.sqrt(reuse),
         ),
         distinct_evidence=DistinctEvidence(count=totals.test_count, standard_error=standard_error),
         effective_workers=counts.worker_count * shares.sampling,
-        limiting_factor=_find_limiting_factor(run, fit, shares),
+        limiting_factor=_find_limiting_factor(fit, shares),
         score_model=scale.model,
         score_range=scale.bounds,
         warnings=_list_warnings(run, fit, worker_interval),
@@ -144,6 +160,26 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         tag_conflict_count=conflict_count,
     )
     return PooledRun(run, fit, shares, result)
+
+
+def _find_factors(
+    tree_factors: list[Factor], metric: str, cluster_by: str | None
+) -> Rounds[list[list[Factor]]]:
+    """Return an element of `ScoredRun.factors`. It does not depend on `where`."""
+    branches = tree_factors[0]
+    [totals] = yield [queries.TotalsQuery(Sample(metric, branches.grouping, {}, cluster_by))]
+    if (yield from detect_retries(branches.records, metric, totals)):
+        tree_factors = find_tree_factors(replace(branches.records, has_retries=True))
+    rows = [[*tree_factors]]
+    if totals.shared_count:
+        run, *readings = yield from find_readings(tree_factors[0], metric)
+        rows = [
+            [replace(item, records=run) for item in tree_factors],
+            *map(find_tree_factors, readings),
+        ]
+    for row in rows:
+        row.extend((yield from find_context_factors(row[0], metric)))
+    return rows
 
 
 def _compute_floor_error(fit: SampleFit, floor: Interval) -> float:
@@ -169,18 +205,19 @@ def _compute_variance_shares(fit: SampleFit, *intervals: Interval) -> VarianceSh
     )
 
 
-def name_fork_cause(run: ScoredRun, fit: SampleFit) -> LimitingFactor:
+def name_fork_cause(fit: SampleFit) -> LimitingFactor:
     """Name the reason for the share of fork effects."""
-    assert fit.branches
-    has_top_fork = any(term.square and term.factor.kind == "fork" for term in fit.terms)
-    if has_top_fork or 0 < fit.branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
+    branches = (fit.reading or fit).branches
+    assert branches
+    has_top_fork = any(term.squares[0] and term.factor.kind == "fork" for term in fit.terms)
+    if has_top_fork or 0 < branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
         return "few_branches"
-    return "worker_disagreement" if run.factors[0].is_flat else "fork_effects"
+    return "worker_disagreement" if branches.factor.is_flat else "fork_effects"
 
 
-def _find_limiting_factor(run: ScoredRun, fit: SampleFit, shares: VarianceShares) -> LimitingFactor:
+def _find_limiting_factor(fit: SampleFit, shares: VarianceShares) -> LimitingFactor:
     if shares.fork_effects > max(shares.sampling, shares.shared_evidence):
-        return name_fork_cause(run, fit)
+        return name_fork_cause(fit)
     return "shared_evidence" if shares.shared_evidence > shares.sampling else "sample_size"
 
 
@@ -203,9 +240,9 @@ def _list_warnings(
         "shared_private_difference": _do_shared_tests_differ(fit),
         "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
         "possible_worker_effects": worker_interval is not None,
-        "informative_branch_size": run.factors[0].kind == "branches"
-        and _does_size_predict_score(fit),
-        "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats,
+        "informative_branch_size": _does_size_predict_score(fit.reading or fit),
+        "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
+        or fit.sums.query.sample.grouping.has_retries,
     }
     return tuple(warning for warning, is_met in conditions.items() if is_met)
 
@@ -214,7 +251,9 @@ def _does_size_predict_score(fit: SampleFit) -> bool:
     assert fit.branches
     groups = np.flatnonzero(fit.branches.exposures)
     sizes, deviations = fit.sums.totals.cell_counts[groups], fit.branches.deviations[groups]
-    return is_size_informative(sizes.astype(np.float64), deviations, math.sqrt(fit.total_square))
+    return fit.branches.factor.kind == "branches" and is_size_informative(
+        sizes.astype(np.float64), deviations, math.sqrt(fit.total_squares[0])
+    )
 
 
 def _do_shared_tests_differ(fit: SampleFit) -> bool:
@@ -246,8 +285,10 @@ def _list_repeated_pass_rates(
     """Return pass@k and pass^k for each k that at least half of the tests have scores for."""
     scale, totals, sample = run.get_scale(run.metric), fit.sums.totals, fit.sums.query.sample
     has_repeats = run.columns.metrics.by_name[run.metric].has_repeats
-    if scale.model != "pass_fail" or not (
-        has_repeats or 2 * totals.shared_count >= totals.test_count
+    if (
+        scale.model != "pass_fail"
+        or sample.grouping.has_retries
+        or not (has_repeats or 2 * totals.shared_count >= totals.test_count)
     ):
         return ()
     histogram: KeyedSums
@@ -259,8 +300,7 @@ def _list_repeated_pass_rates(
         for k in attempt_counts
         for needs_all in (False, True)
     ]
-    test_counts = run.columns.metrics.test_counts
-    fits = yield from fit_samples(samples, run.factors[:1], test_counts, fit.confidence)
+    fits = yield from fit_samples(samples, run.factors[run.metric][0][:1], fit.confidence)
     summaries = [scale.summarize_fit(_transfer_terms(fit, item)) for item in fits if item]
     return tuple(
         RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
