@@ -74,6 +74,7 @@ ID_PARTS = [
     *(":", "=", " ", "\t", "\x1c", "\xa0", "\u3000", "é", "e\u0301", "\u212a", "\u017f", "g", "\0"),
     *("sha1:", "abcdef1", "ABCDEF12", "0123456789abcdef" * 4, "0" * 63, "F" * 65),
 ]
+RECURRING_NAMES = [f"{'test/' * length}{index}" for length in (1, 12, 13) for index in range(20)]
 GUARD_SIZE, GUARD_BYTE = 256, 0xA5
 
 
@@ -134,6 +135,15 @@ def generate_json(rng: random.Random) -> bytes:
     scores = [f'"t{index}":{value}' for index, value in enumerate(numbers)]
     scores.append(f'"r":[{",".join(numbers)}]')
     return f'{{"worker_id":"w","scores":{{{",".join(scores)}}}}}'.encode()
+
+
+def generate_subset(rng: random.Random) -> bytes:
+    """Return a record of names that the kernels have probably cached, in some order."""
+    names = rng.sample(RECURRING_NAMES, rng.randrange(1, len(RECURRING_NAMES)))
+    names = sorted(names) if rng.random() < 0.5 else names
+    fields = make_fields(evidence=names[: rng.randrange(1, len(names) + 1)])
+    scores = {name: round(rng.random(), rng.randrange(12)) for name in names}
+    return json.dumps(fields | {"scores": rng.choice([None, scores])}).encode()
 
 
 def convert_with_guards(text: bytes, output_size: int) -> tuple[list[bytes], int]:
@@ -246,6 +256,10 @@ def run_fuzzer(trial_count: int, seed: int = 0) -> dict[str, int]:
         if trial % 20 == 0:
             text = mutate(rng.choice(FULL_SIZE_JSON_SEEDS), rng)
             accepted_counts["full-size json"] += check_json(text, rng)
+            text = generate_subset(rng)
+            accepted_counts["subset"] += check_json(text, rng)
+            check_json(mutate(text, rng), rng)
+            check_stored(encode_json_record(text))
             stored = mutate(rng.choice(FULL_SIZE_RECORDS), rng)
             accepted_counts["full-size stored"] += check_stored(stored)
     workspace = thread_memory.workspace

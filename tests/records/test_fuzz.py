@@ -25,5 +25,5 @@ def test_decoders_stay_in_bounds_and_agree_with_the_reference(pytestconfig):
         },
     )
     accepted_counts = json.loads(output)
-    assert len(accepted_counts) == 7
+    assert len(accepted_counts) == 8
     assert all(0 < count < TRIAL_COUNT for count in accepted_counts.values())

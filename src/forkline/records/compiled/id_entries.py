@@ -15,6 +15,7 @@ from forkline.records.compiled.json_tokens import (
 from forkline.records.compiled.name_cache import (
     JSON_ORDER,
     admit_names,
+    compute_keys,
     copy_cached_key,
     find_cached_name,
     predict_name,
@@ -55,7 +56,6 @@ from forkline.records.sha256_kernels import (
     DIGEST_OFFSET,
     MESSAGE_OFFSET,
     MESSAGE_SIZE,
-    hash_messages,
 )
 
 _ALGORITHMS = np.array([int.from_bytes(name.encode(), "little") for name in HASH_ALGORITHMS])
@@ -154,7 +154,7 @@ def _normalize_id(data: Bytes, start: int, end: int) -> tuple[int, bool]:
 
 @compile_inline_helper
 def request_key(workspace: Workspace, offset: int, size: int, index: int) -> None:
-    """Make `workspace.keys` have the key of a result of `find_cached_name`, after `jobs` ran."""
+    """Copy the key of a result of `find_cached_name` to `workspace.keys`, or add a job for it."""
     if offset >= CACHE_OFFSET:
         copy_cached_key(workspace, offset, index * KEY_SIZE)
     else:
@@ -179,7 +179,8 @@ def _read_unpredicted_name(
     if is_digest and end - start == SHA256_HEX_LENGTH:
         decode_hex_key(workspace.text, start, workspace.keys, workspace.entry_count * KEY_SIZE)
         return position, 0, 0
-    return position, find_cached_name(workspace, start, end - start, JSON_ORDER), end - start
+    name = find_cached_name(workspace, start, end - start, JSON_ORDER, workspace.entry_count)
+    return position, name, end - start
 
 
 @compile_inline_helper
@@ -237,8 +238,7 @@ def sort_entries(workspace: Workspace) -> int:
     Returns their number, or DECLINED if `scores` or `tags` names a test case twice.
     """
     keys, entries, count = workspace.keys, workspace.entries, workspace.entry_count
-    hash_messages(workspace.text, workspace.jobs[: workspace.job_count], keys, True)
-    admit_names(workspace)
+    admit_names(workspace, compute_keys(workspace))
     for index in range(count):
         workspace.spans[index, OFFSET], workspace.spans[index, SIZE] = index * KEY_SIZE, KEY_SIZE
     are_distinct = sort_spans(keys, workspace, count)

@@ -42,7 +42,12 @@ from forkline.records.intrinsics import (
 )
 from forkline.records.kernel_helpers import compile_helper, compile_inline_helper
 from forkline.records.layout import KEY_SIZE
-from forkline.records.sha256_kernels import DIGEST_OFFSET, MESSAGE_OFFSET, MESSAGE_SIZE
+from forkline.records.sha256_kernels import (
+    DIGEST_OFFSET,
+    MESSAGE_OFFSET,
+    MESSAGE_SIZE,
+    hash_messages,
+)
 
 # Distances of a cached name's fields from its text.
 JSON_ORDER, STORED_ORDER, _SIZE_FIELD = 4, 8, 12
@@ -50,6 +55,8 @@ _KEY_FIELD = _SIZE_FIELD + KEY_SIZE
 # An empty name, whose predictions are the first names of a record.
 FIRST_NAME = CACHE_OFFSET + _KEY_FIELD
 _MAX_NAME_SIZE = 512
+# A record can wait for this many lookups, and for one more for every so many other names.
+_MIN_LOOKUP_COUNT, _NAMES_PER_LOOKUP = 4, 4
 _MAX_USED_SIZE = CACHE_SIZE - _KEY_FIELD - _MAX_NAME_SIZE - 2 * VECTOR_SIZE
 _HALF_WORDS, _WORDS = (
     ir.VectorType(ir.IntType(bits), 8 * VECTOR_SIZE // bits) for bits in (32, 64)
@@ -109,6 +116,7 @@ def prepare_cache(workspace: Workspace) -> None:
         workspace.cache_count, workspace.cache_used_size = 0, _KEY_FIELD
         store_word(workspace.text, FIRST_NAME - STORED_ORDER, 0)
     workspace.previous_name = FIRST_NAME
+    workspace.lookup_count = workspace.deferred_count = 0
 
 
 @compile_inline_helper
@@ -125,11 +133,23 @@ def copy_cached_key(workspace: Workspace, name: int, key_offset: int) -> None:
 
 
 @compile_inline_helper
+def _locate_slot(workspace: Workspace, name_hash: Any) -> tuple[int, int]:
+    """Return the first slot to probe, and the bits of the hash that a slot holds."""
+    tag = to_int(name_hash >> np.uint64(32)) & -CACHE_SIZE
+    return to_int(name_hash) & len(workspace.cache_slots) - 1, tag
+
+
+@compile_inline_helper
+def _is_occupied(workspace: Workspace, slot: int) -> bool:
+    return load_byte(workspace.cache_occupancy, slot >> 3) >> (slot & 7) & 1 > 0
+
+
+@compile_inline_helper
 def _find_slot(workspace: Workspace, offset: int, size: int, name_hash: Any) -> tuple[int, int]:
     """Return the cached name and its slot, or 0 and a free slot."""
     data, slots = workspace.text, workspace.cache_slots
-    slot, tag = to_int(name_hash) & len(slots) - 1, to_int(name_hash >> np.uint64(32)) & -CACHE_SIZE
-    while load_byte(workspace.cache_occupancy, slot >> 3) >> (slot & 7) & 1:
+    slot, tag = _locate_slot(workspace, name_hash)
+    while _is_occupied(workspace, slot):
         name = CACHE_OFFSET + (to_int(slots[np.uint64(slot)]) ^ tag)
         if (
             name < CACHE_OFFSET + CACHE_SIZE
@@ -142,17 +162,61 @@ def _find_slot(workspace: Workspace, offset: int, size: int, name_hash: Any) -> 
 
 
 @compile_inline_helper
-def find_cached_name(workspace: Workspace, offset: int, size: int, order: int) -> int:
-    """Return the cached copy of a name in `workspace.text`, or else `offset`."""
+def find_cached_name(workspace: Workspace, offset: int, size: int, order: int, index: int) -> int:
+    """Return the cached copy of a name in `workspace.text`, or `offset` to leave it to a job.
+
+    A lookup repairs the prediction, but waits for memory. If predictions keep failing before the
+    name at `index` of its record, `compute_keys` makes the lookups instead, which overlaps them.
+    """
     name_hash = _hash_name(workspace.text, offset, size, workspace.cache_seeds)
-    name = _find_slot(workspace, offset, size, name_hash)[0]
-    if name:
-        store_uint32(workspace.text, workspace.previous_name - order, name - FIRST_NAME)
-        workspace.previous_name = name
-        return name
+    slot = _locate_slot(workspace, name_hash)[0]
+    if _is_occupied(workspace, slot):
+        other_count = index - workspace.job_count - workspace.lookup_count
+        if workspace.lookup_count > _MIN_LOOKUP_COUNT + other_count // _NAMES_PER_LOOKUP:
+            prefetch(workspace.cache_slots, slot)
+            workspace.deferred_count += 1
+        else:
+            name = _find_slot(workspace, offset, size, name_hash)[0]
+            if name:
+                store_uint32(workspace.text, workspace.previous_name - order, name - FIRST_NAME)
+                workspace.previous_name, workspace.lookup_count = name, workspace.lookup_count + 1
+                return name
     workspace.name_hashes[np.uint64(workspace.job_count)] = name_hash
     prefetch(workspace.cache_fingerprints, name_hash % np.uint64(len(workspace.cache_fingerprints)))
     return offset
+
+
+@compile_inline_helper
+def _remove_cached_jobs(workspace: Workspace) -> int:
+    """Copy the keys of the jobs' cached names, and return the number of jobs that remain."""
+    jobs, hashes, miss_count = workspace.jobs, workspace.name_hashes, 0
+    for index in range(workspace.job_count):
+        slot, tag = _locate_slot(workspace, hashes[index])
+        if _is_occupied(workspace, slot):
+            name = (
+                CACHE_OFFSET + (to_int(workspace.cache_slots[np.uint64(slot)]) ^ tag) % CACHE_SIZE
+            )
+            prefetch(workspace.text, name - _KEY_FIELD)
+            prefetch(workspace.text, name + VECTOR_SIZE - _KEY_FIELD)
+            prefetch(workspace.text, name + VECTOR_SIZE - 1)
+    for index in range(workspace.job_count):
+        job, name_hash = jobs[index], hashes[index]
+        name = _find_slot(workspace, job[MESSAGE_OFFSET], job[MESSAGE_SIZE], name_hash)[0]
+        if name:
+            copy_cached_key(workspace, name, job[DIGEST_OFFSET])
+            continue
+        for column in range(len(job)):
+            jobs[np.uint64(miss_count), column] = job[column]
+        hashes[np.uint64(miss_count)], miss_count = name_hash, miss_count + 1
+    return miss_count
+
+
+@compile_helper
+def compute_keys(workspace: Workspace) -> int:
+    """Run `workspace.jobs`. Return the number of names not in the cache, whose jobs come first."""
+    miss_count = _remove_cached_jobs(workspace) if workspace.deferred_count else workspace.job_count
+    hash_messages(workspace.text, workspace.jobs[:miss_count], workspace.keys, True)
+    return miss_count
 
 
 @compile_inline_helper
@@ -164,10 +228,10 @@ def _has_special_byte(data: Bytes, offset: int, size: int) -> bool:
 
 
 @compile_helper
-def admit_names(workspace: Workspace) -> None:
-    """Count or admit the names of `workspace.jobs`, which are normalized and have their keys."""
+def admit_names(workspace: Workspace, miss_count: int) -> None:
+    """Count or admit the names that `compute_keys` missed, which must be normalized."""
     data, fingerprints = workspace.text, workspace.cache_fingerprints
-    for index in range(workspace.job_count):
+    for index in range(miss_count):
         name_hash, job = workspace.name_hashes[index], workspace.jobs[index]
         position, fingerprint = name_hash % np.uint64(len(fingerprints)), name_hash >> np.uint64(48)
         is_repeated, fingerprints[position] = fingerprints[position] == fingerprint, fingerprint

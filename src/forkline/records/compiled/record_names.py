@@ -8,6 +8,7 @@ from forkline.records import limits
 from forkline.records.compiled.id_entries import request_key
 from forkline.records.compiled.name_cache import (
     STORED_ORDER,
+    compute_keys,
     find_cached_name,
     predict_name,
     prepare_cache,
@@ -34,7 +35,6 @@ from forkline.records.kernel_helpers import compile_helper, compile_inline_helpe
 from forkline.records.layout import EVIDENCE_COUNT_OFFSET, KEY_SIZE, KEYS_OFFSET
 from forkline.records.message_pack import NIL, read_container, read_string
 from forkline.records.score_access import locate_tail
-from forkline.records.sha256_kernels import hash_messages
 
 
 @compile_inline_helper
@@ -54,9 +54,9 @@ def _hash_names(data: Bytes, position: int, end: int, count: int, workspace: Wor
             workspace.previous_name = name
         else:
             copy_text(data, start, workspace.text, workspace.text_end, size)
-            name = find_cached_name(workspace, workspace.text_end, size, STORED_ORDER)
+            name = find_cached_name(workspace, workspace.text_end, size, STORED_ORDER, index)
         request_key(workspace, name, size, index)
-    hash_messages(workspace.text, workspace.jobs[: workspace.job_count], workspace.keys, True)
+    compute_keys(workspace)
     return position
 
 

@@ -74,6 +74,8 @@ _MEMBERS = {
     "cache_count": (np.int64,),
     "cache_used_size": (np.int64,),
     "previous_name": (np.int64,),
+    "lookup_count": (np.int64,),
+    "deferred_count": (np.int64,),
     "cache_slots": (np.uint32, 2**16),
     "cache_occupancy": (np.uint8, 2**16 // 8),
     "cache_fingerprints": (np.uint16, 2**15),
