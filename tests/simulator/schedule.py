@@ -35,7 +35,7 @@ class FaultSchedule:
         self._rng = cluster.rng
         self._call_later = cluster.controller.call_later
 
-    async def run(self, fault_name: str | None) -> None:
+    async def run(self, fault_name: str | None, *, is_only_fault: bool) -> None:
         """Inject faults until this task is cancelled. `fault_name` replaces the composite ones."""
         rng, network = self._rng, self._cluster.network
         network.loss_probability = rng.choice((0, 0, 0, 0.01, 0.08))
@@ -45,6 +45,9 @@ class FaultSchedule:
         single_faults, composite_faults = self._list_single_faults(), self._list_composite_faults()
         enabled_faults = rng.sample(single_faults, rng.choice((0, 1, 2, 4, 8, len(single_faults))))
         enabled_faults += [self.store_faults.shift_clock] * (rng.random() < 0.1)
+        if is_only_fault:
+            enabled_faults.clear()
+            network.loss_probability = network.straggler_probability = 0
         enabled_faults += self._require_fault(fault_name) if fault_name else self._choose_faults()
         interval_seconds = rng.choice((0.08, 0.2, 0.4))
         while True:

@@ -95,11 +95,13 @@ def run_seed(
     fault_name: str | None = None,
     node_count: int | None = None,
     *,
+    is_only_fault: bool = False,
     is_verbose: bool = False,
 ) -> Cluster:
     """Simulate one random cluster, workload and fault schedule. Raises if a check fails.
 
     `fault_name` and `node_count` narrow the choices, so that a search reaches a rare path sooner.
+    With `is_only_fault`, no other fault can mask that one.
     """
     rng = random.Random(seed)
     shapes = [shape for shape in CLUSTER_SHAPES if node_count in (None, shape[0])]
@@ -123,7 +125,7 @@ def run_seed(
         constants[cluster_service, "_require_remaining_majorities"] = lambda *_: None
     try:
         with _patch_constants(constants):
-            scenario = functools.partial(_run_random_scenario, fault_name)
+            scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
             return run_scenario(scenario, options, rng, is_verbose=is_verbose, may_fork=True)
     except Exception as error:
         arguments = {"--first-seed": seed, "--fault": fault_name, "--nodes": node_count}
@@ -176,13 +178,13 @@ def run_scenario(
     return cluster
 
 
-async def _run_random_scenario(fault_name: str | None, cluster: Cluster) -> None:
+async def _run_random_scenario(fault_name: str | None, is_only_fault: bool, cluster: Cluster) -> None:
     cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))
     faults = FaultInjector(cluster, workload)
     schedule = FaultSchedule(cluster, workload, faults)
-    injection = cluster.start_task(schedule.run(fault_name))
+    injection = cluster.start_task(schedule.run(fault_name, is_only_fault=is_only_fault))
     await workload.run()
     injection.cancel()
     while schedule.store_faults.is_in_progress():

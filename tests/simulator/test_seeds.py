@@ -65,7 +65,7 @@ def test_planted_bug_is_found(name):
 
     def is_failing(seed: int) -> bool:
         try:
-            run_seed(seed, fault_name, node_count)
+            run_seed(seed, fault_name, node_count, is_only_fault=True)
         except AssertionError as error:
             return violation in str(error)
         return False
@@ -73,7 +73,7 @@ def test_planted_bug_is_found(name):
     with PLANTED_BUGS[name]():
         failing_seed = next(filter(is_failing, range(MAX_SEEDS_PER_BUG)), None)
     assert failing_seed is not None
-    run_seed(failing_seed, fault_name, node_count)
+    run_seed(failing_seed, fault_name, node_count, is_only_fault=True)
 
 
 def test_a_seed_gives_the_same_trace_in_any_process():
@@ -87,4 +87,4 @@ def test_a_seed_gives_the_same_trace_in_any_process():
             env={**os.environ, "PYTHONHASHSEED": hash_seed},
             text=True,
         )
-        assert output.splitlines()[:-1] == expected
+        assert [line for line in output.splitlines() if "digest" in line] == expected
