@@ -27,7 +27,7 @@ from benchmarks.control_plane import (
 from benchmarks.report import Figures, print_figures
 from benchmarks.resources import measure_directory
 from forkline.metadata import open_store
-from forkline.metadata.model import Run, encode_value, format_stream_id
+from forkline.metadata.model import Generation, Run, encode_value, format_stream_id
 from forkline.metadata.registry import CURSORS_PREFIX, RUNS_PREFIX, Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.replication.witness_store import WITNESS_FILE_NAME
@@ -56,7 +56,11 @@ def copy_run(template: Run, index: int) -> Run:
         run_id=run_id,
         config=replace(template.config, labels={} if template.is_deleted else labels),
         created_at=template.created_at - index * SECONDS_BETWEEN_RUNS / 2,
-        streams=(replace(template.streams[0], stream_id=format_stream_id(run_id, 0), revision=0),),
+        streams=(
+            replace(
+                template.streams[0], stream_id=format_stream_id(run_id, 0, Generation()), revision=0
+            ),
+        ),
         result=template.result and template.result.replace(b"sealed-template", run_id.encode()),
     )
 

@@ -13,6 +13,7 @@ from forkline.service.runs import RunService
 from tests.simulator.checker import Knowledge, attribute_violations, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
+from tests.simulator.old_disks import list_unfilled_names
 from tests.simulator.reducers import split_records
 
 Operation = Callable[[RunService, Knowledge], Awaitable[None]]
@@ -134,9 +135,12 @@ class RunClient:
         return self._start_request(machine, accept_loss)
 
     def _excuse(self, before: Knowledge) -> Knowledge:
-        """A restored store's sealed run is served while a majority of its home group is down."""
+        """A restored store's sealed run is served while no majority of its home group can vote."""
         cluster = self._cluster
+        if not cluster.metadata.was_replaced:
+            return before
         up_names = {name for name, machine in cluster.nodes.items() if machine.is_listening()}
+        up_names.difference_update(list_unfilled_names(cluster))
         homes = cluster.list_homes(self.run_id)
         has_quorum = all(len(up_names.intersection(h.names)) >= h.quorum_size for h in homes)
         return before if has_quorum else self.checker.excuse_lost_changes(before)

@@ -65,7 +65,7 @@ class OldDiskOracle:
         is_intact = len(labels) == 1 and not (
             machine.may_be_corrupt or machine.file_system.displaced_contents
         )
-        if is_intact and not _is_complete(read_witness_header(volume.files)):
+        if is_intact and not _is_complete(_read_header(volume.files)):
             values = (writes[HEADER_KEY] for writes in self.witness_writes[start.node_name])
             was_complete = any(_is_complete(_decode_header(value)) for value in values)
             require(not was_complete, f"the intact disk of {machine.host} counts as incomplete")
@@ -120,7 +120,7 @@ class OldDiskOracle:
 
     def _has_evidence(self, start: _DiskAtStart, entries: Mapping[str, Entry]) -> bool:
         name, volume, boot_id = start
-        header, slot = read_witness_header(volume.files), _read_slot(volume)
+        header, slot = _read_header(volume.files), _read_slot(volume)
         if not _is_complete(header):
             return True
         if slot is None:
@@ -153,7 +153,16 @@ class OldDiskOracle:
         return unaware_count < self._cluster.options.replication_factor // 2
 
 
-def read_witness_header(files: Mapping[str, bytes]) -> WitnessHeader | None:
+def list_unfilled_names(cluster: "Cluster") -> list[str]:
+    """Return the nodes whose disks lack a whole copy of the metadata. They count as missing."""
+    return [
+        name
+        for name, machine in cluster.nodes.items()
+        if not _is_complete(_read_header(machine.file_system.take_snapshot()))
+    ]
+
+
+def _read_header(files: Mapping[str, bytes]) -> WitnessHeader | None:
     content = files.get(WITNESS_FILE_NAME)
     return _decode_header(msgspec.msgpack.decode(content)[HEADER_KEY]) if content else None
 

@@ -178,7 +178,9 @@ def run_scenario(
     return cluster
 
 
-async def _run_random_scenario(fault_name: str | None, is_only_fault: bool, cluster: Cluster) -> None:
+async def _run_random_scenario(
+    fault_name: str | None, is_only_fault: bool, cluster: Cluster
+) -> None:
     cluster.controller.call_later(MAX_SEED_SECONDS, require, False, "the seed does not end")
     cluster.network.latency_seconds = cluster.rng.choice((0.001, 0.001, 0.004, 0.015))
     workload = Workload(cluster, cluster.rng.uniform(0.6, 2.2))

@@ -11,7 +11,7 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
 from tests.simulator.metadata import METADATA_NAME, StoreImage
-from tests.simulator.old_disks import read_witness_header, read_witnessed_epoch
+from tests.simulator.old_disks import list_unfilled_names, read_witnessed_epoch
 from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
@@ -220,14 +220,6 @@ def restart_to_recover(machine: Machine) -> None:
     machine.settings = replace(machine.settings, recover_metadata=True)
     machine.kill_node()
     machine.start()
-
-
-def list_unfilled_names(cluster: Cluster) -> list[str]:
-    """Return the nodes whose disks have no copy of the metadata yet. They count as missing."""
-    headers = {
-        n: read_witness_header(m.file_system.take_snapshot()) for n, m in cluster.nodes.items()
-    }
-    return [name for name, header in headers.items() if not (header and header.is_complete)]
 
 
 def _list_full_starts(cluster: Cluster) -> list[str]:

@@ -1,6 +1,7 @@
 """Home groups: who witnesses an unused ID, and how a slot moves to other nodes."""
 
 import asyncio
+import functools
 import itertools
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX
-from forkline.schema import RunConfig
+from forkline.schema import RunConfig, RunFilter
 from forkline.service.cluster import ClusterService
 from tests.simulator import progress
 from tests.simulator.checker import require
@@ -283,3 +284,26 @@ def test_new_disk_does_not_vote_before_its_group_has_checked_the_store():
         await progress.finish_run(cluster, client)
 
     check_race(steps, "vote_with_new_disk")
+
+
+def test_list_is_refused_until_the_slots_of_a_removed_group_are_copied():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        [lost_group] = [g for g in list_groups(cluster) if script.list_replicas()[0] not in g]
+        client, machine = build_client(cluster, lost_group), script.list_replicas()[0]
+        assert await client.create_run(machine) == "ok"
+        assert await client.delete_run(machine) == "ok"
+        await asyncio.sleep(1)
+        copies = script.block("CopySlots")
+        for lost in lost_group:
+            cluster.nodes.pop(lost.node_name).lose_power()
+        await progress.complete_membership_changes(cluster, [m.node_name for m in lost_group])
+        list_deleted = functools.partial(
+            ClusterClient(cluster).list_runs, machine, RunFilter(state="deleted")
+        )
+        assert await list_deleted() == "unavailable"
+        script.unblock(copies)
+        await wait_for_group_count(cluster, 1)
+        assert await list_deleted() == "ok"
+
+    run_script(steps, node_count=6)

@@ -241,17 +241,16 @@ def test_empty_disk_does_not_vote_alone_before_the_first_handoff_ends(has_layout
             run_steps(random.Random(0))
 
 
-def test_empty_disk_is_filled_although_the_store_has_a_cursor_of_its_epoch():
-    """A store that is replaced during a start can hold another process's cursor."""
+@pytest.mark.parametrize("epoch", [2, 3])
+def test_empty_disk_is_filled_although_the_store_has_a_cursor_of_a_lost_epoch(epoch):
+    """A delayed commit can reach a restored store. The new process has epoch 2."""
 
     async def steps(script: Script) -> None:
         a, entries = script.list_replicas()[0], script.cluster.metadata.entries
         entry = entries[CURSORS_PREFIX + a.node_name]
         cursor = decode_value(entry.value, NoticeCursor)
         reboot_with_volume(a, EMPTY_VOLUME)
-        entries[entry.key] = entry._replace(
-            value=encode_value(replace(cursor, epoch=cursor.epoch + 1))
-        )
+        entries[entry.key] = entry._replace(value=encode_value(replace(cursor, epoch=epoch)))
         await asyncio.sleep(2)
         assert a.get_status().has_metadata_copy
 

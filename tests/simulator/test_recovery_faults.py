@@ -656,3 +656,28 @@ def test_store_that_is_emptied_during_a_start_leaves_the_disk_complete(monkeypat
         assert cluster.metadata.is_in_order()
 
     run_steps(steps)
+
+
+def test_run_that_is_created_again_after_a_forced_recovery_has_none_of_the_old_records():
+    """The third node has the batches of the first run, but has never stored its metadata."""
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        names = frozenset([third.replica_name])
+        cluster.network.blockages.append(Blockage(names, frozenset([METADATA_NAME]), False))
+        await create_run(first)
+        await submit_records(first, range(5))
+        await asyncio.sleep(0.1)
+        assert list_paths(third, ".segment")
+        third.kill_node()
+        cluster.network.blockages.clear()
+        for machine in first, second:
+            delete_files(machine, "")
+        await recover_from_third_node(cluster)
+        await start_machines(cluster.machines)
+        await create_run(third)
+        await submit_records(third, [5])
+        await asyncio.sleep(3)
+        assert (await seal_run(third)).record_count == 1
+
+    run_steps(steps)

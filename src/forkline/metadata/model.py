@@ -256,9 +256,10 @@ def get_replication_factor(settings: NodeSettings, nodes: Collection[Node]) -> i
     return settings.replication_factor or (3 if member_count < 5 else 5)
 
 
-def format_stream_id(run_id: str, index: int) -> str:
-    """Run IDs are never reused and contain no '#', so stream IDs are unique forever."""
-    return f"{run_id}#{index}"
+def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
+    """Run IDs contain no '#'. Only a forced recovery frees one, and disks may keep its batches."""
+    forced_number = generation.last_forced_number
+    return f"{run_id}#{index}.{forced_number}" if forced_number else f"{run_id}#{index}"
 
 
 def get_run_id(stream_id: str) -> str:

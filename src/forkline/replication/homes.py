@@ -82,6 +82,10 @@ class HomeGroups:
             groups = _list_groups(layout, run_id)
             if run_id and all(removed_names.issuperset(group.names) for group in groups):
                 raise UnavailableError(f"the slot of run {run_id!r} is leaving its removed nodes")
+            if not run_id and any(
+                len(removed_names.intersection(g.names)) > len(g.names) // 2 for g in groups
+            ):  # only the store may have their runs until the handoff ends
+                raise UnavailableError("run IDs are leaving a home group of removed nodes")
             try:
                 return await self.gather_groups(
                     layout, groups, build_request, reply_type, timeout_seconds

@@ -81,13 +81,15 @@ class MetadataPoller:
         while True:
             stored, revision = await self._registry.read_notice_cursor(name)
             if stored and stored.epoch > epoch:
-                raise UnavailableError(f"epoch {epoch} of {name} has ended")
+                node, _ = await self._registry.read_node(name)
+                if node is None or node.epoch != epoch:
+                    raise UnavailableError(f"epoch {epoch} of {name} has ended")
             header = self._witness.copies.header
             if stored and 0 < header.noticed_revision < stored.revision:
                 await self._witness.mark_incomplete()
-            # A restored store can hold the cursor of another process that had this epoch.
+            # A delayed commit can give a restored store a cursor of this epoch or a later one.
             is_inherited = stored is not None and (
-                stored.epoch < epoch or not self._cursor.revision
+                stored.epoch != epoch or not self._cursor.revision
             )
             if stored is None or (is_inherited and not self._is_current(stored)):
                 self._witness.has_all_runs = self._is_disk_current = False

@@ -320,7 +320,9 @@ class Lifecycle:
         stream, is_absent = await asyncio.gather(
             self.plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
         )
-        roster_stream = replace(stream, stream_id=format_stream_id(run_id, 1), kind="roster")
+        roster_stream = replace(
+            stream, stream_id=format_stream_id(run_id, 1, self._registry.generation), kind="roster"
+        )
         streams = (stream, roster_stream) if config.roster_digest else (stream,)
         planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
         registry = self._registry
@@ -333,7 +335,7 @@ class Lifecycle:
         if not nodes.keys() >= set(replicas):
             raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")
         return Stream(
-            stream_id=format_stream_id(run_id, index),
+            stream_id=format_stream_id(run_id, index, self._registry.generation),
             replicas=replicas,
             epochs={name: nodes[name].epoch for name in replicas},
             opened_at=self.context.get_unix_time(),

@@ -89,7 +89,7 @@ class RunMover:
             ):
                 raise UnfitGroupError(group)
             stream = Stream(
-                stream_id=format_stream_id(run.run_id, len(streams)),
+                stream_id=format_stream_id(run.run_id, len(streams), context.registry.generation),
                 replicas=group,
                 epochs={name: nodes[name].epoch for name in group},
                 opened_at=context.get_unix_time(),
