@@ -2,6 +2,7 @@
 
 import hashlib
 import random
+from fractions import Fraction
 
 import msgspec
 import numpy as np
@@ -11,6 +12,8 @@ import forkline
 from forkline.pooling.comparison import compare_stored
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import compute_explanation
+from forkline.pooling.per_test.score_kernels import sum_tests
+from forkline.pooling.per_test.score_queries import MANTISSA_SPLIT_BITS
 from forkline.pooling.pool import LocalReduction, encode_records, run_rounds
 from forkline.pooling.run_index import RunIndex
 from forkline.records.batch import pack_coded_batch, pack_raw_batch
@@ -99,6 +102,20 @@ def test_equal_lists_of_known_tests_give_the_bits_of_unequal_ones(branch_count, 
     reduction = LocalReduction(stored[1:])
     actual = reduction.run_rounds(compute_explanation(reduction.columns, PoolingOptions()))
     assert msgspec.json.encode(actual) == msgspec.json.encode(expected)
+
+
+@pytest.mark.parametrize("top_exponent", [-1060, -1000, 0, 1000])
+@pytest.mark.parametrize("exponent_spread", [1, 27, 90])
+def test_sum_of_tests_is_exact(top_exponent, exponent_spread):
+    rng, bins = np.random.default_rng(exponent_spread), np.zeros((2048, 2), np.int64)
+    exponents = top_exponent - rng.integers(0, exponent_spread, 1000)
+    values = np.ldexp(rng.uniform(-1, 1, 1000), exponents) * (rng.random(1000) < 0.9)
+    is_selected, limits = rng.random(1000) < 0.8, np.array([np.inf, -np.inf])
+    values[~is_selected] *= 2**20
+    sum_tests(is_selected, values, np.ones((1000, 2), np.int32), bins, limits)
+    rows = enumerate(bins.tolist())
+    total = sum(((high << MANTISSA_SPLIT_BITS) + low) << row for row, (high, low) in rows)
+    assert Fraction(total, 2**1075) == sum(map(Fraction, values[is_selected].tolist()))
 
 
 def test_results_equal_those_of_the_method_version():

@@ -13,9 +13,11 @@ from forkline.pooling.per_test.score_index import (
     CONTEXT,
     KEY_COUNT,
     MIN_REPEAT_COUNT,
+    REPEATS_START,
     ROW,
     SUBJECT,
     TAGS,
+    VALUES_START,
     ScoreLog,
 )
 from forkline.pooling.per_test.score_queries import (
@@ -89,10 +91,16 @@ class CellTable:
     @cached_property
     def attempts(self) -> Array:
         """The number of scores and of passes of each key."""
-        attempts = allocate_zeros((len(self.means), 2), np.int64)
-        scratch = np.empty(self.cells.max_segment_size)
+        (segments, _, workers), log = self.order, self.cells.log_arrays
+        is_plain = np.maximum(log[0][segments, VALUES_START], log[0][segments, REPEATS_START]) < 0
+        is_plain &= np.bincount(workers)[workers] == 1
+        counts = allocate_zeros(self.means.shape, np.int64)
+        dense = np.zeros(self.cells.max_segment_size, np.int64)
+        kernels.count_passes(log, np.sort(segments[is_plain]), dense, counts)
+        attempts = np.column_stack([counts >> 32, counts & (2**32 - 1)])
+        others = tuple(column[~is_plain] for column in self.order)
         last_workers = allocate_zeros(self.means.shape, np.int32)
-        kernels.count_attempts(self.cells.log_arrays, self.order, scratch, last_workers, attempts)
+        kernels.count_attempts(log, others, np.empty(len(dense)), last_workers, attempts)
         return attempts
 
     @cached_property
@@ -201,7 +209,9 @@ class SelectedScores:
         order = self._sort_segments(is_metric, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         is_copied = np.bincount(order[1])[order[1]] > 1
-        shared_cell_count = np.count_nonzero(self.log.is_known) * grouping.group_count
+        is_known = self.log.is_known.copy()  # which an addition could change during the kernel
+        known_keys = np.flatnonzero(is_known)
+        shared_cell_count = len(known_keys) * grouping.group_count  # any other key has one cell
         max_cell_count = min(key_counts[is_copied].sum(), self.key_count + shared_cell_count)
         cells = (
             *_allocate_cells(int(max_cell_count)),
@@ -212,14 +222,15 @@ class SelectedScores:
         holders = allocate_zeros((self.key_count, 2), np.int32)
         max_key_count = int(key_counts.max(initial=0))
         scratch = (
-            allocate_zeros((self.key_count, 2), float),
+            allocate_empty((self.key_count, 2), float),
             np.empty(max_key_count),
-            allocate_zeros((self.key_count,), np.uint32),
+            allocate_empty((self.key_count,), np.uint32),
             np.empty(self.key_count + 1, np.uint32),
             np.empty((2, max_key_count)),
+            known_keys,
         )
         log_arrays = *self._log_arrays, repeat_limit or self._get_min_repeat_count(is_metric)
-        columns = means, holders, self.log.is_known
+        columns = means, holders, is_known
         kernels.build_cells(log_arrays, order, cells, columns, scratch)
         table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
         return self._discard_retries(metric, table) if grouping.has_retries else table

@@ -116,7 +116,8 @@ def _find_clones(records: RecordSet) -> Array:
     """Return whether another of `records` has the evidence and the scores of each."""
     sets = records.columns.evidence_set_indexes[records.positions]
     is_clone: Array = np.bincount(sets)[sets] > 1
-    keys = sets[is_clone] + 1j * records.columns.metrics.fingerprints[records.positions[is_clone]]
+    fingerprints = records.columns.metrics.fingerprints[records.positions[is_clone]]
+    keys = sets[is_clone] * len(sets) + np.unique(fingerprints, return_inverse=True)[1]
     _, classes, counts = np.unique(keys, return_inverse=True, return_counts=True)
     is_clone[is_clone] = counts[classes] > 1
     return is_clone

@@ -112,9 +112,9 @@ def _fit_differences(
 ) -> Rounds[list[SampleFit | None]]:
     """Fit the tests' differences once with each run's factors, and add the factors' terms."""
     a, b = runs
-    fits_a = yield from route_queries(0, a.fit_samples(samples, confidence))
     mirrored = [_pair_sample(sample, b, a) for sample in samples]
-    fits_b = yield from route_queries(1, b.fit_samples(mirrored, confidence))
+    sides = a.fit_samples(samples, confidence), b.fit_samples(mirrored, confidence)
+    fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
     tasks = (_add_terms(*pair) for pair in zip(fits_a, fits_b, strict=True))
     return (yield from gather_rounds(tasks))
 

@@ -34,7 +34,6 @@ GROUP_COUNT, WORKER_COUNT = range(2)
 _ROUNDED_BITS = 16
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
-MANTISSA_COPY_COUNT = 4
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # for Fibonacci hashing
 _LABEL_HASH_BITS = 36
 _PREFETCH_DISTANCE = 3  # in segments
@@ -161,12 +160,15 @@ def build_cells(log: Any, order: Any, cells: Any, columns: Any, scratch: Any) ->
 
     `order` is (segments, groups, workers), sorted as in a `Grouping`. `cells` is the first four
     fields of `Cells`. `columns` is (means, holders, is_known). The first two start as zeros, and
-    receive the mean and the number of each test's cells.
+    receive the mean and the number of each test's cells. `scratch` ends with the indexes of the
+    known keys, and is otherwise uninitialized.
     """
     segments, groups, _ = order
     cell_keys, cell_values, bounds, group_segments = cells
     sums, holders, _ = columns
-    totals, summed_keys = scratch[0], scratch[3]
+    totals, copy_counts, summed_keys, known_keys = scratch[0], scratch[2], scratch[3], scratch[5]
+    for key in known_keys:
+        totals[key, 0] = totals[key, 1] = copy_counts[key] = 0
     cell_count = start = group = 0
     while group < len(group_segments):
         end = start
@@ -190,7 +192,7 @@ def build_cells(log: Any, order: Any, cells: Any, columns: Any, scratch: Any) ->
             count += 1
         cell_count, start, group = cell_count + count, end, group + 1
     bounds[group] = cell_count
-    for key in range(len(sums)):
+    for key in known_keys:
         if holders[key, GROUP_COUNT] > 1:
             sums[key] /= holders[key, GROUP_COUNT]
 
@@ -275,7 +277,7 @@ def _add_workers(
     """
     segments, _, workers = order
     sums, holders, is_known = columns
-    totals, buffer, copy_counts, _, dense = scratch
+    totals, buffer, copy_counts, _, dense, _ = scratch
     cell_count, summed_count, dense_segment = np.uint64(0), np.uint64(0), -1
     while start < end:
         _prefetch_segments(log, segments, start)
@@ -294,6 +296,8 @@ def _add_workers(
                         if step == 1:
                             weight = 1.0 / copy_counts[key]
                             summed_count = _add_score(scratch, summed_count, key, means[i], weight)
+                        elif step == 0 and not is_known[key]:
+                            totals[key, 0], totals[key, 1], copy_counts[key] = 0.0, 0.0, 1
                         else:
                             copy_counts[key] = copy_counts[key] + 1 if step == 0 else 0
             continue
@@ -326,6 +330,26 @@ def _add_workers(
                 cell_count += np.uint64(1)
     _store_dense_totals(log, dense_segment, scratch)
     return np.int64(cell_count), np.int64(summed_count)
+
+
+@compile_kernel
+def count_passes(log: Any, segments: Any, dense: Any, counts: Any) -> None:
+    """Add 2**32 for each score of `segments`, and 1 for each pass. They have no repeats or values.
+
+    `dense` starts as zeros, and holds the counts of consecutive segments with equal known keys.
+    """
+    for index in range(len(segments)):
+        segment, later = segments[index], segments[min(index + 1, len(segments) - 1)]
+        keys, passes = _get_known_keys(log, segment), log[2][log[0][segment, PASSES_START] :]
+        for i in range(len(keys)):
+            dense[i] += 2**32 + passes[i]
+        if later == segment or not _have_same_known_keys(log, segment, later):
+            for i in range(len(keys)):
+                counts[keys[i]] += dense[i]
+                dense[i] = 0
+        keys, passes = _get_new_keys(log, segment), passes[len(keys) :]
+        for i in range(len(keys)):
+            counts[keys[i]] += 2**32 + passes[i]
 
 
 @compile_kernel
@@ -433,18 +457,22 @@ def count_min_holders(log: Any, order: Any, columns: Any, scratch: Any, counts: 
         if holders[get_key(log[1], segment, segment[KEY_COUNT] - 1), WORKER_COUNT] == 1:
             counts[0, position] = 1
             continue
+        _prefetch_segments(log, segments, index)
         if lowest_count == 0:
             lowest_count = queries.NO_HOLDER_COUNT
             for count in holders[:, WORKER_COUNT]:
                 lowest_count = min(lowest_count, count if count else lowest_count)
         values = _load_means(log, segments[index], scratch)
-        for i in range(len(values) - 1, -1, -1):
+        matching = differing = np.int32(queries.NO_HOLDER_COUNT)
+        for i in range(len(values) - 1, -1, -1):  # branch-free, but for the exit
             key = get_key(log[1], segment, i)
             count = holders[key, WORKER_COUNT]
-            row = 0 if count == 1 or has_retries or _is_at_mean(values[i], means[key]) else 1
-            counts[row, position] = min(counts[row, position], count)
-            if count == 1 or (row == 1 and count == lowest_count):
+            is_match = (count == 1) | has_retries | _is_at_mean(values[np.uint64(i)], means[key])
+            matching = min(matching, count if is_match else matching)
+            differing = min(differing, differing if is_match else count)
+            if (count == 1) | (differing == lowest_count):
                 break
+        counts[0, position], counts[1, position] = matching, differing
 
 
 @compile_kernel
@@ -469,6 +497,14 @@ def count_new_scores(log: Any, order: Any, has_retries: bool, scratch: Any, coun
             row[1] |= bit
 
 
+@compile_inline_helper
+def _split_float(bits: Any) -> Any:
+    """Return the signed mantissa of a float, and its exponent field, which is at least 1."""
+    exponent = (bits >> 52) & 2047
+    mantissa = bits & (2**52 - 1) | np.int64(exponent > 0) << 52
+    return -mantissa if bits < 0 else mantissa, max(1, exponent)
+
+
 @compile_kernel
 def sum_tests(
     is_selected: Any, values: Any, holders: Any, mantissa_sums: Any, limits: Any
@@ -476,7 +512,7 @@ def sum_tests(
     """Add the selected values exactly, and widen `limits` to their range.
 
     Returns the four counts of `Totals`.
-    `mantissa_sums` has several copies, because additions to one row would wait for each other.
+    Values near the largest magnitude are aligned with it, so that their sums stay in registers.
     """
     test_count = shared_count = worker_sum = max_worker_count = 0
     value_bits, limit_bits = values.view(np.int64), limits.view(np.int64)
@@ -491,13 +527,25 @@ def sum_tests(
         worker_sum += worker_count
         max_worker_count = max(max_worker_count, worker_count)
     limit_bits[0], limit_bits[1] = _flip_negative(lowest), _flip_negative(highest)
+    split, low_mask = queries.MANTISSA_SPLIT_BITS, (1 << queries.MANTISSA_SPLIT_BITS) - 1
+    top_row = max(_split_float(limit_bits[0])[1], _split_float(limit_bits[1])[1], split + 1)
+    high_sum = low_sum = lower_sum = other_count = 0
     for test in range(len(values)):
-        bits = value_bits[test] * is_selected[test]
-        exponent, sign = (bits >> 52) & 2047, 1 + 2 * (bits >> 63)
-        mantissa = bits & (2**52 - 1) | np.int64(exponent > 0) << 52
-        row, copy = np.uint64(max(1, exponent)), test & (MANTISSA_COPY_COUNT - 1)
-        mantissa_sums[row, copy, 0] += sign * (mantissa >> queries.MANTISSA_SPLIT_BITS)
-        mantissa_sums[row, copy, 1] += sign * (mantissa & ((1 << queries.MANTISSA_SPLIT_BITS) - 1))
+        mantissa, row = _split_float(value_bits[test] * is_selected[test])
+        is_near, shift = top_row - row <= split, min(top_row - row, split)
+        other_count += (mantissa != 0) & (not is_near)
+        mantissa = mantissa if is_near else 0
+        high_sum += mantissa >> shift >> split
+        low_sum += mantissa >> shift & low_mask
+        lower_sum += mantissa << (split - shift) & low_mask
+    mantissa_sums[top_row, 0] += high_sum
+    mantissa_sums[top_row, 1] += low_sum
+    mantissa_sums[top_row - split, 1] += lower_sum
+    for test in range(len(values) if other_count else 0):
+        mantissa, row = _split_float(value_bits[test] * is_selected[test])
+        if top_row - row > split:
+            mantissa_sums[row, 0] += mantissa >> split
+            mantissa_sums[row, 1] += mantissa & low_mask
     return test_count, shared_count, worker_sum, max_worker_count
 
 

@@ -186,10 +186,9 @@ class ScoreSnapshot:
             self._get_values(sample, subset),
             np.array([[math.inf, -math.inf]] * 2),
         )
-        bins = np.zeros((_EXPONENT_COUNT, kernels.MANTISSA_COPY_COUNT, 2), np.int64)
+        bins = np.zeros((_EXPONENT_COUNT, 2), np.int64)
         test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
         counts = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
-        bins = bins.sum(axis=1)
         exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
         kernels.widen_cell_range(cells.get_arguments(), limits[1])
         cluster_sizes = _count_values(_NO_GROUPS)
