@@ -68,7 +68,7 @@ class ScriptedServices:
     def __init__(self):
         self.submissions = []
         self.held_futures = None  # a list: submissions wait there instead of succeeding
-        self.append_delay_seconds = 0
+        self.append_delay_seconds = self.early_send_count = 0
         self.submit_error = None
         self.score_policy = ScorePolicy()
         self.accepted_count = 0  # submissions that succeed before `submit_error` applies
@@ -82,6 +82,9 @@ class ScriptedServices:
 
     def get_append_delay(self, arrival_time, size):
         return arrival_time + self.append_delay_seconds - asyncio.get_running_loop().time()
+
+    def send_appends(self):
+        self.early_send_count += 1
 
     def submit(self, run_id, buffers, record_count=None, arrival_times=()):
         records = [record for buffer in buffers for record in split_records(buffer)]

@@ -59,3 +59,14 @@ def test_standing_queue_refuses_any_submission_past_the_maximum_delay():
             "overloaded",
         )
         assert len(server.services.submissions) == 2
+
+
+def test_refusals_do_not_displace_all_work():
+    limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusals_per_request": 2}
+    with run_server(max_connections=3, **limits) as server:
+        client, statuses = server.connect(), []
+        for _ in range(11):
+            client.send(QUIET_SUBMISSION)
+            statuses.append(client.read_response()[0])
+        # The general path serves the first. The initial credit is one refusal for each connection.
+        assert statuses == [200, 429, 429, 429, 200, 429, 429, 200, 429, 429, 200]

@@ -243,3 +243,18 @@ def test_held_request_is_submitted_without_a_further_arrival():
             client.send(encode_submission(make_record(index)))
             assert client.read_response()[0] == 200
         assert server.converted_count == 2
+
+
+def test_held_requests_are_appended_early_once_a_pool_of_connections_is_exhausted():
+    with run_server() as server:
+        clients = [server.connect() for _ in range(80)]
+        for client in clients:
+            assert exchange(client, SUBMISSION) == ACKNOWLEDGEMENT
+        server.services.append_delay_seconds = 3600
+        for client in clients[:75]:
+            client.send(SUBMISSION)
+        wait_until(lambda: server.http.poll_state["request_count"] == 75)
+        assert server.services.early_send_count == 0
+        clients[75].send(SUBMISSION)
+        assert [client.read_json() for client in clients[:76]] == [ACKNOWLEDGEMENT] * 76
+        wait_until(lambda: server.services.early_send_count == 1)

@@ -25,9 +25,13 @@ MAX_BATCH_BYTES = 2 * 2**20
 # This much is sent without waiting: clients whose connections are all in use would add nothing.
 FULL_BYTES = 2**20
 MAX_REQUESTS_IN_FLIGHT = 4
-# A writer with this many coded bytes in flight waits, which bounds what it puts ahead of others.
-WRITER_WINDOW_BYTES = 2**20
-TIMER_RESOLUTION_SECONDS = 0.0005
+# A writer with a window of coded bytes in flight waits, which bounds what it puts ahead of others.
+# A batch has at most about that size, too. Both are smaller after another writer's append.
+WRITER_WINDOW_BYTES = 3 * 2**19
+SHARED_WINDOW_FRACTION = 0.25
+SHARING_SECONDS = 1.0
+# A request that is due this soon leaves now, which saves a wakeup.
+MIN_DELAY_SECONDS = 0.0015
 
 
 class Submission(msgspec.Struct):
@@ -59,6 +63,13 @@ class StreamWriter:
     submissions: deque[Submission] = field(default_factory=deque)  # not yet sent
     queued_bytes: int = 0
     in_flight_bytes: int = 0
+    coding_ratio: float = 0.0  # coded bytes for each byte of its last batch
+
+    def has_room(self) -> bool:
+        return self.in_flight_bytes < self.queue.window_bytes
+
+    def is_batch_full(self, size: int) -> bool:
+        return size >= MAX_BATCH_BYTES or size * self.coding_ratio >= self.queue.window_bytes
 
 
 @dataclass(slots=True)
@@ -72,6 +83,9 @@ class _GroupQueue:
     arrived_bytes: int = 0  # of ready writers, since the last request
     is_full: bool = False  # waiting would not make the next request cheaper
     wakeup: asyncio.Handle | None = None
+    last_origin: bytes = b""  # of the last append
+    shared_until: float = -math.inf
+    window_bytes: float = 0.0  # of each writer
 
 
 class _SentBatch(NamedTuple):
@@ -129,16 +143,27 @@ class Appender:
     ) -> None:
         """`arrival_times` are the first and the last of records that the caller collected."""
         queue, self._last_pacer = writer.queue, writer.queue.pacer
+        now = self._loop.time()
+        if queue.last_origin not in (b"", writer.origin):
+            queue.shared_until = now + SHARING_SECONDS
+        window_fraction = SHARED_WINDOW_FRACTION if now < queue.shared_until else 1
+        queue.last_origin, queue.window_bytes = writer.origin, window_fraction * WRITER_WINDOW_BYTES
         has_unanswered = queue.in_flight_count > 0 or len(queue.ready_writers) > 0
-        for index, arrival_time in enumerate(dict.fromkeys(arrival_times) or [self._loop.time()]):
+        for index, arrival_time in enumerate(dict.fromkeys(arrival_times) or [now]):
             queue.pacer.record_arrival(arrival_time, has_unanswered or index > 0)
         writer.submissions.append(submission)
         writer.queued_bytes += submission.size
-        if writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+        if writer.has_room():
             queue.ready_writers[writer] = None
             queue.arrived_bytes += submission.size
             if (is_full := queue.arrived_bytes >= FULL_BYTES) or queue.wakeup is None:
                 self._schedule_send(queue, is_full=is_full)
+
+    def send_now(self) -> None:
+        """Send the waiting submissions before their tick, because few others can join them."""
+        for queue in self._queues.values():
+            if queue.ready_writers:
+                self._schedule_send(queue, is_full=True)
 
     def _schedule_send(self, queue: _GroupQueue, *, is_full: bool) -> None:
         if is_full and not queue.is_full:
@@ -153,7 +178,7 @@ class Appender:
     def _send_when_due(self, queue: _GroupQueue) -> None:
         now = self._loop.time()
         delay_seconds = queue.pacer.compute_delay(now, self._context.get_unix_time())
-        if delay_seconds > TIMER_RESOLUTION_SECONDS and not queue.is_full:
+        if delay_seconds > MIN_DELAY_SECONDS and not queue.is_full:
             queue.wakeup = self._loop.call_later(delay_seconds, self._send_when_due, queue)
             return
         is_paced = queue.pacer.record_send(now)
@@ -170,7 +195,7 @@ class Appender:
         for writer in list(queue.ready_writers):
             del queue.ready_writers[writer]
             submissions, size = [], 0
-            while writer.submissions and (size < MAX_BATCH_BYTES or writer.is_full):
+            while writer.submissions and (writer.is_full or not writer.is_batch_full(size)):
                 submissions.append(writer.submissions.popleft())
                 size += submissions[-1].size
             writer.queued_bytes -= size
@@ -181,7 +206,7 @@ class Appender:
                 batches.append(self._build_batch(writer, submissions))
             except Exception as error:
                 self._on_done(submissions, error)
-            if writer.submissions and writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+            if writer.submissions and writer.has_room():
                 queue.ready_writers[writer] = None
             request_size += size
             if request_size >= MAX_REQUEST_BYTES:
@@ -196,6 +221,7 @@ class Appender:
         data, stream, sequence = self._pack_batch(buffers), writer.stream, writer.next_sequence
         writer.next_sequence += 1
         writer.in_flight_bytes += len(data)
+        writer.coding_ratio = len(data) / max(sum(map(len, buffers)), 1)
         checksum = compute_checksum(data)
         batch = Batch(stream.stream_id, writer.origin, sequence, record_count, checksum, data)
         item = AppendItem(batch, stream.revision, stream.epochs, writer.quota_bytes)
@@ -220,7 +246,7 @@ class Appender:
         has_backlog = False
         for writer, _, item in batches:
             writer.in_flight_bytes -= len(item.batch.data)
-            if writer.submissions and writer.in_flight_bytes < WRITER_WINDOW_BYTES:
+            if writer.submissions and writer.has_room():
                 queue.ready_writers[writer] = None
                 has_backlog |= writer.queued_bytes >= FULL_BYTES
         self._schedule_send(queue, is_full=has_backlog)

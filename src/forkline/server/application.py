@@ -103,6 +103,9 @@ class Application:
     def get_append_delay(self, arrival_time: float, size: int) -> float:
         return self._backend.runs.get_append_delay(arrival_time, size)
 
+    def send_appends(self) -> None:
+        self._backend.runs.send_appends()
+
     def submit_converted(self, requests: ConvertedRequests) -> bool:
         return self._submitter.submit_converted(requests)
 

@@ -82,6 +82,7 @@ class Submissions:
             on_closed=self._reroute,
             on_outdated=self._refresh_later,
         )
+        self.send_appends = self._appender.send_now
         self.get_append_delay = self._appender.get_send_delay
         self._writers: dict[str, StreamWriter] = {}  # of `open_runs`, by run ID
         self._policies: dict[str, ScorePolicy] = {}  # likewise

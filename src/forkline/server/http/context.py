@@ -65,6 +65,9 @@ class HttpApplication(Protocol):
     def get_append_delay(self, arrival_time: float, size: int) -> float:
         """See `Appender.get_send_delay`."""
 
+    def send_appends(self) -> None:
+        """See `Appender.send_now`."""
+
     def submit_converted(self, requests: ConvertedRequests) -> bool:
         """See `Submitter.submit_converted`."""
 

@@ -11,7 +11,6 @@ from forkline.records.compiled.workspace import build_word_table, thread_memory
 from forkline.records.layout import RECORD_ID_SIZE
 from forkline.server.http.channels import SocketChannel
 from forkline.server.http.compiled.poll_state import (
-    MAX_HELD_SIZE,
     MAX_TEMPLATE_COUNT,
     TICKET_HEADER_SIZE,
 )
@@ -61,6 +60,7 @@ class FastPath:
         self._groups, self._buffer_ranges = state["groups"], state["buffer_ranges"]
         self._stored, self._tickets = state["stored"].data, state["tickets"].data
         self._refusals, self._refusal_counts = state["refusals"], state["refusal_counts"]
+        self._held_sizes = server.poll_states["stored_size"]
         self._refusal_deadlines = state["runs"]["refused_until_ns"]
         other_names = {name.decode() for name in INTERPRETED_HEADERS} - set(SCANNED_HEADERS)
         names = build_word_table([*SCANNED_HEADERS, *other_names])
@@ -94,14 +94,18 @@ class FastPath:
         flags = not head.is_keep_alive, head.expects_continue
         add_template(self._server.poll_states, head_bytes, run, encoding_index, *flags)
 
-    def schedule_submission(self, held_size: int) -> None:
+    def schedule_submission(self, is_urgent: bool) -> None:
         """Submit the held requests in time for the next append. The last poll added some."""
         server = self._server
         self._last_arrival_time = server.loop.time()
         if self._hold_timer is None:
             self._first_arrival_time = self._last_arrival_time
-        delay_seconds = server.application.get_append_delay(self._first_arrival_time, held_size)
-        if delay_seconds <= _SUBMISSION_LEAD_SECONDS or held_size >= MAX_HELD_SIZE:
+        size = int(self._held_sizes[0])
+        delay_seconds = server.application.get_append_delay(self._first_arrival_time, size)
+        if is_urgent:
+            self.submit_groups()
+            server.application.send_appends()
+        elif delay_seconds <= _SUBMISSION_LEAD_SECONDS:
             self.submit_groups()
         elif self._hold_timer is None:
             delay_seconds -= _SUBMISSION_LEAD_SECONDS

@@ -37,6 +37,10 @@ class ConnectionLimits:
     target_queue_delay_seconds: float = 0.015
     max_queue_delay_seconds: float = 0.1
     burst_seconds: float = 0.5
+    # Past this ratio to the served requests, those that have waited too long are served, too.
+    # 4 keeps refusals immediate up to three times the capacity. 0.5 serves 90% of the capacity
+    # at any load, but makes all requests wait past 1.4 times it: journal/ingress-admission.md.
+    max_refusals_per_request: float = 4
 
 
 def derive_limits(settings: NodeSettings) -> ConnectionLimits:

@@ -36,9 +36,6 @@ logger = logging.getLogger(__name__)
 _ONE_WAKEUP = select.EPOLLIN | select.EPOLLONESHOT
 _LISTEN_BACKLOG = 65_535  # the kernel caps it at net.core.somaxconn
 _ACCEPT_RETRY_SECONDS = 0.5
-# With this many submissions in progress, a new one waits for a group commit anyway. Polling at an
-# interval then shares the cost of a wakeup among requests: journal/ingress-fast-path.md.
-_MIN_PACED_SUBMISSIONS = 32
 _POLL_INTERVAL_SECONDS = 0.002
 # An acknowledgement passes through several callbacks, each in its own iteration of the loop.
 _ITERATIONS_BETWEEN_POLLS = 4
@@ -81,10 +78,11 @@ class SocketPoller:
         self._handoffs = self.state["handoffs"]
         self._received = self.state["received"].data
         self.state["epoll"], self.state["listener"] = self._epoll.fileno(), listener.fileno()
-        self.state["max_connections"] = server.limits.max_connections
+        self.state["max_connections"] = self.state["refusal_credit"] = server.limits.max_connections
         self.state["target_delay_ns"] = server.limits.target_queue_delay_seconds * 1e9
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
+        self.state["refusals_per_request"] = server.limits.max_refusals_per_request
 
     def start_accepting(self) -> None:
         self._listener.setblocking(False)
@@ -223,10 +221,10 @@ class SocketPoller:
             refused_count,
             handoff_count,
             accepted_count,
-            submitted_count,
-            held_size,
             errno,
             has_backlog,
+            is_paced,
+            is_urgent,
         ) = socket_kernels.poll_sockets(
             self.states, self._workspace, time.time(), server.get_kernel_budget()
         )
@@ -238,14 +236,12 @@ class SocketPoller:
         if handoff_count:
             self._dispatch_events(self._handoffs[:handoff_count].tolist())
         if converted_count:
-            self._fast_path.schedule_submission(held_size)
+            self._fast_path.schedule_submission(is_urgent)
         if refused_count:
             self._fast_path.send_refusals()
         if self._ready_channels:
             self._read_channels()
-        is_paced = converted_count > 0 and submitted_count >= _MIN_PACED_SUBMISSIONS
-        # A wait would lengthen the round, and so the excess that is refused.
-        return has_backlog, is_paced and time.monotonic_ns() >= self.state["shed_until_ns"]
+        return has_backlog, is_paced
 
     def _dispatch_events(self, events: list[list[int]]) -> None:
         for descriptor, mask in events:

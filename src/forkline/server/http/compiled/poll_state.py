@@ -93,7 +93,9 @@ _INTEGERS = (
     *("epoll", "listener", "max_connections", "header_name_count", "hash_seed"),
     *("target_delay_ns", "max_delay_ns", "burst_ns", "tick", "max_buffered_bytes"),
     *("connection_count", "descriptor_end", "buffered_bytes", "submitted_count"),
-    *("queue_start", "queue_length", "round", "round_length", "backlog_ns", "polled_ns"),
+    *("reused_count",),  # SUBMITTED connections that have responded before
+    *("queue_start", "queue_length", "round", "round_length", "quantum_ns"),
+    *("backlog_ns", "polled_ns"),
     *("longest_wait_ns", "shed_until_ns"),  # of the last poll; the latest of any run
     *("handoff_count", "group_count", "request_count", "record_count", "stored_size"),
     *("hashed_count", "hashed_size"),  # of the first held records, which have their IDs
@@ -134,6 +136,8 @@ _DTYPE = np.dtype(
     [
         *((name, np.int64) for name in _INTEGERS),
         ("unix_time", np.float64),
+        ("refusals_per_request", np.float64),
+        ("refusal_credit", np.float64),  # how many requests may be refused for their delay
         ("expiry_margin_seconds", np.float64),
         *(
             field

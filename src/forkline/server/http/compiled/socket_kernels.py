@@ -8,7 +8,8 @@ others by at most a quantum and one request.
 
 The queue is *standing* once its delay has exceeded `target_delay_ns` for `burst_ns`. Requests are
 then refused before they are parsed: any that has waited for `max_delay_ns`, and without a wait the
-excess of a run whose deferred requests have fallen behind.
+excess of a run whose deferred requests have fallen behind. A refusal has a cost too, so each
+converted request permits only `refusals_per_request` of them: retries cannot displace all work.
 
 Only its response closes a SUBMITTED connection, so the descriptor in a ticket stays valid.
 """
@@ -97,8 +98,14 @@ CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
 _READABLE = select.EPOLLIN
 _WOULD_BLOCK, _ABORTED = -errno.EAGAIN, -errno.ECONNABORTED
 _CONTINUE = np.frombuffer(CONTINUE, np.uint8)
-_QUANTUM_NS = 2_000_000
+# Each round visits all deferred requests, so a long queue needs a long quantum.
+_MIN_QUANTUM_NS, _QUANTUM_NS_PER_SOCKET = 2_000_000, 1000
 _MAX_POLL_NS = 5_000_000
+# With this many submissions in progress, or held, a new one waits for a group commit anyway.
+# Polling at an interval then shares the cost of a wakeup: journal/ingress-fast-path.md.
+_MIN_PACED_SUBMISSIONS, _MIN_PACED_HELD = 32, 3
+# With this fraction of their connections in use, clients' pools would soon limit the rate.
+_EXHAUSTED_FRACTION = 0.95
 # A longer interval between polls counts as this much backlog: a pause is not an overload.
 _MAX_BACKLOG_STEP_NS = 20_000_000
 # An acknowledgement ends in `"ID","ID"]}`.
@@ -265,12 +272,14 @@ def _await_response(state: PollState, descriptor: int, body_size: int) -> None:
     _charge_bytes(state, connection, body_size)
     connection.state = SUBMITTED
     state.submitted_count += 1
+    state.reused_count += connection.has_responded
 
 
 @compile_inline_helper
 def _refuse_request(state: PollState, descriptor: int, is_last: int) -> None:
     state.refusals[is_last, state.refusal_counts[is_last]] = descriptor
     state.refusal_counts[is_last] += 1
+    state.refusal_credit = max(state.refusal_credit - 1, 0.0)
     _await_response(state, descriptor, 0)
 
 
@@ -298,6 +307,8 @@ def _hold_request(
     request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, run.group, offset
     state.request_count += 1
     state.record_count += record_count
+    credit = state.refusal_credit + state.refusals_per_request
+    state.refusal_credit = min(credit, state.max_connections)
     _await_response(state, descriptor, body_size)
 
 
@@ -325,14 +336,14 @@ def _update_backlog(state: PollState, now_ns: int) -> None:
 
 @compile_inline_helper
 def _has_used_quantum(state: PollState, run: Any) -> bool:
-    return bool(run.round == state.round and run.spent_ns >= _QUANTUM_NS)
+    return bool(run.round == state.round and run.spent_ns >= state.quantum_ns)
 
 
 @compile_helper
 def _must_refuse(state: PollState, run: Any, wait_ns: int, now_ns: int) -> bool:
     if now_ns < run.refused_until_ns:
         return True
-    if state.backlog_ns < state.burst_ns:
+    if state.backlog_ns < state.burst_ns or state.refusal_credit < 1:
         return False
     if not _has_used_quantum(state, run):
         return bool(wait_ns >= state.max_delay_ns)
@@ -370,10 +381,13 @@ def _serve_request(
     if body_size < 0:
         return RECEIVING if body_size == INCOMPLETE else GENERAL, 0
     run, offset = state.runs[template.run], state.stored_size
-    if _must_refuse(state, run, now_ns - connection.queued_ns, now_ns):
+    # Deferred requests leave half of the budget to the runs that are within their share.
+    can_defer = 2 * (state.buffered_bytes - connection.charged_size) <= state.max_buffered_bytes
+    is_excess = _has_used_quantum(state, run) and not can_defer and state.refusal_credit >= 1
+    if is_excess or _must_refuse(state, run, now_ns - connection.queued_ns, now_ns):
         _refuse_request(state, descriptor, to_int(template.is_last))
         return SUBMITTED, 0
-    if _has_used_quantum(state, run):
+    if _has_used_quantum(state, run) and can_defer:
         connection.run = template.run
         return DEFERRED, 0
     if is_chunked:
@@ -444,6 +458,7 @@ def _serve_queue(state: PollState, workspace: Workspace, start_ns: int) -> None:
     """Continue the current round, or begin the next, until it or the poll's time ends."""
     if state.round_length == 0:
         state.round, state.round_length = state.round + 1, state.queue_length
+        state.quantum_ns = max(_MIN_QUANTUM_NS, state.queue_length * _QUANTUM_NS_PER_SOCKET)
     now_ns = start_ns
     for _ in range(min(state.round_length, MAX_POLL_REQUESTS)):
         if now_ns - start_ns >= _MAX_POLL_NS or not _can_hold_request(state):
@@ -497,13 +512,13 @@ def take_groups(states: Any, workspaces: Any) -> int:
 @compile_kernel
 def poll_sockets(
     states: Any, workspaces: Any, unix_time: float, max_buffered_bytes: int
-) -> tuple[int, int, int, int, int, int, int, bool]:
+) -> tuple[int, int, int, int, int, bool, bool, bool]:
     """Serve the ready sockets. `handoffs` and `refusals` last until the next call.
 
     Returns:
-        The numbers of converted requests, refusals, handoffs, accepted connections and SUBMITTED
-        connections; the size of the held records, at least MAX_HELD_SIZE if no more can be held;
-        the errno of a failed accept or 0; and whether work is left that no event will report.
+        The numbers of converted requests, refusals, handoffs and accepted connections; the errno
+        of a failed accept or 0; whether work is left that no event will report; whether the next
+        poll may wait for more requests; and whether the held ones should be appended at once.
     """
     state, workspace = states[0], workspaces[0]
     state.unix_time, state.max_buffered_bytes = unix_time, max_buffered_bytes
@@ -513,15 +528,20 @@ def poll_sockets(
     event_count = _collect_events(state, now_ns)
     accepted_count, accept_errno = _accept_connections(state, now_ns)
     _serve_queue(state, workspace, read_clock_ns(state.scratch))
+    converted_count = state.request_count - held_count
+    is_busy = state.submitted_count >= _MIN_PACED_SUBMISSIONS or held_count >= _MIN_PACED_HELD
+    is_exhausted = state.reused_count >= _EXHAUSTED_FRACTION * state.connection_count
     return (
-        state.request_count - held_count,
+        converted_count,
         state.refusal_counts[0] + state.refusal_counts[1],
         state.handoff_count,
         accepted_count,
-        state.submitted_count,
-        state.stored_size if _can_hold_request(state) else MAX_HELD_SIZE,
         accept_errno,
         state.queue_length > 0 or state.is_listener_ready or event_count == MAX_POLL_EVENTS,
+        # A wait would lengthen the round, and so the excess that is refused.
+        converted_count > 0 and is_busy and now_ns >= state.shed_until_ns,
+        not _can_hold_request(state)
+        or (is_exhausted and state.request_count >= _MIN_PACED_SUBMISSIONS),
     )
 
 
@@ -548,6 +568,7 @@ def send_responses(
             encode_hex_key(data, id_offset, message, text_offset)
         _charge_bytes(state, connection, 0)
         state.submitted_count -= 1
+        state.reused_count -= connection.has_responded
         # Closing with unread input would reset the connection.
         size = _WOULD_BLOCK
         if is_copied and not (is_last and _receive_input(state, descriptor) > 0):
