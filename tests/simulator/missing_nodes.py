@@ -46,15 +46,17 @@ class MissingNodesOperator:
             await self._workload.send_requests(rng.choice((0, 0, 0.3)))
         await self._recover_store()
 
-    async def delete_runs_with_remains(self) -> None:
-        """Only a tombstone frees the batches of a given-up run whose ID was created again."""
+    async def delete_runs_with_unlisted_streams(self) -> None:
+        """Only a tombstone frees the batches of a stream that a forced recovery has given up."""
+        if not self._cluster.event_counts["allow_missing_nodes"]:
+            return
         machines = list(self._cluster.nodes.values())
         files = [item for machine in machines for item in machine.file_system.files.items()]
         stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
         for client in self._workload.clients:
             run = client.checker.stored
             own_ids = {key for key in stream_ids if get_run_id(key) == client.run_id}
-            if client.checker.abandoned_records and own_ids - {s.stream_id for s in run.streams}:
+            if own_ids - {s.stream_id for s in run.streams}:
                 self._cluster.record_event("given_up_batches", client.run_id)
                 await client.delete_run(self._rng.choice(machines))
 

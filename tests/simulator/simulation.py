@@ -201,7 +201,7 @@ async def _run_random_scenario(
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
-    await operator.delete_runs_with_remains()
+    await operator.delete_runs_with_unlisted_streams()
     await progress.scrub_flipped_disks(cluster)
     await progress.read_cluster(cluster, clients)
     if cluster.rng.random() < RETIREMENT_PROBABILITY:
