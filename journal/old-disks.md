@@ -1,0 +1,70 @@
+# Old disks together with a lost store
+
+## Problem
+
+A [long simulation](promise-check.md#a-long-simulation) left 13 of 100,032 random seeds and 5 of 4,032 directed ones failing. Eleven had
+lost etcd beside an old or cloned disk, and the guarantees had been widened to exclude any old disk. That exclusion was too wide. In
+most of those seeds the evidence existed, and in one the node had even logged that its disk was old, and then voted.
+
+## What can be detected
+
+The test for each case was whether the nodes that answer can tell it from a fault under which they have promised to serve.
+
+| Evidence | Before | Now |
+|---|---|---|
+| The start finds the log behind its checkpoint | The log was damaged, but the copy of the metadata voted | The disk counts as empty until its peers have checked the store. It is marked before the epoch is committed, which would hide the evidence |
+| The disk's own checkpoint names another inode, and a process that may still run | Used only while etcd had that checkpoint too | Counts without etcd, for the vote and for the log |
+| The disk has missed an epoch or a cleared notice | "Outdated", which a recovery accepted if every node had joined | Counts as missing. Only the weak sign, a witness table without the epoch, stays acceptable: a full disk leaves it too |
+| It has missed an epoch, but reaches that epoch's restored checkpoint | Contested | Damaged |
+| An empty disk before the first handoff | Voted at once, so that a disk of 0.1.0 could | The node's previous entry tells the two apart by its protocol version. If the first start of an upgrade crashes, the second waits for the peers, which saves a stored flag |
+| A block device from the same epoch, with a store that is no newer | | Not detectable: it is a reboot |
+
+| Option for the last row | Why not |
+|---|---|
+| Every reboot asks the peers before it votes | With R = 3, one node down and another rebooted could create no run. That is a common fault, and promised |
+| A recovery always waits for every node | It helps only if some node finds the store stale, and a recovery without a minority is promised |
+| Any missed epoch damages the log, also while etcd is current | Built, and reverted. It broke the documented repair of putting back an intact copy of the directory after a start on a corrupt one |
+| Mark every run after any recovery with a replaced disk | `lost_disks` fails gates, and one lost disk is a promised fault |
+
+After `--allow-missing-nodes` the operator has already given up data, so there every unfinished stream with a missing replica is
+marked. A seed had lost records with one replica missing and another cloned. The cost is a false `lost_disks` when the other two are current.
+
+## The simulator's excuse
+
+The damage budget had avoided an old disk beside absent nodes, which also hid the detectable cases. It no longer does, and a new fault
+aims at them. An oracle decides from ground truth whether a violation is [excused](../docs/simulator.md#undetectable-old-disks), and the seed
+then ends, since the state after a second creation has no specification. Taking the node's own verdict as the excuse would have been
+shorter, and would have excused every bug in the detection. With detection disabled, the scripts show that the oracle refuses.
+
+## What the wider search found
+
+| Fault | Fix |
+|---|---|
+| A recovery counted an old disk's copy as a vote against a seal that it lacked, and dropped a confirmed seal | A missing node may have held any fact, whatever its disk has now |
+| A restored store gave one epoch to two starts. Merging their entries took the minimum of `damaged_before_epoch`, so a lost log was forgotten, and acknowledged records with it | The maximum, unless an entry says that the damage was repaired |
+| A returning seal was merged into a run that had acknowledged more on a replacement disk | That disk now refuses to start |
+| A run that was created again after a forced recovery reused its stream IDs. Batches that a lagging node had kept counted in the new run. A segment that was never freed gave it away | Stream IDs carry the number of the last forced recovery. A tombstone frees the batches of streams that it does not list |
+| A returning run named nodes that the store lacked. Its description and all lists failed, and the nodes could not be removed | They are stored as removed |
+| A delayed commit gave a restored store a notice cursor of a later epoch, and the node never finished a start | The node's entry decides whether its epoch has ended |
+| A list lacked the runs of a removed home group until its slots were copied | It is refused until then |
+| A delayed first value returned to a node that the run had left. The earlier fix had exempted first values, to save a read in each creation | The read is made if the value is older than the last departure |
+| A wrong fix: a store that was emptied between two reads of a start made an intact disk count as old | A check that no intact disk is ever incomplete found it in 1 of about 5,000 seeds. A store that is behind the disk is no evidence |
+
+Four failures were the simulated operator's. It gave up while its own `accept-loss` waited for the 10 s timeout of a message that a fault had dropped, miscounted the
+majority of four replicas, missed a destroyed node whose first commit arrived late, and missed a store that only a request could
+show to be stale, because a retry had repeated the anchor's change at the same revision.
+
+## A removed majority
+
+`accept-loss` had refused such a run, since shrinking its stream would acknowledge on one disk. Shrinking and fencing it in one
+commit does not, and the evacuation that drains already use takes the rest. The successor needs no announcement: a reader with the old
+placement cannot find a majority. An ingress that has cached the run refuses one more submission.
+
+## Cost of the tests
+
+A search for a planted bug now injects only its own fault. The expected CPU time of the 15 searches fell from about 110 s to about 65 s,
+estimated from up to 8 finds each. A seed's profile is flat, apart from listing a node's slots, which took 6%. The short fault test
+spends its 125 s starting processes, so it was left alone.
+
+## Seeds
+
