@@ -20,7 +20,7 @@ from forkline import compare, pool
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.schema import PoolingOptions
-from tests.pooling.per_test.score_builders import build_record, get_width
+from tests.pooling.per_test.score_builders import build_record, get_width, name_scores
 
 
 def draw_forked_run(rng):
@@ -115,6 +115,31 @@ def test_copies_do_not_narrow_a_comparison():
     for kind, is_inside in [*product(COPY_KINDS, [False]), ("merged", True)]:
         copied = (run + draw_copies(run, kind, is_inside, rng) for run in (a, b))
         assert get_width(compare(*copied).interval) >= 0.999 * get_width(compare(a, b).interval)
+
+
+def test_branch_that_ties_by_chance_still_counts():
+    """Each score of the second branch stands in the first, whose workers hold one more test."""
+    rng = np.random.default_rng(0)
+    records = [
+        build_record(f"{branch}{n}", name_scores((rng.random(count) < rate).tolist()), branch)
+        for branch, count, rate in (("a", 41, 0.7), ("b", 40, 0.5))
+        for n in range(30)
+    ]
+    assert get_width(pool(records).interval) > 0.9
+
+
+@pytest.mark.parametrize("lineage", [("s", "f0"), ("s", "retry"), ("s",), ()])
+def test_halves_of_records_do_not_narrow_a_large_run(lineage):
+    rng = np.random.default_rng(0)
+    scores = rng.normal(size=(1200, 8)) + np.resize(rng.normal(0, 0.3, 6), 1200)[:, None]
+    records = [
+        build_record(n, name_scores(row, 8 * n), "s", f"f{n % 6}")
+        for n, row in enumerate(scores.tolist())
+    ]
+    copies = [
+        build_record(f"c{n}", row, *lineage) for n, row in enumerate(halve_records(records, rng))
+    ]
+    assert get_width(pool(records + copies).interval) >= 0.999 * get_width(pool(records).interval)
 
 
 def test_workers_that_tie_by_chance_all_count_in_the_estimate():

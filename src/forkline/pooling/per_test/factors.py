@@ -45,6 +45,22 @@ class RecordSet:
     def test_counts(self) -> Integers:
         return self.columns.metrics.test_counts[self.positions]
 
+    @cached_property
+    def tree_factors(self) -> list["Factor"]:
+        """The branches, and then the forks between strays and the trunk."""
+        return _find_tree_factors(self)
+
+    @cached_property
+    def is_clone(self) -> Array:
+        """Whether another record has the evidence and the scores of each."""
+        sets = self.columns.evidence_set_indexes[self.positions]
+        is_clone: Array = np.bincount(sets)[sets] > 1
+        fingerprints = self.columns.metrics.fingerprints[self.positions[is_clone]]
+        keys = sets[is_clone] * len(sets) + np.unique(fingerprints, return_inverse=True)[1]
+        _, classes, counts = np.unique(keys, return_inverse=True, return_counts=True)
+        is_clone[is_clone] = counts[classes] > 1
+        return is_clone
+
     def build_factor(self, kind: FactorKind, labels: Integers, relevance: float = 1.0) -> "Factor":
         """Group the records that have equal `labels`, which are small and not negative."""
         is_used, workers = np.bincount(labels) > 0, self.columns.worker_indexes[self.positions]
@@ -55,11 +71,6 @@ class RecordSet:
         digest = hashlib.sha256(arrays.data).digest() + bytes([self.has_retries])
         grouping = Grouping(arrays[0], arrays[1], arrays[2], count, self.has_retries, digest)
         return Factor(kind, self, grouping, np.flatnonzero(is_used), groups, relevance)
-
-    def separate_records(self) -> Grouping:
-        """Return the grouping in which each record is a worker and a group."""
-        columns = replace(self.columns, worker_indexes=np.arange(len(self.columns.estimates)))
-        return replace(self, columns=columns).build_factor("branches", self.positions).grouping
 
 
 @dataclass(frozen=True)
@@ -80,18 +91,14 @@ def _rate_minority(labels: Integers, test_counts: Array) -> float:
     return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
-def find_tree_factors(records: RecordSet) -> list[Factor]:
-    """Return the branches, and then the forks between strays and the trunk."""
-    columns, branch_depth, parents = (
-        records.columns,
-        records.branch_depth,
-        records.columns.node_parents,
-    )
+def _find_tree_factors(records: RecordSet) -> list[Factor]:
+    columns, branch_depth = records.columns, records.branch_depth
     # Workers are numbered by first appearance. A re-executed one has the path of its first record.
     is_first = np.diff(np.maximum.accumulate(columns.worker_indexes), prepend=-1) > 0
     workers = columns.worker_indexes[records.positions]
     is_used = np.bincount(workers, minlength=np.count_nonzero(is_first)) > 0
     workers, nodes = (np.cumsum(is_used) - 1)[workers], columns.node_indexes[is_first][is_used]
+    parents = columns.node_parents
     has_lineage = parents[nodes] > 0
     kind: FactorKind = "shards" if branch_depth is None and not has_lineage.any() else "branches"
     if not has_lineage.any() and branch_depth != 0:
@@ -129,13 +136,9 @@ def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) ->
     return roots
 
 
-def find_context_factors(branches: Factor, metric: str) -> Rounds[list[Factor]]:
+def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]]:
     """Arrange the sets of workers that share an ID into factors, within which sets are disjoint."""
-    records, grouping, metrics = (
-        branches.records,
-        branches.grouping,
-        branches.records.columns.metrics,
-    )
+    grouping, metrics = records.tree_factors[0].grouping, records.columns.metrics
     if not metrics.max_context_size or grouping.group_count == 1:
         return []
     [totals] = yield [TotalsQuery(Sample(metric, grouping, {}, None))]

@@ -1,6 +1,7 @@
 """Detects a harness that retries failed tests, and sends each attempt in a record of its own."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 from scipy import special
@@ -31,7 +32,12 @@ def detect_retries(records: RecordSet, metric: str, totals: Totals) -> Rounds[bo
         mean * (1 - mean) / totals.test_count
     ):
         return False
-    [histogram] = yield [AttemptsQuery(Sample(metric, records.separate_records(), {}, None))]
+    # A re-execution is an attempt too.
+    columns = replace(records.columns, worker_indexes=records.positions)
+    grouping = (
+        replace(records, columns=columns).build_factor("branches", records.positions).grouping
+    )
+    [histogram] = yield [AttemptsQuery(Sample(metric, grouping, {}, None))]
     rows = dict(zip(histogram.keys.tolist(), histogram.sums.tolist(), strict=True))
     single_count, single_pass_count, _ = rows.pop(1, (0, 0, 0))
     # Where no failure stands alone, p is the run's rate. Otherwise shared tests may be harder.

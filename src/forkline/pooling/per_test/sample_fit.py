@@ -55,10 +55,10 @@ class GroupEffects:
     """The groups of one factor. The arrays have an element for each group of its grouping."""
 
     factor: Factor
+    sums: SampleSums
     exposures: Floats  # the part of the mean that each group's effect may move
     deviations: Floats  # from the mean, on the same tests
     noise_variances: Floats  # of the group's mean, without an effect
-    repeated_share: float  # of the cells: those that are not private
     replicate_count: int = 0
     degrees_of_freedom: float = 0.0  # 0 if there are no replicates
     variance: float = 0.0  # of one group's mean
@@ -73,10 +73,13 @@ class GroupEffects:
 class FactorTerm:
     """What a factor adds to the squared margin."""
 
-    factor: Factor
+    effects: GroupEffects
     squares: Floats  # by default, and if shards that disagree have effects of their own
     group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
-    cell_count: int = 0
+
+    @property
+    def factor(self) -> Factor:
+        return self.effects.factor
 
 
 @dataclass(frozen=True)
@@ -90,9 +93,7 @@ class SampleFit:
     cluster_square: float  # at least `floor_square`
     cluster_degrees_of_freedom: float
     mean_cluster_size: float  # of a test's cluster
-    branches: GroupEffects | None = None
     terms: tuple[FactorTerm, ...] = ()  # the branches' first, and without double counting
-    reading: "SampleFit | None" = None  # the widest fit without copies, whose `terms` these are
 
     @property
     def mean(self) -> float:
@@ -101,6 +102,10 @@ class SampleFit:
     @property
     def unit(self) -> float:
         return self.sums.query.unit
+
+    @property
+    def branches(self) -> GroupEffects:
+        return self.terms[0].effects
 
     @property
     def evidence_square(self) -> float:
@@ -134,17 +139,18 @@ def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> Sample
     """Replace the terms of `fit`, so that its margin reaches as far as that of every reading."""
     if not fit or not (fits := [item for item in readings if item]):
         return fit
-    # A reading that leaves no score private to several branches explains all copies.
-    if all(item.branches and sum_ordered(item.branches.exposures) > 1 + 1e-9 for item in fits):
+    # The run itself is a reading too, unless it has ties and another reading explains them all.
+    is_explained = any(sum_ordered(item.branches.exposures) < 1 + 1e-9 for item in fits)
+    if fit.branches.factor.records.max_copy_counts is None or not is_explained:
         fits.append(fit)
     margins = [np.sqrt(item.total_squares) * item.unit + abs(item.mean - fit.mean) for item in fits]
     widest = fits[int(np.argmax(np.sum(margins, axis=1)))]
     ratio = widest.unit / fit.unit if widest.total_squares.any() else 0.0
-    fit = replace(fit, terms=widest.scale_terms(ratio * ratio), reading=widest)
+    fit = replace(fit, terms=widest.scale_terms(ratio * ratio))
     rest = np.maximum(0, np.square(np.max(margins, axis=0) / fit.unit) - fit.total_squares)
     # The groups of any reading may hide a rare failure.
     others = (term for item in fits if item is not widest for term in item.scale_terms(0))
-    return replace(fit, terms=(*fit.terms, FactorTerm(fit.terms[0].factor, rest), *others))
+    return replace(fit, terms=(*fit.terms, FactorTerm(fit.branches, rest), *others))
 
 
 def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
@@ -197,21 +203,19 @@ def _fit_sums(
     fit = _fit_tests(sums[0], confidence)
     if sums[0].query.sample.attempt_count:
         return fit
-    branches = estimate_effects(sums[0], factors[0])
-    terms = [_build_term(fit, sums[0], branches, branches.exposures)]
-    if len(factors) == 1:
-        return replace(fit, branches=branches, terms=tuple(terms))
+    branches, *others = map(estimate_effects, sums, factors)
+    terms = [_build_term(fit, branches, branches.exposures)]
+    if not others:
+        return replace(fit, terms=tuple(terms))
     record_groups, test_counts = factors[0].record_groups, factors[0].records.test_counts
     record_weights = branches.weights[record_groups] * test_counts
     record_weights /= np.bincount(record_groups, test_counts)[record_groups]
-    for factor, factor_sums in zip(factors[1:], sums[1:], strict=True):
-        exposures = sum_by_group(factor.record_groups, record_weights)
-        if factor.kind == "context":
-            exposures[factor.labels == 0] = 0
-        terms.append(
-            _build_term(fit, factor_sums, estimate_effects(factor_sums, factor), exposures)
-        )
-    return replace(fit, branches=branches, terms=_remove_overlaps(terms, record_weights))
+    for effects in others:
+        exposures = sum_by_group(effects.factor.record_groups, record_weights)
+        if effects.factor.kind == "context":
+            exposures[effects.factor.labels == 0] = 0
+        terms.append(_build_term(fit, effects, exposures))
+    return replace(fit, terms=_remove_overlaps(terms, record_weights))
 
 
 def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
@@ -250,8 +254,7 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     private_counts = moments.group_sums[queries.PRIVATE_COUNT]
     exposures = (shared_weights + private_counts) / test_count
     deviations, noise_variances = np.zeros((2, len(exposures)))
-    repeated_share = 1 - int(private_counts.sum()) / int(query.cell_counts.sum())
-    effects = GroupEffects(factor, exposures, deviations, noise_variances, repeated_share)
+    effects = GroupEffects(factor, sums, exposures, deviations, noise_variances)
     active = np.flatnonzero((exposures > 0) & (private_counts < test_count))
     if len(active) < 2:
         return effects
@@ -276,16 +279,14 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     )
 
 
-def _build_term(
-    fit: SampleFit, sums: SampleSums, effects: GroupEffects, exposures: Floats
-) -> FactorTerm:
+def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> FactorTerm:
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
-    factor, group_size = effects.factor, 1.0
+    factor, sums, group_size = effects.factor, effects.sums, 1.0
     relevance = factor.relevance * factor.relevance
     if not factor.is_flat and np.count_nonzero(effects.exposures) > 1:
         weights = effects.weights if factor.kind == "branches" else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
-    term = FactorTerm(factor, np.zeros(2), group_size, int(sums.totals.cell_counts.sum()))
+    term = FactorTerm(effects, np.zeros(2), group_size)
     if not effects.degrees_of_freedom:
         return term
     unit_ratio = sums.query.unit / fit.unit
@@ -306,7 +307,8 @@ def _build_term(
     limits = [compute_chi_squared_ratio(1 - level, effects.degrees_of_freedom) for level in levels]
     is_significant = effects.variance > np.array(limits) * effects.noise_variance
     # Unequal tests cannot explain a disagreement on the same tests: fully from a half of them on.
-    repeated = min(1.0, 4 * effects.repeated_share * effects.repeated_share)
+    private_count = sums.moments.group_sums[queries.PRIVATE_COUNT].sum()
+    repeated = min(1.0, 4 * np.square(1 - private_count / sums.totals.cell_counts.sum()))
     return replace(term, squares=is_significant * np.array([repeated * repeated, 1]) * square)
 
 

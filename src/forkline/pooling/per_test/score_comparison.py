@@ -115,8 +115,7 @@ def _fit_differences(
     mirrored = [_pair_sample(sample, b, a) for sample in samples]
     sides = a.fit_samples(samples, confidence), b.fit_samples(mirrored, confidence)
     fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
-    tasks = (_add_terms(*pair) for pair in zip(fits_a, fits_b, strict=True))
-    return (yield from gather_rounds(tasks))
+    return (yield from gather_rounds(map(_add_terms, fits_a, fits_b)))
 
 
 def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | None]:
@@ -150,7 +149,7 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
         coverage = int(pairs.sums.sum()) / a.sums.test_count
         terms.append(
             FactorTerm(
-                fine.factor, -np.minimum(squares[1], coverage * coverage * overlap * squares[0])
+                fine.effects, -np.minimum(squares[1], coverage * coverage * overlap * squares[0])
             )
         )
     return replace(a, terms=tuple(terms))

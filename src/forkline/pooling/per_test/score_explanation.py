@@ -13,7 +13,7 @@ from forkline.pooling.method.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.method.explanation import get_path
-from forkline.pooling.per_test.sample_fit import SampleFit, estimate_effects, sum_sample
+from forkline.pooling.per_test.sample_fit import GroupEffects, estimate_effects, sum_sample
 from forkline.pooling.per_test.score_queries import Sample, SliceSumsQuery
 from forkline.pooling.per_test.scored_run import PooledRun, name_fork_cause
 from forkline.pooling.queries import DistinctQuery, Floats, Integers, Rounds
@@ -59,7 +59,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         deviating_branches=deviating,
         max_branch_stddev=None
         if _are_shards(pooled)
-        else _bound_branch_stddev(pooled.fit.reading or pooled.fit),
+        else _bound_branch_stddev(pooled.fit.branches),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -93,18 +93,17 @@ def select_slices(
 
 def _are_shards(pooled: PooledRun) -> bool:
     """Return whether the workers are parts of one evaluation that show no effects."""
-    fit = pooled.fit.reading or pooled.fit
-    is_split = fit.terms[0].factor.kind == "shards" and not fit.sums.totals.shared_count
+    branches = pooled.fit.branches
+    is_split = branches.factor.kind == "shards" and not branches.sums.totals.shared_count
     return is_split and not pooled.result.worker_effects_interval
 
 
-def _bound_branch_stddev(fit: SampleFit) -> float | None:
-    if not fit.branches or not fit.branches.degrees_of_freedom:
+def _bound_branch_stddev(branches: GroupEffects) -> float | None:
+    if not branches.degrees_of_freedom:
         return None
-    ratio = compute_chi_squared_ratio(1 - _BRANCH_BOUND_CONFIDENCE, fit.branches.degrees_of_freedom)
-    return (
-        math.sqrt(max(0.0, fit.branches.variance / ratio - fit.branches.noise_variance)) * fit.unit
-    )
+    ratio = compute_chi_squared_ratio(1 - _BRANCH_BOUND_CONFIDENCE, branches.degrees_of_freedom)
+    variance = max(0.0, branches.variance / ratio - branches.noise_variance)
+    return math.sqrt(variance) * branches.sums.query.unit
 
 
 def _find_largest(values: Floats, count: int) -> Integers:
@@ -115,9 +114,7 @@ def _find_largest(values: Floats, count: int) -> Integers:
 
 def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     """Return the number of branches, the heaviest, and those that deviate most."""
-    run, fit, result = pooled.run, pooled.fit.reading or pooled.fit, pooled.result
-    effects = fit.branches
-    assert effects
+    run, fit, effects, result = pooled.run, pooled.fit, pooled.fit.branches, pooled.result
     assert result.evidence_interval
     factor, scale = effects.factor, run.get_scale(run.metric)
     if _are_shards(pooled):
@@ -130,9 +127,9 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
         )
         return 1, [branch], []
     # A branch with a few equal scores measures no noise, so the variance of the tests is added.
-    cell_counts = np.maximum(1, fit.sums.totals.cell_counts)
-    test_variances = fit.test_variance * fit.sums.test_count / cell_counts
-    errors = np.sqrt(np.maximum(effects.noise_variances, test_variances)) * fit.unit
+    cell_counts, unit = np.maximum(1, effects.sums.totals.cell_counts), effects.sums.query.unit
+    test_errors = np.sqrt(fit.test_variance * fit.sums.test_count / cell_counts) * fit.unit
+    errors = np.maximum(np.sqrt(effects.noise_variances) * unit, test_errors)
     average_noise = sum_ordered(effects.weights * effects.noise_variances * cell_counts)
     noises = np.maximum(effects.noise_variances, average_noise / cell_counts)
     distances = np.abs(effects.deviations) / np.sqrt(np.where(noises > 0, noises, math.inf))
@@ -140,7 +137,7 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     margins = compute_critical_value(fit.confidence) * errors
 
     def describe_branch(group: int) -> Branch:
-        estimate = scale.clip(fit.mean + float(effects.deviations[group]) * fit.unit)
+        estimate = scale.clip(fit.mean + float(effects.deviations[group]) * unit)
         lower, upper = (scale.clip(estimate + sign * float(margins[group])) for sign in (-1, 1))
         return Branch(
             path=get_path(run.columns, int(factor.labels[group])),
@@ -151,7 +148,7 @@ def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
         )
 
     return (
-        int(np.count_nonzero(fit.sums.totals.cell_counts)),
+        int(np.count_nonzero(effects.sums.totals.cell_counts)),
         list(map(describe_branch, _find_largest(effects.weights, _MAX_BRANCH_COUNT))),
         list(map(describe_branch, _find_largest(distances, _MAX_OUTLIER_COUNT))),
     )

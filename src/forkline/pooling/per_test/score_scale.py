@@ -148,7 +148,7 @@ def _compute_pseudo_weight(
     """
     weight = 1 + (cluster_size - 1) / (1 + test_count * variance)
     for term in terms:
-        evidence = 1 + term.cell_count * variance
+        evidence = 1 + int(term.effects.sums.totals.cell_counts.sum()) * variance
         design_effect = 1 + (term.group_size - 1) / (evidence * evidence)
         weight = max(weight, min(design_effect, math.sqrt(term.group_size)))
     return weight

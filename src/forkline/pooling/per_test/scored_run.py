@@ -13,14 +13,10 @@ from forkline.pooling.method.arithmetic import compute_critical_value
 from forkline.pooling.method.statistics import build_empty_result
 from forkline.pooling.per_test import score_queries as queries
 from forkline.pooling.per_test.copy_readings import find_readings
-from forkline.pooling.per_test.factors import (
-    Factor,
-    RecordSet,
-    find_context_factors,
-    find_tree_factors,
-)
+from forkline.pooling.per_test.factors import Factor, RecordSet, find_context_factors
 from forkline.pooling.per_test.retry_detection import detect_retries
 from forkline.pooling.per_test.sample_fit import (
+    GroupEffects,
     SampleFit,
     apply_readings,
     count_unclustered_tests,
@@ -103,14 +99,10 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
     """
     records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
-    run, summaries, tree_factors = (
-        ScoredRun(columns, options, metric, {}),
-        {},
-        find_tree_factors(records),
-    )
+    run, summaries = ScoredRun(columns, options, metric, {}), {}
     for name in run.list_metrics():
         scale = run.get_scale(name)
-        run.factors[name] = yield from _find_factors(tree_factors, name, options.cluster_by)
+        run.factors[name] = yield from _find_factors(records, name, options.cluster_by)
         [fit] = yield from run.fit_samples([run.build_sample(name)])
         if fit:
             summary = msgspec.structs.asdict(scale.summarize_fit(fit))
@@ -140,7 +132,7 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         interval=interval,
         evidence_interval=evidence,
         floor_interval=floor,
-        disagreement=_compute_disagreement(fit.reading or fit),
+        disagreement=_compute_disagreement(fit.branches),
         naive=NaiveEstimate(
             estimate=scale.clip(fit.mean + weighted_residual * fit.unit),
             standard_error=standard_error / math.sqrt(reuse),
@@ -163,22 +155,17 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
 
 
 def _find_factors(
-    tree_factors: list[Factor], metric: str, cluster_by: str | None
+    run: RecordSet, metric: str, cluster_by: str | None
 ) -> Rounds[list[list[Factor]]]:
     """Return an element of `ScoredRun.factors`. It does not depend on `where`."""
-    branches = tree_factors[0]
-    [totals] = yield [queries.TotalsQuery(Sample(metric, branches.grouping, {}, cluster_by))]
-    if (yield from detect_retries(branches.records, metric, totals)):
-        tree_factors = find_tree_factors(replace(branches.records, has_retries=True))
-    rows = [[*tree_factors]]
-    if totals.shared_count:
-        run, *readings = yield from find_readings(tree_factors[0], metric)
-        rows = [
-            [replace(item, records=run) for item in tree_factors],
-            *map(find_tree_factors, readings),
-        ]
-    for row in rows:
-        row.extend((yield from find_context_factors(row[0], metric)))
+    sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
+    [totals] = yield [queries.TotalsQuery(sample)]
+    if (yield from detect_retries(run, metric, totals)):
+        run = replace(run, has_retries=True)
+    rows = []
+    for records in (yield from find_readings(run, metric)) if totals.shared_count else [run]:
+        context_factors = yield from find_context_factors(records, metric)
+        rows.append(records.tree_factors + context_factors)
     return rows
 
 
@@ -207,8 +194,7 @@ def _compute_variance_shares(fit: SampleFit, *intervals: Interval) -> VarianceSh
 
 def name_fork_cause(fit: SampleFit) -> LimitingFactor:
     """Name the reason for the share of fork effects."""
-    branches = (fit.reading or fit).branches
-    assert branches
+    branches = fit.branches
     has_top_fork = any(term.squares[0] and term.factor.kind == "fork" for term in fit.terms)
     if has_top_fork or 0 < branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
         return "few_branches"
@@ -221,10 +207,9 @@ def _find_limiting_factor(fit: SampleFit, shares: VarianceShares) -> LimitingFac
     return "shared_evidence" if shares.shared_evidence > shares.sampling else "sample_size"
 
 
-def _compute_disagreement(fit: SampleFit) -> Disagreement:
+def _compute_disagreement(branches: GroupEffects) -> Disagreement:
     """Return the branches' spread over its expectation without effects, on the scale of Q."""
-    branches = fit.branches
-    if not branches or not branches.noise_variance:
+    if not branches.noise_variance:
         return Disagreement(q=0.0, expected_q=0.0, i_squared=0.0)
     expected_q, ratio = branches.replicate_count - 1.0, branches.variance / branches.noise_variance
     i_squared = 1 - 1 / ratio if ratio > 1 else 0.0
@@ -240,7 +225,7 @@ def _list_warnings(
         "shared_private_difference": _do_shared_tests_differ(fit),
         "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
         "possible_worker_effects": worker_interval is not None,
-        "informative_branch_size": _does_size_predict_score(fit.reading or fit),
+        "informative_branch_size": _does_size_predict_score(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
         or fit.sums.query.sample.grouping.has_retries,
     }
@@ -248,12 +233,11 @@ def _list_warnings(
 
 
 def _does_size_predict_score(fit: SampleFit) -> bool:
-    assert fit.branches
-    groups = np.flatnonzero(fit.branches.exposures)
-    sizes, deviations = fit.sums.totals.cell_counts[groups], fit.branches.deviations[groups]
-    return fit.branches.factor.kind == "branches" and is_size_informative(
-        sizes.astype(np.float64), deviations, math.sqrt(fit.total_squares[0])
-    )
+    branches, groups = fit.branches, np.flatnonzero(fit.branches.exposures)
+    sizes = branches.sums.totals.cell_counts[groups].astype(np.float64)
+    margin = math.sqrt(fit.total_squares[0]) * (fit.unit / branches.sums.query.unit)
+    is_tree = branches.factor.kind == "branches"
+    return is_tree and is_size_informative(sizes, branches.deviations[groups], margin)
 
 
 def _do_shared_tests_differ(fit: SampleFit) -> bool:
