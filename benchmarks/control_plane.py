@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import os
 import random
 import statistics
 import tempfile
@@ -96,7 +97,9 @@ class Caller:
         self.errors: Counter[str] = Counter()
         self._urls = urls
         self._rng = random.Random(0)
+        token = os.environ.get("FORKLINE_TOKEN")
         self._session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {token}"} if token else None,
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_SECONDS),
         )
@@ -158,11 +161,11 @@ def count_for(duration_seconds: float) -> Iterator[int]:
         index += 1
 
 
-async def open_runs(caller: Caller, run_count: int) -> None:
+async def open_runs(caller: Caller, run_count: int, prefix: str = "open") -> None:
     """Create runs that each hold one record."""
 
     async def open_run(index: int) -> None:
-        await caller.create_run(run_id := f"open-{index}")
+        await caller.create_run(run_id := f"{prefix}-{index}")
         await caller.send("POST", f"/v1/runs/{run_id}/records", 200, build_records(run_id, 1))
 
     await run_concurrently(open_run, range(run_count), 50)
