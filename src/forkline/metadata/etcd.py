@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from forkline.call_batching import CallBatcher
 from forkline.concurrency import retry_while_unavailable
@@ -166,11 +167,21 @@ class EtcdStore:
 
     async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
         """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
-        nested = [Operation(request_txn=request) for request in requests]
-        is_single = len(requests) == 1
-        txn = requests[0] if is_single else TxnRequest([], nested)
-        response = await self._endpoints.send_hedged(messages.TXN_PATH, txn)
-        outcomes = [response] if is_single else [item.response_txn for item in response.responses]
+        if len(requests) == 1:
+            response = await self._endpoints.send_hedged(messages.TXN_PATH, requests[0])
+            return [response.header.revision if response.succeeded else None]
+        # The gateway's JSON decoder is a fifth of etcd's CPU time, so guards are sent only once.
+        shared = [c for c in requests[0].compare if all(c in item.compare for item in requests)]
+        nested = [
+            Operation(
+                request_txn=replace(item, compare=[c for c in item.compare if c not in shared])
+            )
+            for item in requests
+        ]
+        response = await self._endpoints.send_hedged(messages.TXN_PATH, TxnRequest(shared, nested))
+        if not response.succeeded:
+            return [None] * len(requests)
+        outcomes = [item.response_txn for item in response.responses]
         return [response.header.revision if item and item.succeeded else None for item in outcomes]
 
     async def _clear_quota_alarms(self, alarms: list[Alarm], revision: int) -> None:
@@ -183,7 +194,7 @@ class EtcdStore:
             except EndpointError as error:
                 logger.warning("cannot defragment an etcd member: %s", error)
         for alarm in alarms:
-            request = msgspec.structs.replace(alarm, action="DEACTIVATE")
+            request = replace(alarm, action="DEACTIVATE")
             await self._endpoints.send_hedged(messages.ALARM_PATH, request)
 
     async def _compact_history(self, url: str, revision: int) -> None:

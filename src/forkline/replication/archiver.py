@@ -32,6 +32,7 @@ from forkline.rpc.transport import Endpoint
 from forkline.storage.log import CONGESTION_WINDOW_SECONDS
 
 COPY_CHUNK_BYTES = 2**20
+MIN_EVICTED_BYTES = 2**16
 CHECK_TIMEOUT_SECONDS = 1.0
 # One replica builds and the others copy. The next in turn builds only after this delay.
 BUILD_TURN_SECONDS = 15.0
@@ -65,6 +66,8 @@ class Archiver:
         self._runs = runs
         self._reducers = reducers
         self._closed_since: dict[str, float] = {}
+        self._attempted_ids: set[str] = set()  # closed streams that this node has begun to archive
+        self._archived_ids: set[str] = set()  # those that it has marked as archived in the store
         self._holders: dict[str, str] = {}  # by stream ID: a peer that has offered its archive
         self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
         self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
@@ -78,7 +81,7 @@ class Archiver:
         has_batches = stream_id in self._replica.store.streams
         if run.is_deleted or self._replica.name not in stream.replicas:
             return has_batches or self._archives.has_file(stream_id)
-        return stream.state == "closed" or (
+        return (stream.state == "closed" and stream_id not in self._archived_ids) or (
             stream.state == "archived"
             and (
                 has_batches
@@ -176,11 +179,20 @@ class Archiver:
         self._replica.store.drop_stream(stream.stream_id)
         self._closed_since.pop(stream.stream_id, None)
         self._holders.pop(stream.stream_id, None)
-        self._mismatched_ids.discard(stream.stream_id)
+        for stream_ids in self._mismatched_ids, self._attempted_ids, self._archived_ids:
+            stream_ids.discard(stream.stream_id)
 
     async def _obtain_archive(self, run: Run, stream: Stream) -> None:
+        # No peer has the archive before the first attempt of the replica that has the first turn.
+        is_first = (
+            stream.state == "closed"
+            and get_turn(stream, self._replica.name) == 0
+            and stream.stream_id not in self._attempted_ids
+        )
+        if is_first:
+            self._attempted_ids.add(stream.stream_id)
         async with self._replace_archive(stream) as path:
-            if not await self._copy_archive(stream, path):
+            if is_first or not await self._copy_archive(stream, path):
                 await self._build_archive(run, stream, path)
 
     @asynccontextmanager
@@ -203,7 +215,7 @@ class Archiver:
         for peer in [holder] if holder else await self._find_holders(stream):
             try:
                 async with self._acquire_slot(self._copy_slots, stream):
-                    await self._download(peer, stream, path)
+                    size = await self._download(peer, stream, path)
                     await self._verify_file(stream, path)
             except CorruptDataError:
                 report = ReportCorruption(stream.stream_id)
@@ -211,7 +223,8 @@ class Archiver:
                 await self._archives.remove_file(path)
             else:
                 # Evict the copy: the next one reuses its pages, which costs less than new memory.
-                await self._archives.disk.run(functools.partial(self._archives.disk.sync, path))
+                if size >= MIN_EVICTED_BYTES:
+                    await self._archives.disk.run(functools.partial(self._archives.disk.sync, path))
                 return True
         return False
 
@@ -223,7 +236,8 @@ class Archiver:
         transport = self._context.transport
         return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
 
-    async def _download(self, peer: str, stream: Stream, path: str) -> None:
+    async def _download(self, peer: str, stream: Stream, path: str) -> int:
+        """Return the size of the file."""
         disk = self._archives.disk
         offset = 0
         while True:
@@ -235,7 +249,7 @@ class Archiver:
             await disk.run(functools.partial(disk.write, path, offset, [data]))
             offset += len(data)
             if len(data) < COPY_CHUNK_BYTES:
-                return
+                return offset
 
     async def _build_archive(self, run: Run, stream: Stream, path: str) -> None:
         if stream.manifest is None:
@@ -285,7 +299,8 @@ class Archiver:
         is_due = (current.state, current.record_set_digest) == ("closed", stream.record_set_digest)
         if is_due and not run.is_deleted:
             archived = run.replace_stream(stream.stream_id, state="archived", manifest=None)
-            await self._context.registry.replace_run(archived, run)
+            if await self._context.registry.replace_run(archived, run):
+                self._archived_ids.add(stream.stream_id)
 
     def _needs_move(self, stream: Stream) -> bool:
         nodes = self._context.directory.nodes

@@ -3,7 +3,7 @@
 import errno
 import sqlite3
 import threading
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Protocol
@@ -12,6 +12,7 @@ import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
 
+MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 _CREATE = (
     "CREATE TABLE IF NOT EXISTS entries"
     " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
@@ -57,13 +58,14 @@ class SqliteTable:
         return {key: value for key, value, _ in rows}
 
     def write(self, changes: Mapping[str, bytes | None]) -> None:
+        """Uses few statements: each must take the interpreter lock back from the event loop."""
+        rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
+        deleted_keys = [(key,) for key, value in changes.items() if value is None]
         with self._connect() as connection, connection:
-            for key, value in changes.items():
-                if value is None:
-                    connection.execute("DELETE FROM entries WHERE key = ?", (key,))
-                else:
-                    row = (key, value, _compute_checksum(key, value))
-                    connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", row)
+            _execute_in_pages(
+                connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
+            )
+            _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
 
     def discard(self) -> None:
         self.close()
@@ -102,6 +104,15 @@ class SqliteTable:
             connection.close()
             raise
         return connection
+
+
+def _execute_in_pages(
+    connection: sqlite3.Connection, template: str, row_text: str, rows: Sequence[tuple[object, ...]]
+) -> None:
+    for start in range(0, len(rows), MAX_STATEMENT_ROWS):
+        page = rows[start : start + MAX_STATEMENT_ROWS]
+        statement = template.format(", ".join([row_text] * len(page)))
+        connection.execute(statement, [value for row in page for value in row])
 
 
 def is_intact(database_path: Path) -> bool:
