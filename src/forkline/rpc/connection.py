@@ -21,7 +21,9 @@ WIRE_VERSION = 3
 FRAME_HEADER = struct.Struct("<IQ?")  # body size, call ID, whether the body is an error
 TOKEN_SIZE = 32
 MAX_FRAME_BYTES = 2**30
-BUFFER_BYTES = 2**20
+# A node has several connections to each peer, and most carry only small frames.
+MIN_BUFFER_BYTES = 2**14
+BUFFER_BYTES = 2**20  # once a frame has exceeded that
 HANDSHAKE_TIMEOUT_SECONDS = 3
 # TCP's own retransmission backoff would keep a healed link idle for minutes.
 UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 4000
@@ -116,7 +118,9 @@ class Connection(asyncio.BufferedProtocol):
     def _compact_buffer(self, offset: int, next_size: int) -> None:
         """Move the unread bytes to the front of a buffer that can hold the next unit."""
         remainder = self._buffer[offset : self._filled_size]
-        capacity = max(next_size, BUFFER_BYTES if self.is_authenticated else 0)
+        is_large = max(next_size, len(self._buffer)) > MIN_BUFFER_BYTES
+        min_size = BUFFER_BYTES if is_large else MIN_BUFFER_BYTES
+        capacity = max(next_size, min_size if self.is_authenticated else 0)
         if not capacity <= len(self._buffer) <= 8 * capacity:
             self._buffer = memoryview(bytearray(capacity))
         elif offset == 0:
