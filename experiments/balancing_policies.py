@@ -54,7 +54,7 @@ def simulate_policy(group_count: int, min_rate: float, max_group_count: int) -> 
         efficiencies.append(GROUP_RATE / max(loads.values()))
         busy = [r._replace(is_movable=now >= settled_at.get(r.run_id, 0)) for r in runs.values()]
         started_at = time.process_time()
-        routes = plan_routes(groups, Counter(), busy, min_rate, max_group_count)
+        routes = plan_routes(groups, Counter(), busy, min_rate, max_group_count, {})
         plan_seconds += time.process_time() - started_at
         change_count += len(routes)
     deciles = statistics.quantiles(efficiencies, n=10)

@@ -1,6 +1,6 @@
 """A machine's kernel and supervisor, as a starting replica sees them."""
 
-from forkline.replication.hosts import ProcessIdentity
+from forkline.replication.hosts import CpuTimes, ProcessIdentity
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 from tests.simulator.disk import FileSystem
 
@@ -32,6 +32,9 @@ class SimulatedHost:
 
     def has_exited(self, process: ProcessIdentity) -> bool:
         return process.boot_id == self.get_boot_id()  # a machine runs one replica at a time
+
+    def read_cpu_times(self) -> CpuTimes:
+        return CpuTimes(0, 0)
 
     def get_boot_id(self) -> str:
         return f"{self._file_system.name} {self._boot_count}"

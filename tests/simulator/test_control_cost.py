@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX, RUNS_PREFIX
+from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
+from forkline.service.placer import LoadForecast
 from tests.simulator import progress
 from tests.simulator.client import RunClient, start_request
 from tests.simulator.cluster import Cluster, Ingress
@@ -114,6 +116,38 @@ def test_silent_placer_neither_delays_creations_nor_receives_runs():
         assert "n0" not in loads
         assert max(loads.values()) <= 5
         script.unblock(blockage)
+        await finish_runs(cluster, clients)
+
+    run_script(steps, node_count=9)
+
+
+def test_creations_fill_the_forecast_in_turn_although_the_placer_is_slow():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        await asyncio.sleep(4)
+        idle, medium, busy = (
+            tuple(sorted(m.settings.name for m in g)) for g in list_groups(cluster)
+        )
+        loads = dict.fromkeys(medium, 1500.0) | dict.fromkeys(busy, 20_000.0)
+
+        async def send_forecasts(ingress: Ingress) -> str:
+            for name in "n0", "n1", "n2":
+                forecast = LoadForecast(loads, {}, 3000, [])
+                await ingress.runs._context.transport.call(Endpoint(name), forecast, object, 1)
+            return "ok"
+
+        assert await start_request(cluster, cluster.machines[0], send_forecasts, "forecast") == "ok"
+        clients = [RunClient(cluster, f"run-{index}", RunConfig()) for index in range(4)]
+        assert await clients[0].create_run(cluster.machines[4]) == "ok"
+        blockage = script.block(None, targets=[cluster.nodes["n0"]], is_holding=True)
+        creation = clients[1].create_run(cluster.machines[5])
+        await asyncio.sleep(0.1)
+        script.unblock(blockage)
+        assert await creation == "ok"
+        for client in clients[2:]:
+            assert await client.create_run(cluster.machines[6]) == "ok"
+        groups = [client.checker.stored.streams[0].replicas for client in clients]
+        assert groups == [idle, medium, idle, medium]
         await finish_runs(cluster, clients)
 
     run_script(steps, node_count=9)

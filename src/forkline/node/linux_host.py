@@ -7,12 +7,14 @@ import os
 import secrets
 from pathlib import Path
 
-from forkline.replication.hosts import ProcessIdentity
+from forkline.replication.hosts import CpuTimes, ProcessIdentity
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 
 FS_IOC_GETVERSION = 0x80087601  # <linux/fs.h>
 STATE_FIELD, START_TICKS_FIELD = 0, 19  # of /proc/PID/stat, counted after the command name
+# Of a line of /proc/stat: user to steal; and among those, idle and iowait.
+CPU_TICK_FIELDS, IDLE_TICK_FIELDS = slice(1, 9), slice(3, 5)
 
 
 class LinuxHost:
@@ -42,6 +44,13 @@ class LinuxHost:
         if (process.device, process.directory_inode) == (own.device, own.directory_inode):
             return True  # it would still hold the directory lock
         return process.pid_namespace == own.pid_namespace and not _is_running(process)
+
+    def read_cpu_times(self) -> CpuTimes:
+        labels = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+        rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+        ticks = [list(map(int, row[CPU_TICK_FIELDS])) for row in rows if row[0] in labels]
+        total_ticks = sum(map(sum, ticks))
+        return CpuTimes(total_ticks - sum(sum(row[IDLE_TICK_FIELDS]) for row in ticks), total_ticks)
 
 
 def _identify_inode(path: Path) -> str:

@@ -1,6 +1,6 @@
-"""What a replica can find out about the process that had its node's name before it."""
+"""What a replica can find out about its machine, and the process that had its name before it."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import msgspec
 
@@ -18,6 +18,11 @@ class ProcessIdentity(msgspec.Struct, frozen=True, kw_only=True):
     start_ticks: int = 0  # tells the process from a later one with its `pid`
 
 
+class CpuTimes(NamedTuple):
+    busy_ticks: int  # includes what a hypervisor has taken
+    total_ticks: int
+
+
 class Host(Protocol):
     """The machine as a starting replica sees it. `LinuxHost` implements it; tests simulate it."""
 
@@ -28,3 +33,6 @@ class Host(Protocol):
 
     def has_exited(self, process: ProcessIdentity) -> bool:
         """Whether `process` has provably ended. False if this machine cannot tell."""
+
+    def read_cpu_times(self) -> CpuTimes:
+        """Return the counters of the CPUs that the calling process may use."""

@@ -4,19 +4,21 @@ Load is in records a second. A run's primary group carries `REDUCE_SHARE` of its
 routed groups share the rest equally. journal/runs-on-several-groups.md has the measurements.
 """
 
+import math
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from forkline.metadata.layout import Names
 
-REDUCE_SHARE = 0.25  # of a record's cost, the part that stays with the run's reducers
+REDUCE_SHARE = 0.15  # of a record's cost, the part that stays with the run's reducers
 COPY_SHARE = 0.05  # the extra cost of reducing a record that another group stores
 # A group is relieved above this multiple of the mean load.
-MAX_IMBALANCE = 1.1
+MAX_IMBALANCE = 1.15
 # A change must lower the highest load that it touches by this fraction, which exceeds the noise.
-MIN_GAIN = 0.05
+MIN_GAIN = 0.08
 MAX_OPEN_STREAM_COUNT = 16  # of a run; each is in its metadata, and in every read
+FORECAST_SECONDS = 3.0  # about when a new run begins to send, if it replaces one that is ending
 
 
 class BusyRun(NamedTuple):
@@ -28,6 +30,7 @@ class BusyRun(NamedTuple):
     is_movable: bool = True
     # A group to which clients send far more than its share. Only leaving it moves any work.
     favored_group: Names | None = None
+    remaining_seconds: float = math.inf  # until it has its expected workers
 
     def compute_loads(self, routed_groups: Sequence[Names]) -> Counter[str]:
         """Return the load on each node if the run were routed to `routed_groups`."""
@@ -40,12 +43,29 @@ class BusyRun(NamedTuple):
         return loads
 
 
+def forecast_loads(base_loads: Counter[str], runs: Collection[BusyRun]) -> dict[str, float]:
+    """Return each node's load in `FORECAST_SECONDS`, if no run starts."""
+    loads = base_loads.copy()
+    for run in runs:
+        if run.remaining_seconds > FORECAST_SECONDS:
+            loads.update(run.compute_loads(run.routed_groups))
+    return dict(loads)
+
+
+def forecast_new_run_rate(runs: Collection[BusyRun]) -> float:
+    """A new run probably replaces one that is ending, and faster runs end more often."""
+    rates = [run.rate for run in runs if run.rate and run.remaining_seconds <= FORECAST_SECONDS]
+    rates = rates or [run.rate for run in runs]
+    return sum(rate**2 for rate in rates) / sum(rates)
+
+
 def plan_routes(
     groups: Sequence[Names],
     base_loads: Counter[str],
     runs: Collection[BusyRun],
     min_rate: float,
     max_group_count: int,
+    weights: Mapping[str, float],
 ) -> dict[str, tuple[Names, ...]]:
     """Return the new routed groups of each run that should change.
 
@@ -54,6 +74,7 @@ def plan_routes(
         base_loads: Each node's load besides `runs`.
         min_rate: A group with less load is left alone.
         max_group_count: Routed groups of one run. With 1, runs only move.
+        weights: The factor of each node's load. The default is 1.
     """
     loads, routes = base_loads.copy(), {run.run_id: run.routed_groups for run in runs}
     runs_by_group: dict[Names, list[BusyRun]] = {}
@@ -61,11 +82,14 @@ def plan_routes(
         loads.update(run.compute_loads(run.routed_groups))
         for group in run.routed_groups if run.is_movable else ():
             runs_by_group.setdefault(group, []).append(run)
-    names = {name for group in groups for name in group}
-    max_load = max(min_rate, MAX_IMBALANCE * loads.total() / max(len(names), 1))
+    # A group is limited by its slowest node.
+    capacities = {n: 1 / max(weights.get(name, 1) for name in g) for g in groups for n in g}
+    even_load = loads.total() / (sum(capacities.values()) or 1)
+    weights = dict.fromkeys((*capacities, *loads), 1.0) | dict(weights)
+    max_load = max(min_rate, MAX_IMBALANCE * even_load)
 
     def get_load(group: Names) -> float:
-        return max(loads[name] for name in group)
+        return max(weights[name] * loads[name] for name in group)
 
     while runs_by_group and get_load(group := max(runs_by_group, key=get_load)) > max_load:
         targets = sorted(groups, key=get_load)
@@ -75,13 +99,13 @@ def plan_routes(
             if group in routes[run.run_id]
             for route in _iterate_routes(run, routes[run.run_id], group, targets)
             if len(route) <= max_group_count
-            and (change := _evaluate_route(run, routes[run.run_id], route, loads))
+            and (change := _evaluate_route(run, routes[run.run_id], route, loads, weights))
             and change.highest_load <= (1 - MIN_GAIN) * get_load(group)
         ]
         if not changes:
             del runs_by_group[group]
             continue
-        best = min(changes, key=lambda change: (change.adds_group, change.cost))
+        best = min(changes, key=lambda change: (change.added_count, change.cost))
         for target in best.route:
             if target not in routes[best.run.run_id]:
                 runs_by_group.setdefault(target, []).append(best.run)
@@ -95,29 +119,37 @@ class _Change(NamedTuple):
     route: tuple[Names, ...]
     differences: Counter[str]  # of the nodes' loads
     highest_load: float  # afterwards, among the nodes whose load changes
-    adds_group: bool  # which splits the run's batches, so it is the last resort
+    added_count: int  # of groups. Each splits the run's batches, so it is the last resort
     cost: float  # the change of the sum of the squared loads
 
 
 def _iterate_routes(
     run: BusyRun, route: tuple[Names, ...], busy_group: Names, targets: list[Names]
 ) -> Iterator[tuple[Names, ...]]:
-    """Yield `route` without `busy_group`, with the first of `targets` instead, and with both."""
+    """Yield `route` without `busy_group`, with a target instead, and with one or two more."""
     others = tuple(group for group in route if group != busy_group)
     if others:
         yield others
-    open_groups = {*run.open_groups, *route}
-    has_room = len(open_groups) < MAX_OPEN_STREAM_COUNT
+    open_groups, added = {*run.open_groups, *route}, list[Names]()
     for target in targets:
-        if target not in (*route, run.favored_group) and (has_room or target in open_groups):
-            yield (*others, target)
+        has_room = target in open_groups or len(open_groups) < MAX_OPEN_STREAM_COUNT
+        if has_room and target not in (*route, run.favored_group):
+            if not added:
+                yield (*others, target)
+            open_groups.add(target)
+            added.append(target)
             if busy_group != run.favored_group:
-                yield (*route, target)
-            return
+                yield (*route, *added)
+            if len(added) == 2:
+                return
 
 
 def _evaluate_route(
-    run: BusyRun, previous: tuple[Names, ...], route: tuple[Names, ...], loads: Counter[str]
+    run: BusyRun,
+    previous: tuple[Names, ...],
+    route: tuple[Names, ...],
+    loads: Counter[str],
+    weights: Mapping[str, float],
 ) -> _Change | None:
     """Return None unless the change lowers the sum of the squared loads."""
     differences = run.compute_loads(route)
@@ -125,9 +157,8 @@ def _evaluate_route(
     changed = {
         name: loads[name] + value for name, value in differences.items() if abs(value) > 1e-6
     }
-    cost = sum(load**2 - loads[name] ** 2 for name, load in changed.items())
-    return (
-        _Change(run, route, differences, max(changed.values()), len(route) > len(previous), cost)
-        if cost < 0
-        else None
-    )
+    cost = sum(weights[name] * (load**2 - loads[name] ** 2) for name, load in changed.items())
+    if cost >= 0:
+        return None
+    highest_load = max(weights[name] * load for name, load in changed.items())
+    return _Change(run, route, differences, highest_load, max(len(route) - len(previous), 0), cost)

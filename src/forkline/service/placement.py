@@ -38,7 +38,7 @@ def list_replica_groups(
 def choose_replicas(
     groups: list[list[Node]],
     healthy_names: Collection[str],
-    loads: Mapping[str, int],
+    loads: Mapping[str, float],
     rng: random.Random,
 ) -> tuple[str, ...]:
     """Return the least loaded of the healthiest `groups` that span the most zones."""
@@ -53,6 +53,7 @@ def choose_replicas(
         key=lambda group: (
             sum(node.name not in healthy_names for node in group),
             -len({node.zone for node in group}),
+            max(loads.get(node.name, 0) for node in group),
             sum(loads.get(node.name, 0) for node in group),
         ),
     )

@@ -9,22 +9,51 @@ import asyncio
 import functools
 import math
 from collections import Counter
+from collections.abc import Iterable
 
 from forkline.context import NodeContext
 from forkline.errors import UnavailableError
 from forkline.metadata.layout import Names
+from forkline.metadata.model import Node
 from forkline.replication.homes import HomeGroups
 from forkline.replication.messages import GetLoad, NodeLoad, PlaceStream
-from forkline.rpc.transport import Endpoint, Handlers
+from forkline.rpc.transport import Endpoint, Handlers, Request
 from forkline.service.open_run_limit import OpenRunLimit
 from forkline.service.placement import choose_replicas, list_replica_groups
 
 CANDIDATE_COUNT = 3  # replicas that a caller asks before its own node's
-HEDGE_DELAY_SECONDS = 0.02
+# A caller that has waited this long pings the placer, and asks the next one if that takes as long.
+PROBE_DELAY_SECONDS = 0.01
+MAX_HEDGE_DELAY_SECONDS = 0.25  # even if the placer answers pings
 MAX_SILENCE_SECONDS = 0.2
 LOAD_TIMEOUT_SECONDS = 0.5
 REFRESH_INTERVAL_SECONDS = 1.0
 MAX_LOAD_AGE_SECONDS = 3.0  # a creation waits for newer loads
+MAX_FORECAST_AGE_SECONDS = 2.0
+# Until a new run sends records, or for this long, it counts as a run of `new_run_rate`.
+RESERVATION_SECONDS = 5.0
+OPEN_RUN_SHARE = 0.03  # of `new_run_rate`: the load of any open run, which may become busy
+
+
+class HedgePlacement(Request, frozen=True):
+    """Like `PlaceStream`, while the caller still waits for `first_name`."""
+
+    new_run_id: str | None
+    first_name: str
+
+
+class LoadForecast(Request, frozen=True):
+    """From the balancer, while any run is busy. Loads are in records a second. Reply: None."""
+
+    loads: dict[str, float]  # by node
+    weights: dict[str, float]  # the factor of each node's load
+    new_run_rate: float
+    busy_run_ids: list[str]  # those that `loads` includes
+
+
+def list_placer_names(nodes: Iterable[Node]) -> list[str]:
+    """Return the replicas that callers ask, in that order."""
+    return sorted(node.name for node in nodes if node.membership == "member")[:CANDIDATE_COUNT]
 
 
 async def request_replicas(context: NodeContext, new_run_id: str | None) -> Names:
@@ -34,28 +63,38 @@ async def request_replicas(context: NodeContext, new_run_id: str | None) -> Name
         LimitExceededError: the run is new, and the cluster has `max_open_runs`.
     """
     liveness, settings = context.liveness, context.settings
-    members = sorted(n.name for n in context.directory.nodes.values() if n.membership == "member")
     names = [
         name
-        for name in members[:CANDIDATE_COUNT]
+        for name in list_placer_names(context.directory.nodes.values())
         if liveness.get_silence_seconds(Endpoint(name)) < MAX_SILENCE_SECONDS
     ]
     names = list(dict.fromkeys((*names, settings.name)))
-    request = PlaceStream(new_run_id)
-    pending: set[asyncio.Future[Names]] = set()
+    loop = asyncio.get_running_loop()
+    pending: dict[asyncio.Future[Names], str] = {}  # with their nodes
+    is_next_due = True
     while True:
-        if names:
-            endpoint = Endpoint(names.pop(0))
-            timeout_seconds = settings.request_timeout_seconds
-            pending.add(context.transport.call(endpoint, request, Names, timeout_seconds))
-        done, pending = await asyncio.wait(
+        if names and is_next_due:
+            endpoint, hedge_at = Endpoint(names.pop(0)), loop.time() + MAX_HEDGE_DELAY_SECONDS
+            request = (
+                HedgePlacement(new_run_id, min(pending.values()))
+                if pending
+                else PlaceStream(new_run_id)
+            )
+            call = context.transport.call(
+                endpoint, request, Names, settings.request_timeout_seconds
+            )
+            pending[call] = endpoint.node
+        done, _ = await asyncio.wait(
             pending,
-            timeout=HEDGE_DELAY_SECONDS if names else None,
+            timeout=PROBE_DELAY_SECONDS if names else None,
             return_when=asyncio.FIRST_COMPLETED,
         )
-        for call in done:
+        for call in [call for call in pending if call in done]:
+            del pending[call]
             if not (isinstance(call.exception(), UnavailableError) and (names or pending)):
                 return call.result()
+        is_silent = liveness.get_silence_seconds(endpoint) >= PROBE_DELAY_SECONDS
+        is_next_due = bool(done) or is_silent or loop.time() > hedge_at
         liveness.probe_endpoint(endpoint)
 
 
@@ -68,10 +107,39 @@ class Placer:
         self._healthy_names: set[str] = set()
         self._calls: list[asyncio.Future[NodeLoad]] = []  # of the last round, to prompt nodes
         self._asked_at = self._awaited_until = -math.inf
+        self._forecast, self._forecast_at = LoadForecast({}, {}, 0, []), -math.inf
+        self._reservations: dict[str, tuple[float, Names]] = {}  # expiry and replicas, by run ID
+        self._reserved_counts: Counter[str] = Counter()  # of those, by node
         self._limit = OpenRunLimit(context)
 
     def get_handlers(self) -> Handlers:
-        return {PlaceStream: self.place_stream}
+        return {
+            PlaceStream: self.place_stream,
+            HedgePlacement: self.hedge_placement,
+            LoadForecast: self.adopt_forecast,
+        }
+
+    async def adopt_forecast(self, request: LoadForecast) -> None:
+        self._forecast, self._forecast_at = request, self._loop.time()
+        busy_run_ids = set(request.busy_run_ids)
+        for run_id, (expires_at, replicas) in list(self._reservations.items()):
+            if run_id in busy_run_ids or expires_at < self._forecast_at:
+                del self._reservations[run_id]
+                self._reserved_counts.subtract(replicas)
+        # Busy nodes reply too slowly to be asked only when a creation arrives.
+        context = self._context
+        for name in list_placer_names(context.directory.nodes.values())[:1]:
+            if name == context.settings.name:
+                self._request_due_loads()
+            else:
+                context.liveness.probe_endpoint(Endpoint(name))
+
+    async def hedge_placement(self, request: HedgePlacement) -> Names:
+        """Wait unless the first placer is silent: two would choose the same idle groups."""
+        silence_seconds = self._context.liveness.get_silence_seconds(Endpoint(request.first_name))
+        if self._has_forecast() and silence_seconds < MAX_SILENCE_SECONDS:
+            await asyncio.sleep(MAX_SILENCE_SECONDS - silence_seconds)
+        return await self.place_stream(PlaceStream(request.new_run_id))
 
     async def place_stream(self, request: PlaceStream) -> Names:
         context = self._context
@@ -79,22 +147,45 @@ class Placer:
         members = [node for node in nodes if node.membership == "member"]
         groups = list_replica_groups(members, context.settings, await self._homes.get_layout())
         if len(groups) > 1 or any(node.damaged_before_epoch for node in members):
-            await self._refresh_loads([node.name for node in members])
+            await self._refresh_loads(len(members))
         if request.new_run_id:
             await self._limit.admit_run(request.new_run_id)
-        replicas = choose_replicas(groups, self._healthy_names, self._loads, context.rng)
-        self._loads.update(replicas if request.new_run_id else ())
+        now, run_id = self._loop.time(), request.new_run_id
+        has_forecast = self._has_forecast()
+        loads = (
+            {n.name: self._predict_load(n.name) for n in members} if has_forecast else self._loads
+        )
+        replicas = choose_replicas(groups, self._healthy_names, loads, context.rng)
+        self._loads.update(replicas if run_id else ())
+        if run_id and has_forecast and run_id not in self._reservations:
+            self._reservations[run_id] = now + RESERVATION_SECONDS, replicas
+            self._reserved_counts.update(replicas)
         return replicas
 
-    async def _refresh_loads(self, names: list[str]) -> None:
-        now = self._loop.time()
+    def _predict_load(self, name: str) -> float:
+        """Return the node's weighted load if it takes one more run."""
+        forecast = self._forecast
+        run_count = 1 + self._reserved_counts[name]
+        load = forecast.loads.get(name, 0) + run_count * forecast.new_run_rate
+        open_load = OPEN_RUN_SHARE * forecast.new_run_rate * self._loads[name]
+        return forecast.weights.get(name, 1) * load + open_load
+
+    def _has_forecast(self) -> bool:
+        return self._loop.time() < self._forecast_at + MAX_FORECAST_AGE_SECONDS
+
+    def _request_due_loads(self) -> None:
+        now, nodes = self._loop.time(), self._context.directory.nodes.values()
         if now > self._asked_at + MAX_LOAD_AGE_SECONDS:
             self._healthy_names.clear()
-            self._awaited_until = now + HEDGE_DELAY_SECONDS / 2
+            self._awaited_until = now + PROBE_DELAY_SECONDS
         if now > self._asked_at + REFRESH_INTERVAL_SECONDS:
-            self._asked_at, self._calls = now, list(map(self._request_load, names))
+            self._calls = [self._request_load(n.name) for n in nodes if n.membership == "member"]
+            self._asked_at = now
+
+    async def _refresh_loads(self, member_count: int) -> None:
+        self._request_due_loads()
         while pending := [call for call in self._calls if not call.done()]:
-            has_most = 2 * len(self._healthy_names) > len(names)
+            has_most = 2 * len(self._healthy_names) > member_count
             wait_seconds = self._awaited_until - self._loop.time()
             if has_most and wait_seconds <= 0:
                 return

@@ -25,8 +25,9 @@ from forkline.replication.witness import Witness
 from forkline.replication.witness_messages import StaleMetadataError
 from forkline.replication.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
-from forkline.service.balancer import Balancer, RateMeter
+from forkline.service.balancer import Balancer
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.load_meter import LoadMeter
 from forkline.service.maintenance import Maintenance
 from forkline.service.placer import Placer
 from forkline.service.retention import Retention
@@ -71,7 +72,7 @@ async def run_replica_node(
             writer = group.create_task(log.run_writer())
             workers = [
                 group.create_task(checkpointer.run()),
-                group.create_task(_serve_and_maintain(replica, witness, reducers, serve)),
+                group.create_task(_serve_and_maintain(replica, host, witness, reducers, serve)),
             ]
             await stop.wait()
             for worker in workers:
@@ -107,6 +108,7 @@ async def _load_first_metadata(reconciler: Reconciler) -> None:
 
 async def _serve_and_maintain(
     replica: Replica,
+    host: Host,
     witness: Witness,
     reducers: Reducers,
     serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
@@ -120,7 +122,10 @@ async def _serve_and_maintain(
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
         services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
-        meters = RateMeter(replica, reconciler.poller), RunSizeService(replica, reconciler.poller)
+        meters = (
+            LoadMeter(replica, reconciler.poller, host),
+            RunSizeService(replica, reconciler.poller),
+        )
         parts = (replica, reconciler, retention, handoffs, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(handoffs.run())
