@@ -12,17 +12,34 @@ import time
 from collections import Counter
 
 from forkline.metadata.layout import Names
-from forkline.service.balancer import INTERVAL_SECONDS, SETTLING_SECONDS
-from forkline.service.balancing_plan import BusyRun, plan_routes
+from forkline.service.balancer import INTERVAL_SECONDS, MIN_REMAINING_SECONDS, SETTLING_SECONDS
+from forkline.service.balancing_plan import (
+    BusyRun,
+    forecast_loads,
+    forecast_new_run_rate,
+    plan_routes,
+)
+from forkline.service.placer import LoadForecast
 
 GROUP_RATE = 10_000
 WORKER_COUNT = 40_000
 SHARES = (0.5, 0.3, *[0.2 / 6] * 6)
 STEP_COUNT = 300
-POLICIES = {"static": (math.inf, 1), "move": (4000, 1), "spread": (4000, 8)}
+LEAD_SECONDS = 2.0  # a run is created this long before its predecessor ends
+# The balancer's least rate, the groups of one run, and whether the placer has a forecast.
+POLICIES = {
+    "static": (math.inf, 1, False),
+    "move": (4000, 1, False),
+    "move and spread": (4000, 8, False),
+    "forecast": (math.inf, 1, True),
+    "forecast and move": (4000, 1, True),
+    "all three": (4000, 8, True),
+}
 
 
-def simulate_policy(group_count: int, min_rate: float, max_group_count: int) -> str:
+def simulate_policy(
+    group_count: int, min_rate: float, max_group_count: int, has_forecast: bool
+) -> str:
     """Return a table row: mean over busiest load, changes, and the planner's time."""
     rng, run_ids = random.Random(0), map(str, itertools.count())
     groups = [tuple(f"{index}{member}" for member in "abc") for index in range(group_count)]
@@ -31,28 +48,53 @@ def simulate_policy(group_count: int, min_rate: float, max_group_count: int) -> 
     settled_at: dict[str, float] = {}
     routes: dict[str, tuple[Names, ...]] = {}
 
-    def create_run(rate: float, now: float) -> None:
-        counts = Counter(group for run in runs.values() for group in run.open_groups)
-        group, run_id = min(rng.sample(groups, group_count), key=counts.__getitem__), next(run_ids)
-        runs[run_id] = BusyRun(run_id, rate, group, (group,), (group,))
-        ends_at[run_id] = now + WORKER_COUNT / rate * (1 if now else rng.random())
+    successors: dict[str, Names] = {}  # the group of the next run, by the ID of an ending one
 
+    def start_run(rate: float, group: Names, end_time: float) -> None:
+        run_id = next(run_ids)
+        runs[run_id], ends_at[run_id] = BusyRun(run_id, rate, group, (group,), (group,)), end_time
+
+    def choose_group(forecast: LoadForecast) -> Names:
+        reserved = Counter(successors.values())
+        counts = reserved + Counter(group for run in runs.values() for group in run.open_groups)
+        return min(
+            rng.sample(groups, group_count),
+            key=lambda g: (forecast.predict_load(g[0], reserved[g], counts[g]), counts[g]),
+        )
+
+    forecast = LoadForecast({}, {}, 0, [])
     for share in rng.sample(SHARES * group_count, len(SHARES) * group_count):
-        create_run(GROUP_RATE * share, 0)
+        rate = GROUP_RATE * share
+        start_run(rate, choose_group(forecast), WORKER_COUNT / rate * rng.random())
     efficiencies, plan_seconds, change_count = [], 0.0, 0
     for now in (step * INTERVAL_SECONDS for step in range(1, STEP_COUNT + 1)):
         for run_id, route in routes.items():
             open_groups = tuple(dict.fromkeys(runs[run_id].open_groups + route))
             runs[run_id] = runs[run_id]._replace(routed_groups=route, open_groups=open_groups)
             settled_at[run_id] = now + SETTLING_SECONDS
-        for run_id in [run_id for run_id in runs if ends_at[run_id] <= now]:
-            create_run(runs[run_id].rate, now)  # the benchmark creates it before the seal
-            del runs[run_id]
+        for run_id in [run_id for run_id in runs if ends_at[run_id] <= now + LEAD_SECONDS]:
+            if run_id not in successors:
+                successors[run_id] = choose_group(forecast)
+            if ends_at[run_id] <= now:
+                rate = runs.pop(run_id).rate
+                start_run(rate, successors.pop(run_id), now + WORKER_COUNT / rate)
         loads: Counter[str] = Counter()
         for run in runs.values():
             loads.update(run.compute_loads(run.routed_groups))
         efficiencies.append(GROUP_RATE / max(loads.values()))
-        busy = [r._replace(is_movable=now >= settled_at.get(r.run_id, 0)) for r in runs.values()]
+        busy = [
+            run._replace(
+                is_movable=settled_at.get(run_id, 0)
+                <= now
+                < ends_at[run_id] - MIN_REMAINING_SECONDS,
+                remaining_seconds=ends_at[run_id] - now,
+            )
+            for run_id, run in runs.items()
+        ]
+        if has_forecast:
+            forecast = LoadForecast(
+                forecast_loads(Counter(), busy), {}, forecast_new_run_rate(busy), []
+            )
         started_at = time.process_time()
         routes = plan_routes(groups, Counter(), busy, min_rate, max_group_count, {})
         plan_seconds += time.process_time() - started_at

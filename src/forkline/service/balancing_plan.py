@@ -120,7 +120,7 @@ class _Change(NamedTuple):
     differences: Counter[str]  # of the nodes' loads
     highest_load: float  # afterwards, among the nodes whose load changes
     added_count: int  # of groups. Each splits the run's batches, so it is the last resort
-    cost: float  # the change of the sum of the squared loads
+    cost: float  # the change of the sum of the loads' fourth powers, which the peaks dominate
 
 
 def _iterate_routes(
@@ -151,13 +151,13 @@ def _evaluate_route(
     loads: Counter[str],
     weights: Mapping[str, float],
 ) -> _Change | None:
-    """Return None unless the change lowers the sum of the squared loads."""
+    """Return None unless the cost is negative, which also ends every plan."""
     differences = run.compute_loads(route)
     differences.subtract(run.compute_loads(previous))
     changed = {
         name: loads[name] + value for name, value in differences.items() if abs(value) > 1e-6
     }
-    cost = sum(weights[name] * (load**2 - loads[name] ** 2) for name, load in changed.items())
+    cost = sum(weights[name] ** 3 * (load**4 - loads[name] ** 4) for name, load in changed.items())
     if cost >= 0:
         return None
     highest_load = max(weights[name] * load for name, load in changed.items())

@@ -50,6 +50,12 @@ class LoadForecast(Request, frozen=True):
     new_run_rate: float
     busy_run_ids: list[str]  # those that `loads` includes
 
+    def predict_load(self, name: str, reserved_count: int, open_run_count: int) -> float:
+        """Return the node's weighted load if it takes one more run."""
+        load = self.loads.get(name, 0) + (reserved_count + 1) * self.new_run_rate
+        open_load = OPEN_RUN_SHARE * self.new_run_rate * open_run_count
+        return self.weights.get(name, 1) * load + open_load
+
 
 def list_placer_names(nodes: Iterable[Node]) -> list[str]:
     """Return the replicas that callers ask, in that order."""
@@ -150,25 +156,17 @@ class Placer:
             await self._refresh_loads(len(members))
         if request.new_run_id:
             await self._limit.admit_run(request.new_run_id)
-        now, run_id = self._loop.time(), request.new_run_id
-        has_forecast = self._has_forecast()
-        loads = (
-            {n.name: self._predict_load(n.name) for n in members} if has_forecast else self._loads
-        )
+        run_id, loads = request.new_run_id, dict[str, float](self._loads)
+        if has_forecast := self._has_forecast():
+            for name in (node.name for node in members):
+                counts = self._reserved_counts[name], self._loads[name]
+                loads[name] = self._forecast.predict_load(name, *counts)
         replicas = choose_replicas(groups, self._healthy_names, loads, context.rng)
         self._loads.update(replicas if run_id else ())
         if run_id and has_forecast and run_id not in self._reservations:
-            self._reservations[run_id] = now + RESERVATION_SECONDS, replicas
+            self._reservations[run_id] = self._loop.time() + RESERVATION_SECONDS, replicas
             self._reserved_counts.update(replicas)
         return replicas
-
-    def _predict_load(self, name: str) -> float:
-        """Return the node's weighted load if it takes one more run."""
-        forecast = self._forecast
-        run_count = 1 + self._reserved_counts[name]
-        load = forecast.loads.get(name, 0) + run_count * forecast.new_run_rate
-        open_load = OPEN_RUN_SHARE * forecast.new_run_rate * self._loads[name]
-        return forecast.weights.get(name, 1) * load + open_load
 
     def _has_forecast(self) -> bool:
         return self._loop.time() < self._forecast_at + MAX_FORECAST_AGE_SECONDS
