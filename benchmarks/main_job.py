@@ -30,7 +30,12 @@ def open_system(options: argparse.Namespace) -> contextlib.AbstractContextManage
 def measure_main_job(options: argparse.Namespace, rate: float) -> Report:
     """Run one load at `rate` records a second and verify its sealed results."""
     with open_system(options) as system:
-        plan = replace(build_plan(options, system, rate), start_at=options.start_at)
+        plan = replace(
+            build_plan(options, system, rate),
+            start_at=options.start_at,
+            shard_index=options.shard_index,
+            shard_count=options.shard_count,
+        )
         measurement = measure_load(system, plan)
         if options.delete_runs:
             for sealed in measurement.sealed_runs:
@@ -48,7 +53,11 @@ def main() -> None:
     add("--ca-file", default="", help="PEM file that verifies https URLs")
     add("--start-at", type=float, default=0, help="Unix time, to start several generators at once")
     add("--delete-runs", action="store_true", help="delete the runs after the load")
+    add("--shard-count", type=int, default=1, help="generators that share the runs of --run-prefix")
+    add("--shard-index", type=int, default=0, help="of this generator among those")
     options = parser.parse_args()
+    if options.workers % options.shard_count:
+        parser.error(f"--workers {options.workers} is no multiple of --shard-count")
     if options.urls:
         options.node_cpus = []
     prepare_process(options)

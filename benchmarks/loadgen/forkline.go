@@ -151,6 +151,9 @@ func (f *forkline) requestOnce(e *endpoint, method, path, body string) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	if f.network.plan.ShardCount > 1 && bytes.Contains(reply, []byte(`"run_incomplete"`)) {
+		return []byte("null"), nil // Another shard is still sending, and will seal the run.
+	}
 	return reply, checkStatus(response.StatusCode, reply)
 }
 
@@ -195,6 +198,9 @@ func (f *forkline) sealRun(r *run, metric string) {
 	start := time.Now()
 	body := fmt.Sprintf(`{"allow_incomplete":%t}`, r.sentCount < r.WorkerCount)
 	f.request(r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
+	if string(result) == "null" {
+		return
+	}
 	f.recorder.recordLatency(metric, r.label, start, 1)
 	emitEvent("sealed", map[string]any{"spec": r.getSentSpec(), "result": result})
 }

@@ -34,7 +34,7 @@ type run struct {
 	RunSpec
 	label             string
 	route             atomic.Pointer[route]
-	sentCount         int // workers 0 to sentCount-1 are scheduled
+	sentCount         int // workers 0 to sentCount-1 are scheduled, or belong to other shards
 	acknowledgedCount atomic.Int64
 	pendingRequests   sync.WaitGroup
 }
@@ -115,7 +115,7 @@ func (l *load) execute() {
 		if r == nil || r.sentCount == 0 {
 			continue
 		}
-		if l.plan.LeaveRunsOpen {
+		if l.plan.LeaveRunsOpen || l.plan.ShardCount > 1 {
 			emitEvent("left_open", map[string]any{"spec": r.getSentSpec()})
 		} else {
 			l.target.sealRun(r, "final_seal")
@@ -143,7 +143,7 @@ func (l *load) createRun(streamIndex, serial int, output chan<- *run) {
 // sendStream schedules Poisson arrivals until the deadline. It returns the incomplete run, if any.
 func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *run {
 	stream := &l.plan.Streams[streamIndex]
-	random := rand.New(rand.NewPCG(l.plan.Seed, current.Seed))
+	random := rand.New(rand.NewPCG(l.plan.Seed+uint64(l.plan.ShardIndex), current.Seed))
 	drawInterval := func(meanSeconds float64) time.Duration { return toDuration(random.ExpFloat64() * meanSeconds) }
 	readInterval := toDuration(stream.ReadIntervalSeconds)
 	nextRead := l.recorder.start.Add(toDuration(random.Float64() * stream.ReadIntervalSeconds))
@@ -174,7 +174,7 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 			if s == nil {
 				firstWorker := r.sentCount
 				s = &submission{run: r, workers: l.drawWorkers(r, stream.BatchSize, random)}
-				s.freshCount = r.sentCount - firstWorker
+				s.freshCount = (r.sentCount - firstWorker) / l.plan.ShardCount
 				r.pendingRequests.Add(1)
 			}
 			s.scheduled = scheduled
@@ -214,11 +214,13 @@ func (l *load) sendStream(streamIndex int, current *run, upcoming chan *run) *ru
 func (l *load) drawWorkers(r *run, batchSize int, random *rand.Rand) []int {
 	workers := make([]int, 0, batchSize)
 	for len(workers) < batchSize && r.sentCount < r.WorkerCount {
+		shardIndex, shardCount := l.plan.ShardIndex, l.plan.ShardCount
 		if r.sentCount > 0 && random.Float64() < l.plan.DuplicateFraction {
-			workers = append(workers, r.sentCount-1-random.IntN(min(r.sentCount, duplicateWindow)))
+			age := 1 + random.IntN(min(r.sentCount/shardCount, duplicateWindow))
+			workers = append(workers, r.sentCount-age*shardCount+shardIndex)
 		} else {
-			workers = append(workers, r.sentCount)
-			r.sentCount++
+			workers = append(workers, r.sentCount+shardIndex)
+			r.sentCount += shardCount
 		}
 	}
 	return workers

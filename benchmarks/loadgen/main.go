@@ -39,6 +39,8 @@ type Plan struct {
 	IsSingleAttempt       bool     `json:"is_single_attempt"`
 	DuplicateFraction     float64  `json:"duplicate_fraction"`
 	LeaveRunsOpen         bool     `json:"leave_runs_open"` // do not seal incomplete runs at the end
+	ShardIndex            int      `json:"shard_index"`
+	ShardCount            int      `json:"shard_count"` // generators that divide each run's workers
 	Streams               []Stream `json:"streams"`
 }
 
