@@ -13,13 +13,8 @@ from collections import Counter
 
 from forkline.metadata.layout import Names
 from forkline.service.balancer import INTERVAL_SECONDS, MIN_REMAINING_SECONDS, SETTLING_SECONDS
-from forkline.service.balancing_plan import (
-    BusyRun,
-    forecast_loads,
-    forecast_new_run_rate,
-    plan_routes,
-)
-from forkline.service.placer import LoadForecast
+from forkline.service.balancing_plan import BusyRun, plan_routes
+from forkline.service.load_forecast import ReservedLoads, build_forecast
 
 GROUP_RATE = 10_000
 WORKER_COUNT = 40_000
@@ -48,36 +43,35 @@ def simulate_policy(
     settled_at: dict[str, float] = {}
     routes: dict[str, tuple[Names, ...]] = {}
 
-    successors: dict[str, Names] = {}  # the group of the next run, by the ID of an ending one
+    successors: dict[str, tuple[str, Names]] = {}  # ID and group, by the ID of an ending run
+    reserved = ReservedLoads()
 
-    def start_run(rate: float, group: Names, end_time: float) -> None:
-        run_id = next(run_ids)
+    def start_run(run_id: str, group: Names, rate: float, end_time: float) -> None:
         runs[run_id], ends_at[run_id] = BusyRun(run_id, rate, group, (group,), (group,)), end_time
 
-    def choose_group(forecast: LoadForecast) -> Names:
-        reserved = Counter(successors.values())
-        counts = reserved + Counter(group for run in runs.values() for group in run.open_groups)
-        return min(
-            rng.sample(groups, group_count),
-            key=lambda g: (forecast.predict_load(g[0], reserved[g], counts[g]), counts[g]),
-        )
+    def place_run(now: float) -> tuple[str, Names]:
+        counts = Counter(group for run in runs.values() for group in run.open_groups)
+        counts.update(group for _, group in successors.values())
+        loads = reserved.predict_loads({group[0]: counts[group] for group in groups})
+        group = min(rng.sample(groups, group_count), key=lambda g: (loads[g[0]], counts[g]))
+        reserved.reserve_load(run_id := next(run_ids), group, now)
+        return run_id, group
 
-    forecast = LoadForecast({}, {}, 0, [])
     for share in rng.sample(SHARES * group_count, len(SHARES) * group_count):
         rate = GROUP_RATE * share
-        start_run(rate, choose_group(forecast), WORKER_COUNT / rate * rng.random())
+        start_run(*place_run(0), rate, WORKER_COUNT / rate * rng.random())
     efficiencies, plan_seconds, change_count = [], 0.0, 0
     for now in (step * INTERVAL_SECONDS for step in range(1, STEP_COUNT + 1)):
         for run_id, route in routes.items():
             open_groups = tuple(dict.fromkeys(runs[run_id].open_groups + route))
             runs[run_id] = runs[run_id]._replace(routed_groups=route, open_groups=open_groups)
             settled_at[run_id] = now + SETTLING_SECONDS
-        for run_id in [run_id for run_id in runs if ends_at[run_id] <= now + LEAD_SECONDS]:
-            if run_id not in successors:
-                successors[run_id] = choose_group(forecast)
+        for run_id in sorted(runs, key=ends_at.__getitem__):
+            if ends_at[run_id] <= now + LEAD_SECONDS and run_id not in successors:
+                successors[run_id] = place_run(now)
             if ends_at[run_id] <= now:
                 rate = runs.pop(run_id).rate
-                start_run(rate, successors.pop(run_id), now + WORKER_COUNT / rate)
+                start_run(*successors.pop(run_id), rate, now + WORKER_COUNT / rate)
         loads: Counter[str] = Counter()
         for run in runs.values():
             loads.update(run.compute_loads(run.routed_groups))
@@ -92,9 +86,7 @@ def simulate_policy(
             for run_id, run in runs.items()
         ]
         if has_forecast:
-            forecast = LoadForecast(
-                forecast_loads(Counter(), busy), {}, forecast_new_run_rate(busy), []
-            )
+            reserved.adopt_forecast(build_forecast(Counter(), busy, {}), now)
         started_at = time.process_time()
         routes = plan_routes(groups, Counter(), busy, min_rate, max_group_count, {})
         plan_seconds += time.process_time() - started_at

@@ -8,10 +8,9 @@ import pytest
 from forkline.service.balancing_plan import (
     MAX_OPEN_STREAM_COUNT,
     BusyRun,
-    forecast_loads,
-    forecast_new_run_rate,
     plan_routes,
 )
+from forkline.service.load_forecast import FORECAST_SECONDS, ReservedLoads, build_forecast
 
 SKEWED_SHARES = (0.5, 0.3, *[0.2 / 6] * 6)
 
@@ -79,13 +78,22 @@ def test_group_with_one_slow_node_hands_over_runs():
     assert list(routes.values()) == [(groups[1],)]
 
 
-def test_forecast_omits_the_runs_that_are_ending():
-    groups = create_groups(2)
+def test_new_runs_replace_the_ending_runs_in_their_order_until_their_reservations_expire():
+    groups = create_groups(3)
     runs = [
-        create_run("ending", 5000, groups[0], remaining_seconds=1),
-        create_run("lasting", 3000, groups[1], remaining_seconds=60),
+        create_run("lasting", 4000, groups[0]),
+        create_run("later", 5000, groups[1], remaining_seconds=3),
+        create_run("sooner", 3000, groups[2], remaining_seconds=1),
     ]
-    expected = {groups[0][0]: 100} | dict.fromkeys(groups[1], 3000)
-    assert forecast_loads(Counter({groups[0][0]: 100}), runs) == pytest.approx(expected)
-    assert forecast_new_run_rate(runs) == pytest.approx(5000)
-    assert forecast_new_run_rate(runs[1:]) == pytest.approx(3000)
+    forecast, reserved = build_forecast(Counter(), runs, {}), ReservedLoads()
+
+    def predict_loads(now):
+        reserved.adopt_forecast(forecast, now)
+        return list(reserved.predict_loads({group[0]: 0 for group in groups}).values())
+
+    assert predict_loads(0) == pytest.approx([7000, 8000, 3000])
+    reserved.reserve_load("first", groups[2], 0)
+    assert predict_loads(0) == pytest.approx([9000, 5000, 8000])
+    reserved.reserve_load("second", groups[1], 0)
+    assert predict_loads(0) == pytest.approx([run.rate + 50_000 / 12 for run in runs])
+    assert predict_loads(FORECAST_SECONDS) == pytest.approx([7000, 8000, 3000])

@@ -12,7 +12,7 @@ from forkline.errors import LimitExceededError
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX, RUNS_PREFIX
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
-from forkline.service.placer import LoadForecast
+from forkline.service.load_forecast import LoadForecast
 from tests.simulator import progress
 from tests.simulator.client import RunClient, start_request
 from tests.simulator.cluster import Cluster, Ingress
@@ -132,7 +132,7 @@ def test_creations_fill_the_forecast_in_turn_although_the_placer_is_slow():
 
         async def send_forecasts(ingress: Ingress) -> str:
             for name in "n0", "n1", "n2":
-                forecast = LoadForecast(loads, {}, 3000, [])
+                forecast = LoadForecast(loads, {}, 3000, [], {})
                 await ingress.runs._context.transport.call(Endpoint(name), forecast, object, 1)
             return "ok"
 

@@ -11,18 +11,14 @@ from forkline.errors import ForklineError
 from forkline.metadata.layout import Names
 from forkline.metadata.model import Node, get_replication_factor, get_run_id
 from forkline.rpc.transport import Endpoint
-from forkline.service.balancing_plan import (
-    BusyRun,
-    forecast_loads,
-    forecast_new_run_rate,
-    plan_routes,
-)
+from forkline.service.balancing_plan import BusyRun, plan_routes
 from forkline.service.cluster import broadcast
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.load_estimates import RunEstimate, average_utilizations, compute_weights
+from forkline.service.load_forecast import build_forecast
 from forkline.service.load_meter import GetRates, GetUtilization, NodeRates, StreamRate
 from forkline.service.placement import list_replica_groups
-from forkline.service.placer import LoadForecast, list_placer_names
+from forkline.service.placer import list_placer_names
 from forkline.service.run_mover import RunMover, UnfitGroupError
 
 INTERVAL_SECONDS = 0.2
@@ -104,12 +100,7 @@ class Balancer:
             runs = [
                 r._replace(routed_groups=self._routes.get(r.run_id, r.routed_groups)) for r in runs
             ]
-            forecast = LoadForecast(
-                loads=forecast_loads(base_loads, runs),
-                weights=weights,
-                new_run_rate=forecast_new_run_rate(runs),
-                busy_run_ids=list(self._estimates),
-            )
+            forecast = build_forecast(base_loads, runs, weights)
             for name in list_placer_names(self._members):
                 self._context.transport.call(Endpoint(name), forecast, object, INTERVAL_SECONDS)
 

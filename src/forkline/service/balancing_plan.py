@@ -18,7 +18,6 @@ MAX_IMBALANCE = 1.15
 # A change must lower the highest load that it touches by this fraction, which exceeds the noise.
 MIN_GAIN = 0.08
 MAX_OPEN_STREAM_COUNT = 16  # of a run; each is in its metadata, and in every read
-FORECAST_SECONDS = 3.0  # about when a new run begins to send, if it replaces one that is ending
 
 
 class BusyRun(NamedTuple):
@@ -41,22 +40,6 @@ class BusyRun(NamedTuple):
             loads.update(dict.fromkeys(group, rate * (1 - REDUCE_SHARE)))
             loads.update(dict.fromkeys(self.primary_group, rate * reduce_share))
         return loads
-
-
-def forecast_loads(base_loads: Counter[str], runs: Collection[BusyRun]) -> dict[str, float]:
-    """Return each node's load in `FORECAST_SECONDS`, if no run starts."""
-    loads = base_loads.copy()
-    for run in runs:
-        if run.remaining_seconds > FORECAST_SECONDS:
-            loads.update(run.compute_loads(run.routed_groups))
-    return dict(loads)
-
-
-def forecast_new_run_rate(runs: Collection[BusyRun]) -> float:
-    """A new run probably replaces one that is ending, and faster runs end more often."""
-    rates = [run.rate for run in runs if run.rate and run.remaining_seconds <= FORECAST_SECONDS]
-    rates = rates or [run.rate for run in runs]
-    return sum(rate**2 for rate in rates) / sum(rates)
 
 
 def plan_routes(

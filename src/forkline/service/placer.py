@@ -18,6 +18,7 @@ from forkline.metadata.model import Node
 from forkline.replication.homes import HomeGroups
 from forkline.replication.messages import GetLoad, NodeLoad, PlaceStream
 from forkline.rpc.transport import Endpoint, Handlers, Request
+from forkline.service.load_forecast import LoadForecast, ReservedLoads
 from forkline.service.open_run_limit import OpenRunLimit
 from forkline.service.placement import choose_replicas, list_replica_groups
 
@@ -30,9 +31,6 @@ LOAD_TIMEOUT_SECONDS = 0.5
 REFRESH_INTERVAL_SECONDS = 1.0
 MAX_LOAD_AGE_SECONDS = 3.0  # a creation waits for newer loads
 MAX_FORECAST_AGE_SECONDS = 2.0
-# Until a new run sends records, or for this long, it counts as a run of `new_run_rate`.
-RESERVATION_SECONDS = 5.0
-OPEN_RUN_SHARE = 0.03  # of `new_run_rate`: the load of any open run, which may become busy
 
 
 class HedgePlacement(Request, frozen=True):
@@ -40,21 +38,6 @@ class HedgePlacement(Request, frozen=True):
 
     new_run_id: str | None
     first_name: str
-
-
-class LoadForecast(Request, frozen=True):
-    """From the balancer, while any run is busy. Loads are in records a second. Reply: None."""
-
-    loads: dict[str, float]  # by node
-    weights: dict[str, float]  # the factor of each node's load
-    new_run_rate: float
-    busy_run_ids: list[str]  # those that `loads` includes
-
-    def predict_load(self, name: str, reserved_count: int, open_run_count: int) -> float:
-        """Return the node's weighted load if it takes one more run."""
-        load = self.loads.get(name, 0) + (reserved_count + 1) * self.new_run_rate
-        open_load = OPEN_RUN_SHARE * self.new_run_rate * open_run_count
-        return self.weights.get(name, 1) * load + open_load
 
 
 def list_placer_names(nodes: Iterable[Node]) -> list[str]:
@@ -113,9 +96,7 @@ class Placer:
         self._healthy_names: set[str] = set()
         self._calls: list[asyncio.Future[NodeLoad]] = []  # of the last round, to prompt nodes
         self._asked_at = self._awaited_until = -math.inf
-        self._forecast, self._forecast_at = LoadForecast({}, {}, 0, []), -math.inf
-        self._reservations: dict[str, tuple[float, Names]] = {}  # expiry and replicas, by run ID
-        self._reserved_counts: Counter[str] = Counter()  # of those, by node
+        self._reserved_loads, self._forecast_at = ReservedLoads(), -math.inf
         self._limit = OpenRunLimit(context)
 
     def get_handlers(self) -> Handlers:
@@ -126,12 +107,8 @@ class Placer:
         }
 
     async def adopt_forecast(self, request: LoadForecast) -> None:
-        self._forecast, self._forecast_at = request, self._loop.time()
-        busy_run_ids = set(request.busy_run_ids)
-        for run_id, (expires_at, replicas) in list(self._reservations.items()):
-            if run_id in busy_run_ids or expires_at < self._forecast_at:
-                del self._reservations[run_id]
-                self._reserved_counts.subtract(replicas)
+        self._forecast_at = self._loop.time()
+        self._reserved_loads.adopt_forecast(request, self._forecast_at)
         # Busy nodes reply too slowly to be asked only when a creation arrives.
         context = self._context
         for name in list_placer_names(context.directory.nodes.values())[:1]:
@@ -156,16 +133,13 @@ class Placer:
             await self._refresh_loads(len(members))
         if request.new_run_id:
             await self._limit.admit_run(request.new_run_id)
-        run_id, loads = request.new_run_id, dict[str, float](self._loads)
-        if has_forecast := self._has_forecast():
-            for name in (node.name for node in members):
-                counts = self._reserved_counts[name], self._loads[name]
-                loads[name] = self._forecast.predict_load(name, *counts)
+        run_id, has_forecast = request.new_run_id, self._has_forecast()
+        counts = {node.name: self._loads[node.name] for node in members}
+        loads = self._reserved_loads.predict_loads(counts) if has_forecast else counts
         replicas = choose_replicas(groups, self._healthy_names, loads, context.rng)
         self._loads.update(replicas if run_id else ())
-        if run_id and has_forecast and run_id not in self._reservations:
-            self._reservations[run_id] = self._loop.time() + RESERVATION_SECONDS, replicas
-            self._reserved_counts.update(replicas)
+        if run_id and has_forecast:
+            self._reserved_loads.reserve_load(run_id, replicas, self._loop.time())
         return replicas
 
     def _has_forecast(self) -> bool:
