@@ -8,7 +8,7 @@ import random
 import statistics
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -65,15 +65,18 @@ class CpuMeter:
             if pid
         }
         for index, member in enumerate(cluster.metadata.etcd_members):
-            self._labels[psutil.Process(member.describe()["pid"])] = (index, "etcd")
+            self._labels[psutil.Process(member.pid)] = (index, "etcd")
         self._started_at, self._start_seconds = time.monotonic(), self._read_seconds()
 
     def summarize(self) -> Figures:
         elapsed_seconds = time.monotonic() - self._started_at
-        by_role, by_node, by_member = Counter(), Counter(), Counter()
-        for (index, role), seconds in (self._read_seconds() - self._start_seconds).items():
-            by_role[role] += seconds / elapsed_seconds
-            (by_member if role == "etcd" else by_node)[index] += seconds / elapsed_seconds
+        by_role: dict[str, float] = defaultdict(float)
+        by_node: dict[int, float] = defaultdict(float)
+        by_member: dict[int, float] = defaultdict(float)
+        for (index, role), seconds in self._read_seconds().items():
+            cores = (seconds - self._start_seconds[index, role]) / elapsed_seconds
+            by_role[role] += cores
+            (by_member if role == "etcd" else by_node)[index] += cores
         return {
             "etcd_cores": round(by_role.pop("etcd", 0), 3),
             "busiest_etcd_member_cores": round(max(by_member.values(), default=0), 3),
@@ -83,8 +86,8 @@ class CpuMeter:
             },
         }
 
-    def _read_seconds(self) -> Counter[tuple[int, str]]:
-        seconds: Counter[tuple[int, str]] = Counter()
+    def _read_seconds(self) -> dict[tuple[int, str], float]:
+        seconds: dict[tuple[int, str], float] = defaultdict(float)
         for process, label in self._labels.items():
             seconds[label] += sum(process.cpu_times()[:2])
         return seconds

@@ -10,6 +10,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from functools import partial
 
 import msgspec
 
@@ -81,9 +82,7 @@ def measure_size(client: Client, size: int, options: argparse.Namespace) -> None
     time_call("just sealed", lambda: client.compare(a, b, confidence=0.91))
     for index in range(options.repeats):
         wait_until_archived(client)
-        time_call(
-            "archived", lambda index=index: client.compare(a, b, confidence=0.8 + index / 1e3)
-        )
+        time_call("archived", partial(client.compare, a, b, confidence=0.8 + index / 1e3))
     time_call("once more", lambda: client.compare(a, b, confidence=0.7))
     time_call("missing, sealed", lambda: check_missing_worker(client, a, f"worker-{size}"))
     wait_until_archived(client)
@@ -94,9 +93,8 @@ def measure_size(client: Client, size: int, options: argparse.Namespace) -> None
         f"  {'forkline compare':<16}{time.perf_counter() - started_at:8.2f} s, {peak_kib >> 10} MiB"
     )
     if size <= MAX_VERIFIED_SIZE:
-        offline = compare(
-            *(map(msgspec.json.decode, generate_lines(w)) for w in workloads.values())
-        )
+        records = [map(msgspec.json.decode, generate_lines(w)) for w in workloads.values()]
+        offline = compare(records[0], records[1])
         actual = client.compare(a, b)
         assert msgspec.structs.replace(actual, a=offline.a, b=offline.b) == offline
 

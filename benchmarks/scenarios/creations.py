@@ -56,7 +56,8 @@ async def measure_creations(
             count_for(options.seconds),
             options.callers,
         )
-        figures = {"creations_per_second": round(len(latencies) / (time.monotonic() - started_at))}
+        rate = len(latencies) / (time.monotonic() - started_at)
+        figures: Figures = {"creations_per_second": round(rate)}
         figures |= summarize_latencies("creation", latencies) | (meter.summarize() if meter else {})
         started_at = time.monotonic()
         await run_concurrently(
@@ -72,7 +73,7 @@ async def measure_creations(
 def measure_local_cluster(options: argparse.Namespace) -> Figures:
     with start_cluster(options) as cluster:
         figures = asyncio.run(measure_creations(cluster.urls, options, cluster))
-        process_group = cluster.nodes[0].describe()["pid"]
+        process_group = cluster.nodes[0].pid
         os.killpg(process_group, signal.SIGSTOP)
         try:
             return figures | asyncio.run(time_single_requests(cluster.urls[1:], "silent"))

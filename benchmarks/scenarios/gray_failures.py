@@ -97,8 +97,9 @@ def print_phases(options: argparse.Namespace, summarize: Callable[[range], Figur
     for name, seconds in options.phases:
         end += seconds
         rows.append({"phase": name, **summarize(range(end - seconds, end))})
-    for values in (rows[0].keys(), *(row.values() for row in rows)):
-        print("\t".join(map(str, values)))
+    print(*rows[0], sep="\t")
+    for row in rows:
+        print(*row.values(), sep="\t")
     print(msgspec.json.encode({"phases": rows}).decode(), flush=True)
 
 

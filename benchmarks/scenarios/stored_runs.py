@@ -79,7 +79,7 @@ async def store_runs(cluster: LocalCluster, run_count: int) -> None:
         node.stop()
     store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=60)
     templates = await Registry(store).find_runs(["sealed-template", "deleted-template"])
-    get_path = ArchiveStore(None).get_path
+    get_path = ArchiveStore.get_path
     directories = [n.data_directory for n in cluster.nodes if templates[0].has_replica(n.name)]
 
     def link_archives(runs: list[Run], first_index: int) -> None:
@@ -110,6 +110,12 @@ async def wait_for_sweeps(caller: Caller) -> None:
         await asyncio.sleep(1)
 
 
+async def time_page(caller: Caller, path: str) -> list[float]:
+    return await run_concurrently(
+        lambda _: caller.send("GET", path, 200), range(PAGE_REPEAT_COUNT), 1
+    )
+
+
 async def measure_stored_runs(cluster: LocalCluster, options: argparse.Namespace) -> Figures:
     await store_runs(cluster, options.runs)
     figures: Figures = {"sealed_run_count": options.runs, "deleted_run_count": options.runs}
@@ -122,9 +128,7 @@ async def measure_stored_runs(cluster: LocalCluster, options: argparse.Namespace
         for name, query in QUERIES.items():
             path = f"/v1/runs?{query}"
             figures[f"{name}_rows"] = len(json.loads(await caller.send("GET", path, 200))["runs"])
-            latencies = await run_concurrently(
-                lambda _, path=path: caller.send("GET", path, 200), range(PAGE_REPEAT_COUNT), 1
-            )
+            latencies = await time_page(caller, path)
             figures |= summarize_latencies(name, latencies)
         meter = CpuMeter(cluster)
         await asyncio.sleep(options.seconds)

@@ -44,7 +44,8 @@ class ArchiveStore:
                 if self.sizes.get(path) == 0:
                     self.sizes[path] = size or 0
 
-    def get_path(self, stream_id: str) -> str:
+    @staticmethod
+    def get_path(stream_id: str) -> str:
         return f"{ARCHIVE_DIRECTORY}/{hashlib.sha256(stream_id.encode()).hexdigest()[:32]}.archive"
 
     def has_file(self, stream_id: str) -> bool:
