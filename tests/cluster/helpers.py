@@ -57,8 +57,7 @@ def encode_ndjson(records: list[dict[str, Any]]) -> bytes:
 
 def export_raw(client: forkline.Client, run_id: str, late: bool = False) -> list[forkline.Record]:
     """Return the records as stored, without the marks of an open or incomplete run."""
-    export = b"".join(client.export_ndjson(run_id, late=late, raw=True))
-    return [forkline.Record.from_dict(fields) for fields in decode_ndjson(export)]
+    return list(client.export_records(run_id, late=late, raw=True))
 
 
 def decode_ndjson(body: bytes) -> list[dict[str, Any]]:

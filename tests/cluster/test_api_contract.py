@@ -189,6 +189,29 @@ def test_export_reimports_to_the_same_result(nodes: Nodes, run_path: str, is_sea
     assert_pools(explanation["result"], records)
 
 
+def test_only_clients_of_earlier_releases_get_unmarked_exports(
+    nodes: Nodes, run_id: str, run_path: str
+) -> None:
+    """Their `cluster backup` and `runs amend` store what they receive."""
+    create_run(nodes[0], run_path, expected_workers=5)
+    submit_records(nodes[0], run_path, generate_records(3))
+    send_request(nodes[0], "POST", run_path + "/seal", json={"allow_incomplete": True})
+    send_request(nodes[0], "POST", run_path + "/records", json=generate_records(1, seed=1))
+    with forkline.Client(nodes[0].url) as client:
+        for is_late, route in (False, "/records"), (True, "/late_records"):
+            reply = send_request(
+                nodes[1], "GET", run_path + route, headers={"User-Agent": "forkline"}
+            )
+            stored = list(client.export_records(run_id, late=is_late, raw=True))
+            assert [
+                forkline.Record.from_dict(line) for line in decode_ndjson(reply.content)
+            ] == stored
+            assert [bool(record.metadata) for record in stored] == [False] * (1 if is_late else 3)
+            assert b"forkline_incomplete" not in reply.content
+            for record in client.export_records(run_id, late=is_late):
+                assert "forkline_incomplete" in record.metadata
+
+
 def test_runs_are_listed_in_pages(nodes: Nodes, run_id: str) -> None:
     run_ids = [f"{run_id}.{index}" for index in range(5)]
     for listed_id in run_ids:

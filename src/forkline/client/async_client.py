@@ -343,10 +343,10 @@ class AsyncClient:
                 yield chunk
 
     async def export_records(
-        self, run_id: str, *, late: bool = False
+        self, run_id: str, *, late: bool = False, raw: bool = False
     ) -> AsyncGenerator[Record, None]:
-        """Yield a run's records, or its late records. Fails like `export_ndjson`."""
-        async with contextlib.aclosing(self.export_ndjson(run_id, late=late)) as chunks:
+        """Yield the records of `export_ndjson`, which has the same arguments and errors."""
+        async with contextlib.aclosing(self.export_ndjson(run_id, late=late, raw=raw)) as chunks:
             async for chunk in chunks:
                 for record in decode_records(chunk):
                     yield record

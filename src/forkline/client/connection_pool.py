@@ -45,7 +45,7 @@ class _NodeRoute:
         self.is_tunneled = self.base.scheme == "https"
         self.idle: deque[tuple[NodeConnection, float]] = deque()  # oldest first
         self._target_prefix = self.base.path
-        self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline\r\n"
+        self._headers = f"Host: {self.base.netloc}\r\nUser-Agent: forkline-python\r\n"
         if options.token:
             self._headers += f"Authorization: Bearer {options.token}\r\n"
         if self.proxy and not self.is_tunneled:

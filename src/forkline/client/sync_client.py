@@ -175,9 +175,11 @@ class Client:
             _run_blocking(submission.cancel())
         return submission.get_record_ids()
 
-    def export_records(self, run_id: str, *, late: bool = False) -> Generator[Record, None, None]:
-        """Yield a run's records, or its late records. Fails like `export_ndjson`."""
-        for chunk in self.export_ndjson(run_id, late=late):
+    def export_records(
+        self, run_id: str, *, late: bool = False, raw: bool = False
+    ) -> Generator[Record, None, None]:
+        """Yield the records of `export_ndjson`, which has the same arguments and errors."""
+        for chunk in self.export_ndjson(run_id, late=late, raw=raw):
             yield from decode_records(chunk)
 
 

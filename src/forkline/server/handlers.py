@@ -36,6 +36,8 @@ from forkline.service.runs import RunService
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
 _SCRAPE_STATUS_TIMEOUT_SECONDS = 5.0
 _RECORD_END = b"}\n"
+# Clients before 0.3.0 cannot ask for `raw`, and their backups and amendments would store the marks.
+_UNMARKED_EXPORT_USER_AGENT = b"forkline"
 
 
 @dataclass(kw_only=True)
@@ -248,7 +250,8 @@ async def get_openapi(backend: Backend, request: Request, body: bytes) -> Respon
 
 async def _start_export(backend: Backend, request: Request, is_late: bool) -> Response:
     marks = {}
-    if not request.query.raw:
+    user_agent = request.head.headers.get(b"user-agent")
+    if not request.query.raw and user_agent != _UNMARKED_EXPORT_USER_AGENT:
         # Read before the records: a run that is sealed in between is still marked as open.
         run = await backend.runs.get_run(request.resource_id)
         marks = build_export_marks(run) if describe_run_gap(run) else {}

@@ -15,7 +15,7 @@ from forkline.errors import BadRequestError, LimitExceededError
 from forkline.server.http.limits import MAX_CHUNK_FRAMING_BYTES
 
 HEAD_END = b"\r\n\r\n"
-# The only headers that llhttp or this server acts on. The fast path relies on that.
+# The only headers of a submission that llhttp or this server acts on. The fast path relies on that.
 INTERPRETED_HEADERS = frozenset(
     b"authorization connection content-encoding content-length expect host origin "
     b"proxy-connection sec-fetch-site transfer-encoding upgrade".split()
