@@ -1,5 +1,6 @@
 """Failover, hedging, backoff, and the difference between failure and an unknown outcome."""
 
+import socket
 import threading
 import time
 
@@ -8,6 +9,7 @@ import pytest
 import forkline
 from forkline import Client, Record
 from forkline.client import delivery
+from forkline.client.connection_pool import CONNECT_TIMEOUT_SECONDS
 from tests.client.scripted_node import (
     acknowledge,
     build_run_document,
@@ -31,6 +33,21 @@ def test_every_submission_survives_a_faulty_node(start_node, request, faulty_fix
     with Client([request.getfixturevalue(faulty_fixture), node.url], timeout_seconds=10) as client:
         assert [client.submit("r1", RECORD) for _ in range(6)] == [RECORD.record_id] * 6
     assert node.count_submissions() == 6
+
+
+def test_node_that_accepts_no_connection_is_hedged_without_a_probe(start_node, monkeypatch):
+    monkeypatch.setattr(delivery, "HEDGE_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(delivery.HedgeBudget, "take_hedge", lambda _: False)
+    monkeypatch.setattr(delivery.NodeSelector, "watch_liveness", lambda *_: None)
+    node = start_node(acknowledge)
+    # Linux drops a SYN once the queue of a listener is full.
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as listener,
+        socket.create_connection(listener.getsockname()),
+    ):
+        urls = [f"http://127.0.0.1:{listener.getsockname()[1]}", node.url]
+        with Client(urls, timeout_seconds=CONNECT_TIMEOUT_SECONDS - 1) as client:
+            assert {client.submit("r1", RECORD) for _ in urls} == {RECORD.record_id}
 
 
 def test_failed_node_is_avoided_until_it_reports_ready(start_node, monkeypatch):

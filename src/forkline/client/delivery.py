@@ -29,6 +29,7 @@ MAX_RUN_PAUSE_SECONDS = 1.0
 # A node that answers probes is hedged after this long even if the budget is spent.
 HEDGE_DELAY_SECONDS = 1.0
 LONG_HEDGE_DELAY_SECONDS = 10.0
+SILENT_NODE_HEDGE_FRACTION = 0.5  # of the usual delay, if only other nodes have answered meanwhile
 QUORUM_PROBE_INTERVALS = 2  # the node's round trip to its peers follows the client's own
 NOMINAL_UPLOAD_BYTES_PER_SECOND = 2**20
 LARGE_BODY_BYTES = 2**16
@@ -262,14 +263,19 @@ class _Delivery:
         elapsed_seconds = time.monotonic() - sent_at
         if self._nodes.has_failed_since(url, sent_at):
             return True
+        if url not in self._unanswered_urls and elapsed_seconds >= failover_seconds:
+            return True  # no connection yet, so the node has no copy to work on
         if self._request.is_long:
             return elapsed_seconds >= LONG_HEDGE_DELAY_SECONDS
         overdue_seconds = self._scale_delay(HEDGE_DELAY_SECONDS)
-        if not self._request.is_commutative:
+        if not self._request.is_hedged_early:
             return elapsed_seconds >= overdue_seconds
         # Before the first reply nothing is known about the latency, or the speed of the uplink.
         initial_seconds = overdue_seconds if self._is_large else 3 * failover_seconds
-        if elapsed_seconds < (self._hedges.unusual_seconds or initial_seconds):
+        unusual_seconds = self._hedges.unusual_seconds
+        if self._nodes.is_outpaced(url, sent_at):
+            unusual_seconds *= SILENT_NODE_HEDGE_FRACTION
+        if elapsed_seconds < (unusual_seconds or initial_seconds):
             return False
         return elapsed_seconds >= overdue_seconds or self._hedges.take_hedge()
 
@@ -338,7 +344,7 @@ class _Delivery:
         self._nodes.record_reply(winner.url, winner.sent_at)
         self._run_window.record_success()
         self._cluster_window.record_success()
-        if self._request.is_commutative and not self._request.is_long:
+        if self._request.is_hedged_early:
             overtaken = [
                 attempt.url
                 for task, attempt in self._attempts.items()

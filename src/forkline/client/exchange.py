@@ -48,9 +48,13 @@ class ApiRequest:
     is_streamed: bool = False
 
     @property
-    def is_commutative(self) -> bool:
-        """Whether a delayed copy is harmless. One of a drain could undo a later undrain."""
-        return self.method == "GET" or self.path.endswith("/records")
+    def is_hedged_early(self) -> bool:
+        """Whether a copy is cheap, and harmless if delayed. One of a drain could undo an undrain.
+
+        A list or the cluster's status takes longer than a submission, and would always be hedged.
+        """
+        is_lookup = self.method == "GET" and self.run_id is not None and not self.is_long
+        return is_lookup or self.path.endswith("/records")
 
 
 def build_run_path(run_id: str, suffix: str = "") -> str:

@@ -43,6 +43,7 @@ class _NodeHealth:
     next_probe_at: float = -math.inf
     liveness_probe: asyncio.Task[None] | None = None
     served_at: float = -math.inf  # like `replied_at`, without liveness probes
+    answered_sent_at: float = -math.inf  # of the latest request that it has answered
     next_quorum_probe_at: float = -math.inf
 
 
@@ -59,6 +60,7 @@ class NodeSelector:
         self._allows_plain_http = any(url.startswith("http://") for url in urls)
         self._pool = pool
         self._health: defaultdict[str, _NodeHealth] = defaultdict(_NodeHealth)
+        self._answered_sent_at = -math.inf  # of the latest request that any node has answered
         self._urls_by_run: dict[str, frozenset[str]] = {}
         # Sandboxes forked from one snapshot must not all start at the same node.
         self._random = random.SystemRandom()
@@ -90,11 +92,17 @@ class NodeSelector:
         health = self._health[url]
         return health.suspected_at is not None and health.failed_at > sent_at
 
+    def is_outpaced(self, url: str, sent_at: float) -> bool:
+        """Return whether only other nodes have answered requests that were sent after `sent_at`."""
+        return self._health[url].answered_sent_at < sent_at < self._answered_sent_at
+
     def record_reply(self, url: str, sent_at: float) -> None:
         """Note that the node at `url` answered a request that was sent at `sent_at`."""
         self.has_reached_node = True
         health = self._health[url]
         health.replied_at = health.served_at = time.monotonic()
+        health.answered_sent_at = max(health.answered_sent_at, sent_at)
+        self._answered_sent_at = max(self._answered_sent_at, sent_at)
         health.lost_races *= LOST_RACE_DECAY
         health.traffic_fraction = min(health.traffic_fraction * TRAFFIC_GROWTH_FACTOR, 1.0)
         # A slow node's reply to an earlier request is no sign of recovery.

@@ -97,7 +97,8 @@ class Endpoints:
         try:
             for attempt_index in itertools.count():
                 round_index, offset = divmod(attempt_index, len(self.urls))
-                url = self.urls[(first_index + offset) % len(self.urls)]
+                # Later rounds try the first member last: an election may have replaced it by now.
+                url = self.urls[(first_index + offset + bool(round_index)) % len(self.urls)]
                 attempts[asyncio.create_task(self.send_once(url, path, request))] = url
                 next_time = min(deadline, loop.time() + HEDGE_DELAY_SECONDS * 2**round_index)
                 response = await self._wait_for_response(attempts, errors, next_time)
