@@ -29,6 +29,7 @@ from forkline.reduce.warmup import load_kernels
 from forkline.replication import messages
 from forkline.replication.reducers import Selection
 from forkline.rpc.connection import derive_key
+from forkline.rpc.liveness import Ping
 from forkline.rpc.peers import Peers
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
@@ -73,7 +74,7 @@ class FixedReplica:
         self.handlers = {
             messages.Locate: self._locate,
             messages.CountRecords: self._count_records,
-            messages.AwaitBacklog: lambda _: self._count_records(messages.CountRecords([])),
+            Ping: lambda _: self._count_records(messages.CountRecords([])),
             messages.ListOpenStreamIds: self._list_open_stream_ids,
             messages.ListOpenStreams: self._list_open_streams,
             messages.ReportCorruption: self._report_corruption,

@@ -3,31 +3,64 @@
 import asyncio
 from unittest import mock
 
-from forkline.replication import replica
-from forkline.rpc.liveness import Ping
-from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint
-from tests.simulator.client import start_request
-from tests.simulator.script import RECORD, run_script
+from forkline.replication import quorum, replica
+from tests.simulator.reducers import create_record
+from tests.simulator.script import OTHER_RECORD, RECORD, RUN_ID, STEP_SECONDS, run_script
 
 
-def test_reducer_is_silent_until_its_node_has_pulled_the_backlog(monkeypatch):
-    monkeypatch.setattr(replica, "BACKLOG_FETCH_BYTES", 1)
+def test_read_does_not_wait_for_the_backlog_of_its_first_reducer(monkeypatch):
+    monkeypatch.setattr(replica, "MAX_IN_FLIGHT_BATCH_COUNT", 0)
 
     async def steps(script):
         a, b, _ = script.list_replicas()
-
-        async def ping_reducer(ingress):
-            endpoint = Endpoint(a.node_name, f"{REDUCER_ROLE_PREFIX}0")
-            call = ingress.runs._context.transport.call(endpoint, Ping(), type(None), 0.2)
-            await asyncio.wait([call])
-            return "silent" if call.exception() else "answered"
-
         script.block("Append", targets=[a])
+        script.block("FetchBatches", sources=[a], is_holding=True)
         assert await script.client.submit(b, [RECORD]) == "ok"
-        assert await script.client.get_result(b) == "ok"
-        assert await start_request(script.cluster, b, ping_reducer, "ping") == "silent"
-        await asyncio.sleep(replica.BACKLOG_SECONDS)
-        assert await start_request(script.cluster, b, ping_reducer, "ping") == "answered"
+        assert await asyncio.wait_for(script.client.get_result(b), 2 * STEP_SECONDS) == "ok"
+
+    run_script(steps)
+
+
+def test_silent_replica_gets_appends_only_when_the_others_are_no_majority():
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        appends = script.block("Append", targets=[a], is_holding=True)
+        script.block("Ping", targets=[a], is_holding=True)
+        assert await script.client.submit(b, [RECORD]) == "ok"
+        await asyncio.sleep(2 * quorum.MAX_SILENCE_SECONDS)
+        assert await script.client.submit(b, [OTHER_RECORD]) == "ok"
+        assert len(appends.held) == 1
+        script.block("Append", targets=[c])
+        script.unblock(appends)
+        assert await script.client.submit(b, [create_record(RUN_ID, 3)]) == "ok"
+
+    run_script(steps)
+
+
+def test_isolated_node_stores_nothing():
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        script.block(None, sources=[a], targets=[b, c])
+        assert await script.client.submit(a, [RECORD]) != "ok"
+        appends = script.block("Append", sources=[a], targets=[a], is_holding=True)
+        assert await script.client.submit(a, [OTHER_RECORD]) == "unavailable"
+        assert not appends.held
+
+    run_script(steps)
+
+
+def test_refusal_of_a_recovering_replica_repeats_no_append():
+    async def steps(script):
+        a, b, c = script.list_replicas()
+        script.disable_repair(a)
+        await script.restart(a, wipe=True)
+        await asyncio.sleep(1)
+        appends = script.block("Append", targets=[c], is_holding=True)
+        submission = asyncio.ensure_future(script.client.submit(b, [RECORD]))
+        await asyncio.sleep(STEP_SECONDS)
+        assert len(appends.held) == 1
+        script.unblock(appends)
+        assert await submission == "ok"
 
     run_script(steps)
 

@@ -52,7 +52,7 @@ async def take_provably_old_copy(machine: Machine, *, has_missed_epoch: bool) ->
     await progress.stop_machines([machine])
     volume = copy_volume(machine, is_block_copy=True)
     bring_online([machine])
-    await asyncio.sleep(0.05)  # ends before the new epoch compacts the log
+    await asyncio.sleep(0.035)  # ends before the new epoch compacts the log
     return volume
 
 

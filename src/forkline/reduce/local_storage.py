@@ -1,6 +1,7 @@
 """Reads a stream from this node's own disk, at the positions that its replica reports."""
 
 import asyncio
+import math
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
@@ -17,13 +18,13 @@ from forkline.records.encoding import Buffer
 from forkline.reduce.extent_kernel import read_ranges
 from forkline.replication.archiver import check_archive_digest
 from forkline.replication.messages import (
-    AwaitBacklog,
     CountRecords,
     Locate,
     Location,
     ReportCorruption,
 )
 from forkline.replication.reducers import Selection
+from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
 from forkline.rpc.transport import Endpoint, R, Request
 from forkline.storage.extents import EXTENT
 from forkline.storage.segment import compute_checksum
@@ -105,21 +106,28 @@ class LocalStorage:
         self._context = context
         self._read_archive_digest = read_archive_digest
         self._pending_calls: dict[asyncio.Future[Any], None] = {}  # an ordered set
+        self._replied_at = -math.inf  # event loop time
 
     def call_replica(self, request: Request, reply_type: type[R]) -> asyncio.Future[R]:
         endpoint = Endpoint(self._context.settings.name)
         call = self._context.transport.call(endpoint, request, reply_type, REPLICA_TIMEOUT_SECONDS)
         self._pending_calls[call] = None
-        call.add_done_callback(self._pending_calls.pop)
+        call.add_done_callback(self._finish_call)
         return call
 
-    async def answer_ping(self, _: Request) -> None:
-        """Answer only once the replica has answered a new call and all earlier ones.
+    def _finish_call(self, call: asyncio.Future[Any]) -> None:
+        del self._pending_calls[call]
+        if not (call.cancelled() or call.exception()):
+            self._replied_at = call.get_loop().time()
 
-        A reducer cannot read new batches while its replica is paused, waits for a slow disk or
-        pulls a backlog from its peers, so it counts as silent then, and its standby keeps the runs.
+    async def answer_ping(self, _: Request) -> None:
+        """Answer only once the replica has answered a recent call and all earlier ones.
+
+        A reducer cannot read new batches while its replica is paused or waits for a slow disk, so
+        it counts as silent then, and its standby keeps the runs.
         """
-        await self.call_replica(AwaitBacklog(), object)
+        if asyncio.get_running_loop().time() > self._replied_at + PING_INTERVAL_SECONDS:
+            await self.call_replica(Ping(), object)
         if self._pending_calls:
             await asyncio.wait(self._pending_calls)
 

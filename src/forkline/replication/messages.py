@@ -15,6 +15,10 @@ class QuorumReply(msgspec.Struct, frozen=True):
 
     epochs: dict[str, int]  # the newest epoch that the sender knows for each replica of the group
 
+    def is_partial(self) -> bool:
+        """Whether the replica has refused a part of the request."""
+        return False
+
 
 class AppendItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
     batch: Batch
@@ -31,10 +35,6 @@ class Append(Request, frozen=True):
     is_paced: bool  # sent at a tick, so the requests of other processes are about to arrive
 
 
-class AwaitBacklog(Request, frozen=True):
-    """Reply: None, once the replica is not pulling a backlog from its peers."""
-
-
 class Refusal(msgspec.Struct, frozen=True):
     """Why a running replica cannot serve a stream yet."""
 
@@ -49,6 +49,9 @@ class AppendReply(QuorumReply, frozen=True):
     refusals: dict[str, Refusal]  # by stream ID
     full_stream_ids: list[str]  # past their quota; the sender stops appending to them
     placement_versions: dict[str, int]  # by stream ID; those that are not 0
+
+    def is_partial(self) -> bool:
+        return bool(self.refusals)
 
     def has_remarks(self) -> bool:
         """Whether the reply says more than that every batch is stored."""

@@ -7,7 +7,7 @@ may have served the recovery before it received the data.
 
 import asyncio
 import functools
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Generic, Protocol, TypeVar
 
 from forkline.concurrency import RETRY_DELAY_SECONDS
@@ -19,8 +19,12 @@ from forkline.rpc.transport import Endpoint, Request, Transport
 
 Q = TypeVar("Q", bound=QuorumReply)
 
-# A request waits this long even for unreachable replicas, which may have just returned.
+# A request that was sent waits this long before it fails for unreachable or damaged replicas.
 MIN_WAIT_SECONDS = 0.15
+ISOLATED_WAIT_SECONDS = 0.05  # for unreachable replicas, which may have just returned
+# A replica that has been silent for longer is asked only if the others give no prompt majority.
+# Requests would otherwise queue up, and reach it in one burst when it returns.
+MAX_SILENCE_SECONDS = 0.3
 
 
 class DamagedMajorityError(UnavailableError):
@@ -104,6 +108,7 @@ class _Gathering(Generic[Q]):
         self._started_at = self._loop.time()
         self._deadline = self._started_at + timeout_seconds
         self._waiting_nodes: set[str] = set()  # asked, and yet to answer without an error
+        self._deferred_nodes: list[str] = []
         self._replies: dict[str, Q] = {}
         self._errors: dict[str, BaseException] = {}
         self._outcome: asyncio.Future[dict[str, Q]] = self._loop.create_future()
@@ -113,8 +118,21 @@ class _Gathering(Generic[Q]):
         if known_replies:
             self._replies.update(known_replies)
             self._check_replies()
-        for node in self._group.replicas:
-            if node not in known_replies:
+        liveness = self._quorums.liveness
+        nodes = [node for node in self._group.replicas if node not in known_replies]
+        silent = [
+            n for n in nodes if liveness.get_silence_seconds(Endpoint(n)) > MAX_SILENCE_SECONDS
+        ]
+        spare_count = len(self._group.replicas) - self._group.majority
+        if len(silent) <= spare_count:
+            self._deferred_nodes = silent
+        elif len(liveness.list_unreachable(silent)) > spare_count:
+            # Nothing is sent: the peers would have to pull what a minority stores meanwhile.
+            await asyncio.sleep(ISOLATED_WAIT_SECONDS)
+            if len(liveness.list_unreachable(silent)) > spare_count:
+                self._expire(IsolatedError, silent)
+        for node in nodes:
+            if node not in self._deferred_nodes:
                 self._send(node)
         if not self._outcome.done():
             self._schedule_check()
@@ -133,8 +151,11 @@ class _Gathering(Generic[Q]):
         for node in group.replicas:
             if node in self._waiting_nodes:
                 liveness.probe_endpoint(Endpoint(node))
+        if not self._outcome.done():
+            self._check_replies(is_overdue=True)
         if self._outcome.done():
             return
+        self._send_deferred()
         unreachable = set(liveness.list_unreachable(group.replicas)) & self._waiting_nodes
         has_waited = self._loop.time() - self._started_at >= MIN_WAIT_SECONDS
         if has_waited and len(group.replicas) - len(unreachable) < group.majority:
@@ -150,6 +171,10 @@ class _Gathering(Generic[Q]):
             isinstance(error, ForklineError) and error.details.get("needs_operator")
             for error in self._errors.values()
         )
+
+    def _send_deferred(self) -> None:
+        while self._deferred_nodes:
+            self._send(self._deferred_nodes.pop())
 
     def _send(self, node: str) -> None:
         timeout_seconds = self._deadline - self._loop.time()
@@ -183,13 +208,18 @@ class _Gathering(Generic[Q]):
         self._quorums.epochs.observe(call.result().epochs)
         self._check_replies()
 
-    def _check_replies(self) -> None:
+    def _check_replies(self, *, is_overdue: bool = False) -> None:
         for node, reply in list(self._replies.items()):
             if not self._quorums.epochs.is_current(node, reply):
                 del self._replies[node]
                 self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
-        if len(self._replies) >= self._group.majority:
-            self._outcome.set_result(self._replies)
+        complete = {node: reply for node, reply in self._replies.items() if not reply.is_partial()}
+        # After a partial reply, the next one costs less than sending its refused parts again.
+        may_wait = not is_overdue and self._waiting_nodes - self._errors.keys()
+        for replies in (complete,) if may_wait else (complete, self._replies):
+            if len(replies) >= self._group.majority:
+                self._outcome.set_result(replies)
+                return
 
     def _check_errors(self) -> None:
         full = [node for node, error in self._errors.items() if isinstance(error, StorageFullError)]
@@ -197,12 +227,14 @@ class _Gathering(Generic[Q]):
             message = f"no quorum has disk space: {self._errors[full[0]]}"
             self._outcome.set_exception(StorageFullError(message))
 
-    def _expire(self, error_class: type[UnavailableError] = UnavailableError) -> None:
+    def _expire(
+        self, error_class: type[UnavailableError] = UnavailableError, nodes: Sequence[str] = ()
+    ) -> None:
         if self._outcome.done():
             return
         errors = {
             node: self._errors.get(node, UnavailableError(f"{node} did not reply"))
-            for node in self._group.replicas
+            for node in nodes or self._group.replicas
             if node not in self._replies
         }
         causes = list(dict.fromkeys(map(str, errors.values())))

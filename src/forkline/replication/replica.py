@@ -7,10 +7,10 @@ reports a batch that is not durable, and a fence's listing includes every batch 
 import asyncio
 import logging
 from collections.abc import Iterable
-from contextlib import aclosing
+from contextlib import aclosing, nullcontext
 from weakref import WeakValueDictionary
 
-from forkline.batch_sets import BatchSet
+from forkline.batch_sets import BatchSet, iterate_ranges
 from forkline.context import NodeContext
 from forkline.errors import (
     CorruptDataError,
@@ -24,7 +24,6 @@ from forkline.replication.append_pacer import GATHER_SECONDS
 from forkline.replication.messages import (
     Append,
     AppendReply,
-    AwaitBacklog,
     CheckArchive,
     CountRecords,
     FetchBatches,
@@ -55,10 +54,10 @@ from forkline.storage.segment import Batch, compute_checksum
 MAX_UNSYNCED_BYTES = 256 * 2**20
 FETCH_TIMEOUT_SECONDS = 3.0
 MAX_SOURCE_SILENCE_SECONDS = 0.3
-MAX_FETCHES_PER_SOURCE = 2  # bounds the replies that a source buffers, and that a ping waits behind
-# A fetch of this size is part of a backlog. The replica counts as behind for this long after it.
-BACKLOG_FETCH_BYTES = 2**21
-BACKLOG_SECONDS = 1.0
+MAX_FETCHES_PER_SOURCE = 3  # bounds the replies that a source buffers, and that a ping waits behind
+# More missing batches of a stream are a backlog, and not appends that are still on their way.
+MAX_IN_FLIGHT_BATCH_COUNT = 128
+MAX_BACKLOG_FETCHES = 2  # leaves most of the links and the disk to appends and reads
 # Repair and archiving may use most of the disk reserve: reads, seals and freeing space need them.
 REPAIR_RESERVE_FRACTION = 0.125
 
@@ -87,12 +86,11 @@ class Replica:
         self._tick_waiters: list[asyncio.Future[None]] = []
         self._free_bytes, self._free_bytes_read_at = 0, -1.0
         self._fetch_slots: dict[str, asyncio.Semaphore] = {}  # by source
-        self._behind_until = 0.0  # event loop time
+        self._backlog_slots = asyncio.Semaphore(MAX_BACKLOG_FETCHES)
 
     def get_handlers(self) -> Handlers:
         return {
             Ping: self.answer_ping,
-            AwaitBacklog: self.wait_for_backlog,
             Append: self.append,
             ListBatches: self.list_batches,
             ListBeforeFence: self.list_before_fence,
@@ -107,10 +105,6 @@ class Replica:
 
     async def answer_ping(self, request: Ping) -> None:
         pass
-
-    async def wait_for_backlog(self, request: AwaitBacklog) -> None:
-        while (remaining_seconds := self._behind_until - self._loop.time()) > 0:
-            await asyncio.sleep(max(remaining_seconds, PING_INTERVAL_SECONDS))
 
     async def append(self, request: Append) -> AppendReply:
         if request.is_paced:
@@ -197,6 +191,8 @@ class Replica:
         if stream.state == "archived" or (stream.is_final and has_archive):
             path = self.archives.require_archive(stream.stream_id)
             return Location(archive_path=self.archives.disk.get_absolute_path(path))
+        if self._is_backlog(stream, request.batches):  # repair pulls it, and a holder answers now
+            raise UnavailableError(f"{self.name} is catching up on {stream.stream_id!r}")
         await self.pull_batches(stream, request.batches, request.sources)
         extents = self.store.get_extents(stream.stream_id, request.batches)
         await self.store.log.flush()
@@ -250,14 +246,22 @@ class Replica:
         return Refusal(f"{self.name} has restarted and is still recovering", needs_operator=False)
 
     async def _pull_from(self, source: str, stream: Stream, batches: BatchSet) -> None:
-        async with self._pull_locks.setdefault((stream.stream_id, source), asyncio.Lock()):
+        is_backlog = self._is_backlog(stream, batches)
+        key = stream.stream_id, "" if is_backlog else source  # a backlog comes from one at a time
+        async with self._pull_locks.setdefault(key, asyncio.Lock()):
             while missing := self.store.find_missing(stream.stream_id, batches):
                 self.require_disk_space(REPAIR_RESERVE_FRACTION)
-                fetched = await self._fetch_from(source, FetchBatches(stream.stream_id, missing))
+                request = FetchBatches(stream.stream_id, missing)
+                async with self._backlog_slots if is_backlog else nullcontext():
+                    fetched = await self._fetch_from(source, request)
                 if not fetched or self.streams.observe(stream) is None:
                     return
                 self._add_batches(fetched)
                 await self.store.log.flush()
+
+    def _is_backlog(self, stream: Stream, batches: BatchSet) -> bool:
+        ranges = iterate_ranges(self.store.find_missing(stream.stream_id, batches))
+        return sum(end - start for _, start, end in ranges) > MAX_IN_FLIGHT_BATCH_COUNT
 
     async def _fetch_from(self, source: str, request: FetchBatches) -> list[Batch]:
         """An abandoned fetch keeps its slot until it ends, because the source still sends it."""
@@ -284,10 +288,7 @@ class Replica:
                     raise UnavailableError(f"{source} answers no ping")
         finally:
             fetch.cancel()
-        batches = fetch.result()
-        if sum(len(batch.data) for batch in batches) >= BACKLOG_FETCH_BYTES:
-            self._behind_until = self._loop.time() + BACKLOG_SECONDS
-        return batches
+        return fetch.result()
 
     def _is_silent(self, node: str) -> bool:
         silence_seconds = self.context.liveness.get_silence_seconds(Endpoint(node))

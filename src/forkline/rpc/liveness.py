@@ -1,6 +1,7 @@
 """Measures for how long other processes have not answered pings."""
 
 import asyncio
+import math
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
@@ -42,18 +43,19 @@ class LivenessMonitor:
         self._transport = transport
         self._node_name = node_name
         self._probes: dict[Endpoint, _Probe] = {}
+        self._replied_at: dict[Endpoint, float] = {}  # event loop time
 
-    def probe_endpoint(self, endpoint: Endpoint) -> asyncio.Task[None]:
-        """Ping `endpoint` until it answers, unless that is already in progress."""
-        if endpoint not in self._probes:
-            probe = self._probes[endpoint] = _Probe(asyncio.get_running_loop().time())
-            probe.task = asyncio.create_task(self._ping_until_answered(endpoint, probe))
-        return self._probes[endpoint].task
+    def probe_endpoint(self, endpoint: Endpoint) -> None:
+        """Ping `endpoint` until it answers, unless it just has: many slow calls add no pings."""
+        now = asyncio.get_running_loop().time()
+        if now >= self._replied_at.get(endpoint, -math.inf) + PING_INTERVAL_SECONDS:
+            self._start_probe(endpoint)
 
     def record_reply(self, endpoint: Endpoint) -> None:
         """Note any reply from `endpoint`: a ping can wait behind large requests."""
+        now = self._replied_at[endpoint] = asyncio.get_running_loop().time()
         if probe := self._probes.get(endpoint):
-            probe.checked_at, probe.silence_seconds = probe.task.get_loop().time(), 0.0
+            probe.checked_at, probe.silence_seconds = now, 0.0
 
     def get_silence_seconds(self, endpoint: Endpoint) -> float:
         """Return for how long a probe of `endpoint`, or of its node's replica, has had no reply."""
@@ -74,7 +76,7 @@ class LivenessMonitor:
     async def require_contact(self, node_names: Collection[str]) -> None:
         """Ping the nodes, and raise `IsolatedError` if more than half of them are unreachable."""
         endpoints = [Endpoint(name) for name in node_names if name != self._node_name]
-        tasks = {endpoint: self.probe_endpoint(endpoint) for endpoint in endpoints}
+        tasks = {endpoint: self._start_probe(endpoint) for endpoint in endpoints}
         while True:
             pending = [
                 task
@@ -89,6 +91,12 @@ class LivenessMonitor:
                 pending, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
 
+    def _start_probe(self, endpoint: Endpoint) -> asyncio.Task[None]:
+        if endpoint not in self._probes:
+            probe = self._probes[endpoint] = _Probe(asyncio.get_running_loop().time())
+            probe.task = asyncio.create_task(self._ping_until_answered(endpoint, probe))
+        return self._probes[endpoint].task
+
     async def _ping_until_answered(self, endpoint: Endpoint, probe: _Probe) -> None:
         try:
             while probe.silence_seconds < MAX_PROBE_SECONDS:
@@ -96,7 +104,8 @@ class LivenessMonitor:
                 while not (await asyncio.wait([call], timeout=PING_INTERVAL_SECONDS))[0]:
                     _advance_probe(probe)
                 try:
-                    return call.result()
+                    call.result()
+                    return self.record_reply(endpoint)
                 except ForklineError as error:
                     probe.is_refused = isinstance(error, RefusedConnectionError)
                 await asyncio.sleep(PING_INTERVAL_SECONDS)

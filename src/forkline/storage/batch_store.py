@@ -21,7 +21,7 @@ from forkline.storage.extents import EXTENT, Extents
 from forkline.storage.log import Log, Segment
 from forkline.storage.segment import Batch, TableEntry, compute_checksum
 
-READ_BYTES = 4 * 2**20
+READ_BYTES = 2**20  # appends wait while a group is sent or copied
 # Most runs are archived, and their segments freed without a copy, soon after their last record.
 COMPACTION_DELAY_SECONDS = 20.0
 MIN_LIVE_FRACTION = 0.25
