@@ -99,3 +99,40 @@ remembered for its stream only, where it is warm.
 
 On one machine at 5,200 records a second, one trial each: with a node restarted on an empty disk (`benchmarks.scenarios.node_failure --fault wipe`),
 the slowest read took 305 ms. With every fsync of one node delayed by 0.45 s for 10 s, reads had a p99 of 521 ms, and the slowest took 1.14 s.
+
+## One operation at a time
+
+Under faults on separate machines, reducers collapsed at 55 to 70% of a core ([gray failures](gray-failures.md)). Their
+profile had five runnable threads on average, and as many samples after a trivial kernel as after a heavy one: the threads were
+waiting for the interpreter lock. Each release of it, hundreds in one reduce, is a context switch once another thread is runnable.
+CPU milliseconds for one job, while that many threads ran such jobs on an idle 4-core virtual machine, in one trial:
+
+| Job | 1 thread | 2 | 4 | 8 | Context switches a job at 8 |
+|---|---|---|---|---|---|
+| Reduce 500 records | 1.3 | 2.9 | 11.1 | 17.7 | 798 |
+| Reduce 4,750 records | 4.2 | 7.6 | 23.3 | 32.9 | 1,446 |
+| Index 4,750 records | 16.4 | 22.3 | 35.0 | 43.8 | 996 |
+
+Beside three busy processes the factor at 8 threads was 1.6 to 3.3. So a backlog lowered the capacity that had to work it off. The pauses
+above did not help, since operations of one class never paused for each other.
+
+| Design | Slowest read after a partition at 15,000 records a second, on the fastest of three clusters |
+|---|---|
+| Pauses for urgent work | 22 s in the 7 s after it, and 35 s later |
+| Every job has a thread, and waits for its turn on a condition with a timeout of 30 ms | 17 s, and 37 s later. Twenty waiters woke 600 times a second, and the jobs got a third of the reducer's CPU time |
+| A job gets a thread only at its turn, a finishing thread takes the next job, and one timer replaces blocked jobs. Queues of 8 for small runs | 3 s, and 9 s later |
+| Indexing ahead and progress counts get late deadlines, which a request for the same run advances. A short operation keeps its deadline between jobs | 0.35 s, and 0.9 s later |
+
+The last three rows also include other changes, which the other entry lists, so only the first table isolates this one.
+
+The queues of 2 for small reads were a second limit. An operation holds its position while it waits for its replica, which took 20 to
+120 ms under load, so they allowed about ten reads a second. With one job running at a time, they need to bound only memory.
+
+Rejected by reasoning:
+
+- Running short jobs on the event loop saves two context switches each, but 4,999 records of 9,000 IDs take seconds, during which no ping is answered.
+- Least attained service, or a head start for new jobs, starves a large run under a steady stream of small reads.
+- The earlier rule, a third of its speed for every operation, allows four runnable threads out of twelve.
+
+The price is parallelism: two indexes were built side by side in 0.7 of the time, for 1.4 times the CPU. Only long jobs of one operation,
+as in a comparison, still run in pairs. Kernels of over 50 ms run beside anything.

@@ -209,6 +209,26 @@ def test_open_run_is_indexed_before_the_first_read(tmp_path, monkeypatch):
     asyncio.run(run())
 
 
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_progress_reads_each_batch_once(tmp_path, records, monkeypatch, is_indexed):
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 30)  # a hedge would read again
+    cluster = ReduceCluster(tmp_path, records)
+    selections = [cluster.select({ORIGINS[1]: [3, 20]}), cluster.select()]
+
+    async def run():
+        async with cluster.start() as client:
+            if is_indexed:
+                await client.compute_result(selections[0], "provisional")
+            for selection in selections:
+                [progress] = await client.count_progress([selection])
+                expected = json.loads(cluster.pool_offline(selection))
+                assert progress.record_count == expected["record_count"]
+                assert progress.worker_count == expected["worker_count"]
+            assert cluster.replicas[ROOT_NODE].located_batch_count == len(cluster.batches)
+
+    asyncio.run(run())
+
+
 def test_next_replica_indexes_the_open_runs_of_a_dead_reducer(tmp_path, records):
     cluster = ReduceCluster(tmp_path, records)
     selection = cluster.select()

@@ -1,9 +1,13 @@
 """Seals, polls, hedges and the memory limit change when a result is computed, never its bits."""
 
 import asyncio
+import itertools
 import json
 import os
+import threading
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -106,48 +110,87 @@ def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
         assert result in expected[index:]
 
 
+def run_on_executor(main):
+    async def run():
+        asyncio.get_running_loop().set_default_executor(scheduling.DeadlineExecutor(8))
+        return await asyncio.wait_for(main(), 30)
+
+    return asyncio.run(run())
+
+
+async def run_steps(queues, operation, step, step_count):
+    """Call `step` on a thread of `operation`, with a pause before each call."""
+
+    def run():
+        for _ in range(step_count):
+            scheduling.pause_for_urgent_work()
+            step()
+
+    async with queues.admit(*operation, str(step)):
+        await asyncio.to_thread(run)
+
+
 @pytest.mark.parametrize(
-    ("operation", "other", "expects_pause"),
+    ("first", "second", "expects_overtaking"),
     [
-        (("poll", "small", "a"), ("seal", "indexed", "b"), True),
-        (("poll", "indexed", "a"), ("seal", "indexed", "a"), True),
-        (("poll", "unindexed", "a"), ("poll", "small", "b"), True),
-        (("seal", "partitioned", "a"), ("seal", "small", "b"), True),
-        (("poll", "unindexed", "a"), ("seal", "indexed", "a"), False),
-        (("poll", "small", "a"), ("seal", "partitioned", "b"), False),
-        (("poll", "small", "a"), ("poll", "small", "b"), False),
-        (("seal", "indexed", "a"), ("seal", "small", "b"), False),
-        (("seal", "unindexed", "a"), ("poll", "small", "b"), False),
+        (("poll", "small"), ("seal", "indexed"), True),
+        (("poll", "unindexed"), ("poll", "small"), True),
+        (("seal", "partitioned"), ("seal", "small"), True),
+        (("poll", "small"), ("seal", "partitioned"), False),
+        (("poll", "small"), ("poll", "small"), False),
+        (("seal", "indexed"), ("seal", "small"), False),
     ],
 )
-def test_operation_pauses_only_for_short_urgent_work(monkeypatch, operation, other, expects_pause):
-    monkeypatch.setattr(scheduling, "MAX_PAUSE_SECONDS", 30)
-    queues = ReduceQueues()
+def test_operations_compute_one_at_a_time_by_deadline(
+    monkeypatch, first, second, expects_overtaking
+):
+    monkeypatch.setattr(scheduling, "MAX_STEP_SECONDS", 1000)
+    monkeypatch.setattr(
+        scheduling, "time", SimpleNamespace(monotonic=itertools.count(1, 1e-6).__next__)
+    )
+    queues, steps = ReduceQueues(), []
+    has_started, may_continue = threading.Event(), threading.Event()
 
-    async def compute():
-        async with queues.admit(*operation):
-            await asyncio.to_thread(scheduling.pause_for_urgent_work)
+    def run_first_step():
+        has_started.set()
+        may_continue.wait()
+        steps.append("first")
+
+    def run_second_step():
+        may_continue.set()
+        time.sleep(0.02)  # releases the interpreter lock, as a kernel does
+        steps.append("second")
 
     async def run():
-        async with queues.admit(*other):
-            task = asyncio.create_task(compute())
-            await asyncio.wait([task], timeout=0.1 if expects_pause else 10)
-            assert task.done() != expects_pause
-        await asyncio.wait_for(task, 10)
+        task = asyncio.create_task(run_steps(queues, first, run_first_step, 3))
+        await wait_until(has_started.is_set)
+        if not expects_overtaking:
+            asyncio.get_running_loop().call_later(0.1, may_continue.set)
+        await asyncio.gather(task, run_steps(queues, second, run_second_step, 3))
         assert queues.is_idle
 
-    asyncio.run(run())
+    run_on_executor(run)
+    assert steps[-2:] == ["first" if expects_overtaking else "second"] * 2
+    assert expects_overtaking or steps[:3] == ["first"] * 3
 
 
-def test_paused_operation_continues_under_a_seal_that_never_ends():
+@pytest.mark.parametrize("is_seal_blocked", [False, True])
+def test_long_operation_continues_under_a_seal_that_never_ends(is_seal_blocked):
+    queues, has_ended = ReduceQueues(), threading.Event()
+
+    def compute_seal():
+        while not has_ended.wait(None if is_seal_blocked else 0.001):
+            scheduling.pause_for_urgent_work()
+
     async def run():
-        queues = ReduceQueues()
-        async with queues.admit("seal", "small", "a"), queues.admit("poll", "small", "b"):
-            async with asyncio.timeout(10):  # 100 full pauses would take 20 s
-                for _ in range(100):
-                    await asyncio.to_thread(scheduling.pause_for_urgent_work)
+        seal = asyncio.create_task(run_steps(queues, ("seal", "small"), compute_seal, 1))
+        try:
+            await run_steps(queues, ("poll", "unindexed"), lambda: time.sleep(0.001), 60)
+        finally:
+            has_ended.set()
+            await seal
 
-    asyncio.run(run())
+    run_on_executor(run)
 
 
 def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():

@@ -11,11 +11,13 @@ import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple, TypeVar
 
+import numpy as np
+
 from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.reduce.messages import Reduction
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
-from forkline.replication.reducers import Selection
+from forkline.replication.reducers import Progress, Selection
 from forkline.settings import NodeSettings
 
 T = TypeVar("T")
@@ -122,6 +124,17 @@ class IndexCache:
         if not (entry.has_overflowed or entry.is_spilled or entry in self._spills):
             async with entry.lock:
                 await entry.add_missing_batches(self._reader, selection)
+
+    async def count_indexed(self, selections: list[Selection]) -> Progress | None:
+        """Count at least `selections` of one run, if it has an index in memory."""
+        for key, entry in self.indexes.items():
+            is_root = key.stream_ids == (selections[0].stream.stream_id,) and key.partition == 0
+            if is_root and entry.index.row_count:
+                async with self._lock_index(key, selections, 0) as locked:
+                    assert locked.index.table
+                    rows = np.arange(locked.index.row_count)
+                    return Progress(len(rows), locked.index.table.count_workers(rows))
+        return None
 
     def set_open_streams(self, stream_ids: set[str]) -> None:
         """Let all indexes expire soon, except those of one of `stream_ids` alone."""

@@ -29,9 +29,14 @@ def choose_partition_count(config: RunConfig, stream: Stream, record_count: int)
 
 
 def list_candidate_nodes(stream: Stream, partition: int) -> tuple[str, ...]:
-    """Return the replicas in the order in which they are asked to compute `partition`."""
-    first = (_hash_stream(stream) + partition) % len(stream.replicas)
-    return stream.replicas[first:] + stream.replicas[:first]
+    """Return the replicas in the order in which they are asked to compute `partition`.
+
+    The second differs between streams, so all others share the work of a failed node.
+    """
+    rotation, first = divmod(_hash_stream(stream) + partition, len(stream.replicas))
+    others = stream.replicas[first + 1 :] + stream.replicas[:first]
+    second = rotation % max(len(others), 1)
+    return stream.replicas[first], *others[second:], *others[:second]
 
 
 def choose_slot(stream: Stream, partition: int, reducer_count: int) -> int:

@@ -17,7 +17,7 @@ from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.progress_counter import ProgressCounter
 from forkline.reduce.root import Root
-from forkline.reduce.scheduling import ReduceQueues
+from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.tree import TreeNode
@@ -33,7 +33,7 @@ MAX_POOL_BYTES = 2**29
 PREFAULTED_HEAP_BYTES = 160 * 2**20
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
-# More than the queues admit, so that the kernel's time slices keep large runs from blocking others.
+# More than the queues admit, so that a large run never keeps a small one from its turn.
 REDUCER_THREAD_COUNT = 40
 ARCHIVER_THREAD_COUNT = 4
 GIL_SWITCH_INTERVAL_SECONDS = 0.0005
@@ -42,7 +42,7 @@ GIL_SWITCH_INTERVAL_SECONDS = 0.0005
 async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) -> None:
     """Serve as this node's reducer number `slot`."""
     settings = context.settings
-    _configure_threads(REDUCER_THREAD_COUNT)
+    _configure_threads(DeadlineExecutor(REDUCER_THREAD_COUNT))
     storage = LocalStorage(context)
     budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
     pool_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
@@ -51,9 +51,9 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     dispatcher = Dispatcher(context)
     reader = StreamReader(context, storage, dispatcher)
     cache = IndexCache(reader, int(budget_bytes), settings)
-    progress = ProgressCounter(reader, settings.max_open_runs)
-    tree = TreeNode(context.transport, cache, dispatcher)
     queues = ReduceQueues()
+    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs)
+    tree = TreeNode(context.transport, cache, dispatcher)
     root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
 
     async def check_idle(request: messages.CheckIdle) -> bool:
@@ -81,7 +81,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     with closing(await serve_peers(context, endpoint.role, listener, handlers)):
         async with asyncio.TaskGroup() as group:
-            tailer = Tailer(endpoint, storage, cache, dispatcher, Jobs(group))
+            tailer = Tailer(endpoint, storage, cache, dispatcher, queues, Jobs(group))
             group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
             group.create_task(_prepare_heap(cache, min(PREFAULTED_HEAP_BYTES, pool_bytes)))
             while True:
@@ -92,7 +92,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
 
 async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     """Serve as this node's archiver."""
-    _configure_threads(ARCHIVER_THREAD_COUNT)
+    _configure_threads(ThreadPoolExecutor(ARCHIVER_THREAD_COUNT))
     storage = LocalStorage(context)
     archiver = Archiver(storage, StreamReader(context, storage, Dispatcher(context)))
     handlers: Handlers = {
@@ -113,6 +113,6 @@ async def _prepare_heap(cache: IndexCache, size_bytes: int) -> None:
     await asyncio.to_thread(prefault_heap, size_bytes)
 
 
-def _configure_threads(thread_count: int) -> None:
-    asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(thread_count))
+def _configure_threads(executor: ThreadPoolExecutor) -> None:
+    asyncio.get_running_loop().set_default_executor(executor)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)

@@ -1,45 +1,61 @@
-"""Distinct records and workers of open runs, without the evidence index.
+"""Distinct records and workers of open runs, without building an evidence index.
 
-A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A counter
-keeps 16 bytes for each record, and reads only the batches that it has not seen.
+A run list asks for up to 1,000 runs at once, and their indexes may not fit in memory. A run that
+has no index, or has a roster, gets a counter. That keeps 16 bytes for each record, and reads only
+the batches that it has not seen.
 """
 
 import asyncio
 import functools
+import struct
+from contextlib import AbstractAsyncContextManager
 
+import msgspec
 import numpy as np
 
 from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
-from forkline.concurrency import BackgroundTasks, discard_outcome
+from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.pooling.arrays import Array
-from forkline.records.roster import iterate_paths
+from forkline.pooling.record_chunk import (
+    PATH_DEPTH,
+    PATH_END,
+    PATH_OFFSET,
+    RecordChunk,
+    iterate_chunks,
+)
+from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
 from forkline.reduce.messages import CountProgress
+from forkline.reduce.scheduling import ReduceQueues, pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
 
 EXPIRY_SECONDS = 600
-MAX_CONCURRENT_READS = 4
 # A counter that is still reading after this long reports no counts, and continues.
 MAX_WAIT_SECONDS = 5
+_ARRAY_HEADER, _ARRAY_TAG = struct.Struct(">BI"), 0xDD  # of MessagePack
 
 
 class _Counter:
     """IDs are kept as 64-bit hashes, which suffice for progress. A seal compares the IDs."""
 
     def __init__(self, roster: list[str] | None) -> None:
-        self.lock = asyncio.Lock()
         self.batches: BatchSet = {}  # of all streams: an origin belongs to one
         self.archived_ids: set[str] = set()  # streams whose archives were read
         self.progress = Progress(0, 0, None if roster is None else len(roster))
         self._records = self._workers = _hash_values([])
         self._roster = None if roster is None else _hash_values(roster)
 
-    def add_paths(self, paths: list[tuple[bytes, str]]) -> None:
-        """Count pairs of a record ID and a worker ID. Blocks."""
-        self._records = _unite(self._records, _hash_values([pair[0] for pair in paths]))
-        self._workers = _unite(self._workers, _hash_values([pair[1] for pair in paths]))
+    def add_files(self, files: StreamFiles) -> None:
+        """Count the records of `files`, without expanding their batches. Blocks."""
+        records, workers = [self._records], [self._workers]
+        for buffer in files.iterate_batch_buffers():
+            pause_for_urgent_work()
+            for chunk in iterate_chunks(buffer, has_batches=True):
+                records.append(chunk.record_ids[:, 0].astype(np.int64))
+                workers.append(_hash_values(_list_worker_ids(chunk)))
+        self._records, self._workers = _unite(records), _unite(workers)
         missing_count = None
         if self._roster is not None:
             self._roster = self._roster[~np.isin(self._roster, self._workers)]
@@ -48,10 +64,15 @@ class _Counter:
 
 
 class ProgressCounter:
-    def __init__(self, reader: StreamReader, max_run_count: int) -> None:
+    def __init__(
+        self, reader: StreamReader, cache: IndexCache, queues: ReduceQueues, max_run_count: int
+    ) -> None:
+        self._cache = cache
+        self._queues = queues
         self._reader = reader
         self._counters: Memo[_Counter] = Memo(EXPIRY_SECONDS, max_run_count)
-        self._slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        self._selections: dict[str, list[Selection]] = {}  # of the waiting calls, by stream ID
+        self._counts = Coalescer(self._count_selections)
         self._tasks = BackgroundTasks()
 
     async def count_progress(self, request: CountProgress) -> list[Progress | None]:
@@ -64,36 +85,53 @@ class ProgressCounter:
         return [task.result() if task.done() and not task.exception() else None for task in tasks]
 
     async def _count_stream(self, selection: Selection) -> Progress:
-        create = functools.partial(self._create_counter, selection)
-        counter = await self._counters.get(selection.stream.stream_id, create)
-        async with counter.lock:
-            for part in selection.parts:
-                await self._count_part(counter, part)
+        self._selections.setdefault(selection.stream.stream_id, []).append(selection)
+        return await self._counts.get(selection.stream.stream_id)
+
+    async def _count_selections(self, stream_id: str) -> Progress:
+        """Answer all waiting calls at once. The last selection probably includes the others."""
+        selections = self._selections.pop(stream_id)[::-1]
+        if selections[0].roster is None:
+            async with self._admit(selections[0]):
+                if progress := await self._cache.count_indexed(selections):
+                    return progress
+        create = functools.partial(self._create_counter, selections[0])
+        counter = await self._counters.get(stream_id, create)
+        for part in (part for selection in selections for part in selection.parts):
+            await self._count_part(counter, part)
         return counter.progress
 
     async def _count_part(self, counter: _Counter, part: Selection) -> None:
-        def add_files(files: StreamFiles) -> None:
-            paths = iterate_paths(files.iterate_buffers())
-            counter.add_paths([(key, path[-1]) for key, path in paths])
-
         stream_id, is_archived = part.stream.stream_id, part.stream.state == "archived"
         missing = subtract_batches(part.batches, counter.batches)
         if missing or (is_archived and stream_id not in counter.archived_ids):
-            async with self._slots:
-                await self._reader.read_stream(part, missing, add_files)
+            async with self._admit(part):
+                await self._reader.read_stream(part, missing, counter.add_files)
             counter.batches = unite_batches([counter.batches, missing])
             if is_archived:
                 counter.archived_ids.add(stream_id)
 
     async def _create_counter(self, selection: Selection) -> _Counter:
-        async with self._slots:
+        async with self._admit(selection):
             return _Counter(await self._reader.read_roster(selection))
 
+    def _admit(self, selection: Selection) -> AbstractAsyncContextManager[None]:
+        return self._queues.admit("progress", "indexed", selection.stream.stream_id)
 
-def _hash_values(values: list[bytes] | list[str]) -> Array:
+
+def _list_worker_ids(chunk: RecordChunk) -> list[str]:
+    """Decode the paths of all records as one array. A path ends with its worker ID."""
+    ends, data = np.cumsum(chunk.records[:, PATH_DEPTH]), chunk.data.data
+    paths = [data[start:end] for start, end in chunk.records[:, [PATH_OFFSET, PATH_END]].tolist()]
+    header = _ARRAY_HEADER.pack(_ARRAY_TAG, chunk.records[:, PATH_DEPTH].sum())
+    names = msgspec.msgpack.decode(b"".join((header, *paths)), type=list[str])
+    return [names[end - 1] for end in ends.tolist()]
+
+
+def _hash_values(values: list[str]) -> Array:
     return np.fromiter(map(hash, values), np.int64, len(values))
 
 
-def _unite(first: Array, second: Array) -> Array:
-    values = np.sort(np.concatenate([first, second]))
+def _unite(parts: list[Array]) -> Array:
+    values = np.sort(np.concatenate(parts))
     return np.compress(np.diff(values, prepend=values[:1] + 1) != 0, values)

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import functools
+import threading
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Hashable
+from collections.abc import AsyncIterator, Callable, Hashable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from typing import Literal, TypeVar
+from typing import Any, Literal, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
@@ -15,22 +18,35 @@ from forkline.batch_sets import subtract_batches
 from forkline.pooling.queries import Rounds
 from forkline.replication.reducers import Selection
 
+P = ParamSpec("P")
 T = TypeVar("T")
-Purpose = Literal["poll", "seal", "comparison"]
+Purpose = Literal["poll", "seal", "comparison", "progress", "tail"]
 # The cost of a reduce: milliseconds, tenths of a second, seconds to rebuild an index, or more.
 CostClass = Literal["small", "indexed", "unindexed", "partitioned"]
 
-# Each operation in progress pins its index in memory and occupies a thread. Every purpose and cost
-# class has its own queue, so that no seal waits behind a poll, and no small run behind a large one.
+# Each operation in progress pins its index in memory. Every purpose and cost class has its own
+# queue, so that no seal waits behind a poll, and no small run behind a large one.
 MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
-    "poll": {"small": 2, "indexed": 3, "unindexed": 2, "partitioned": 1},
-    "seal": {"small": 3, "indexed": 3, "unindexed": 2, "partitioned": 2},
+    "poll": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 1},
+    "seal": {"small": 8, "indexed": 4, "unindexed": 2, "partitioned": 2},
     "comparison": {"small": 1, "indexed": 1, "unindexed": 1, "partitioned": 1},
+    "progress": {"indexed": 4},
+    "tail": {"indexed": 2},
 }
-# An operation pauses for at most this multiple of its running time, and this long at a time.
-MAX_PAUSE_RATIO = 2
-MAX_PAUSE_SECONDS = 0.2
-PAUSE_CHECK_INTERVAL_SECONDS = 0.002
+# A job's deadline is this long after its arrival, and again after each quantum that it has run.
+SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
+    ("seal", "small"): 0.0,
+    ("seal", "indexed"): 0.0,
+    ("poll", "small"): 0.02,
+    ("poll", "indexed"): 0.05,
+    ("seal", "unindexed"): 0.05,
+    ("progress", "indexed"): 0.3,
+    ("tail", "indexed"): 0.3,
+}
+DEFAULT_SLACK_SECONDS = 0.1
+QUANTUM_SECONDS = 0.02
+# A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
+MAX_STEP_SECONDS = 0.05
 
 
 @dataclass(eq=False)
@@ -39,33 +55,26 @@ class _Operation:
     cost_class: CostClass
     stream_id: str
     running: list["_Operation"]  # all operations of the reducer
-    resumed_at: float
-    pause_credit_seconds: float
+    admitted_at: float
 
     @property
     def is_long(self) -> bool:
         return self.cost_class in ("unindexed", "partitioned")
 
-    def is_preempted(self) -> bool:
-        """Short seals go before all else, and small polls before all but seals."""
-        if self.purpose == "seal":
-            urgent = [o for o in self.running if self.is_long and o.purpose == "seal"]
-        else:
-            urgent = [
-                other
-                for other in self.running
-                if other.purpose == "seal" or other.cost_class == "small" != self.cost_class
-            ]
-        stream_ids = {other.stream_id for other in urgent if not other.is_long}
-        # A long operation may hold the index lock for which one on the same run waits.
-        return bool(stream_ids) and not (self.is_long and self.stream_id in stream_ids)
+    def get_slack_seconds(self) -> float:
+        """Return the least slack on its stream, since others may wait for its index lock."""
+        return min(
+            SLACK_SECONDS.get((item.purpose, item.cost_class), DEFAULT_SLACK_SECONDS)
+            for item in (self, *self.running)
+            if item.stream_id == self.stream_id
+        )
 
 
 _OPERATION: ContextVar[_Operation] = ContextVar("operation")
 
 
 class ReduceQueues:
-    """Bounds the operations in progress, and tells their threads when to pause for others."""
+    """Bounds the operations in progress."""
 
     def __init__(self) -> None:
         self._queues = {
@@ -86,9 +95,7 @@ class ReduceQueues:
         self, purpose: Purpose, cost_class: CostClass, stream_id: str
     ) -> AsyncIterator[None]:
         async with self._queues[purpose, cost_class]:
-            operation = _Operation(
-                purpose, cost_class, stream_id, self._running, time.monotonic(), MAX_PAUSE_SECONDS
-            )
+            operation = _Operation(purpose, cost_class, stream_id, self._running, time.monotonic())
             self._running.append(operation)
             token = _OPERATION.set(operation)
             try:
@@ -98,22 +105,121 @@ class ReduceQueues:
                 _OPERATION.reset(token)
 
 
-def pause_for_urgent_work(*, holds_index: bool = False) -> None:
-    """Block the thread of an admitted operation while more urgent ones are in progress.
+@dataclass(eq=False)
+class _Job:
+    operation: _Operation | None
+    function: Callable[[], Any]
+    future: Future[Any] = field(default_factory=Future)
+    turn: threading.Semaphore | None = None  # once it has a thread; released to resume it
+    resumed_at: float | None = None  # None while it waits
+    queued_at: float = field(default_factory=lambda: time.monotonic())  # for its current quantum
+    quantum_count: int = 0  # that it has used up
+    remaining_seconds: float = QUANTUM_SECONDS
 
-    Threads share one interpreter lock, so a lower thread priority would delay the others too.
-    With `holds_index`, only a long operation pauses.
+    def suspend(self) -> None:
+        now = time.monotonic()
+        self.remaining_seconds -= now - (self.resumed_at or now)
+        self.resumed_at = None
+        if self.remaining_seconds <= 0:
+            self.queued_at, self.remaining_seconds = now, QUANTUM_SECONDS
+            self.quantum_count += 1
+
+    def compute_deadline(self) -> float:
+        if (operation := self.operation) is None:  # such as a round of another reducer's reduce
+            return self.queued_at + DEFAULT_SLACK_SECONDS
+        # The few jobs of a short operation keep its position in the queue.
+        is_renewed = self.quantum_count or operation.is_long
+        queued_at = self.queued_at if is_renewed else operation.admitted_at
+        return queued_at + operation.get_slack_seconds()
+
+
+class DeadlineExecutor(ThreadPoolExecutor):
+    """Runs one job at a time: the one with the earliest deadline. Submit from the event loop.
+
+    NumPy and the kernels release the interpreter lock hundreds of times in a reduce. With other
+    runnable threads each release is a context switch, which multiplies the CPU time of them all.
+    A job gives way at `pause_for_urgent_work`. Every wait ends, because deadlines only move
+    forward, and no job waits for one that is blocked. See journal/reduce-scheduling.md.
     """
-    operation = _OPERATION.get(None)
-    if operation is None or (holds_index and not operation.is_long):
-        return
-    now = time.monotonic()
-    earned_seconds = MAX_PAUSE_RATIO * (now - operation.resumed_at)
-    deadline = now + min(operation.pause_credit_seconds + earned_seconds, MAX_PAUSE_SECONDS)
-    while operation.is_preempted() and time.monotonic() < deadline:
-        time.sleep(PAUSE_CHECK_INTERVAL_SECONDS)
-    operation.resumed_at = time.monotonic()
-    operation.pause_credit_seconds = deadline - operation.resumed_at
+
+    def __init__(self, thread_count: int) -> None:
+        super().__init__(thread_count)
+        self._lock = threading.Lock()
+        self._jobs: list[_Job] = []
+        self._is_watching = False
+
+    def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        job = _Job(_OPERATION.get(None), functools.partial(function, *args, **kwargs))
+        with self._lock:
+            self._jobs.append(job)
+        if self._is_watching:
+            self._start_threads(self._resume_jobs())
+        else:
+            self._watch_jobs()
+        return job.future
+
+    def _watch_jobs(self) -> None:
+        """Replace blocked jobs. One timer does so, because each waking thread delays the others."""
+        self._is_watching = bool(self._jobs)
+        if self._is_watching:
+            asyncio.get_running_loop().call_later(MAX_STEP_SECONDS / 2, self._watch_jobs)
+            self._start_threads(self._resume_jobs())
+
+    def _resume_jobs(self) -> list[_Job]:
+        """Give the first jobs their turn, and return those of them that need a thread."""
+        with self._lock:
+            now, new_jobs = time.monotonic(), []
+            jobs = [job for job in self._jobs if (job.resumed_at or now) > now - MAX_STEP_SECONDS]
+            jobs.sort(key=_Job.compute_deadline)
+            jobs = [job for job in jobs if job.operation is jobs[0].operation]
+            # Long jobs of one operation, such as the two indexes of a comparison, run in pairs.
+            for job in jobs[: 1 + any(job.quantum_count for job in jobs)]:
+                if job.resumed_at is None:
+                    job.resumed_at = now
+                    if job.turn:
+                        job.turn.release()
+                    else:
+                        job.turn = threading.Semaphore(0)
+                        new_jobs.append(job)
+            return new_jobs
+
+    def _start_threads(self, jobs: list[_Job]) -> None:
+        with contextlib.suppress(RuntimeError):  # the process is stopping
+            for job in jobs:
+                super().submit(self._run_jobs, job)
+
+    def _run_jobs(self, job: _Job) -> None:
+        """Run `job`, and then further ones for as long as the turn needs no other thread."""
+        while True:
+            _THREAD_STATE.pause = functools.partial(self._pause_job, job)
+            if job.future.set_running_or_notify_cancel():
+                try:
+                    job.future.set_result(job.function())
+                except BaseException as error:
+                    job.future.set_exception(error)
+            _THREAD_STATE.pause = None  # it holds the job's arguments and result
+            with self._lock:
+                self._jobs.remove(job)
+            if not (jobs := self._resume_jobs()):
+                return
+            job = jobs.pop()
+            self._start_threads(jobs)
+
+    def _pause_job(self, job: _Job) -> None:
+        assert job.turn
+        with self._lock:
+            job.suspend()
+        self._start_threads(self._resume_jobs())
+        job.turn.acquire()
+
+
+_THREAD_STATE = threading.local()
+
+
+def pause_for_urgent_work() -> None:
+    """Block a thread of a `DeadlineExecutor` while another has an earlier deadline."""
+    if pause := getattr(_THREAD_STATE, "pause", None):
+        pause()
 
 
 def add_pauses(rounds: Rounds[T]) -> Rounds[T]:

@@ -159,7 +159,7 @@ class StreamIndex:
         return self.index.sort_records(np.concatenate(part_rows))
 
     def _add_chunk(self, chunk: RecordChunk) -> Array:
-        pause_for_urgent_work(holds_index=True)
+        pause_for_urgent_work()
         rows = self.index.add_chunks([chunk])
         self.copy_count += len(rows)
         self.size_bytes = self._measure_size()

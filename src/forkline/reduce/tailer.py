@@ -16,6 +16,7 @@ from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.messages import Reduction
 from forkline.reduce.placement import choose_partition_count
 from forkline.reduce.remote_tailer import peek_parts
+from forkline.reduce.scheduling import ReduceQueues
 from forkline.replication.messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.replication.reducers import Selection
 from forkline.rpc.transport import Endpoint
@@ -35,7 +36,6 @@ NEARLY_COMPLETE_FRACTION = 0.95
 # A full listing has every change since the last one, and shows which runs are no longer open.
 FULL_LISTING_INTERVAL_SECONDS = 5
 MIN_INDEXED_RECORD_COUNT = 32  # a read indexes fewer in little more than the fixed cost
-MAX_CONCURRENT_STREAMS = 2
 REMOTE_INTERVAL_SECONDS = 0.1
 IDLE_REMOTE_INTERVAL_SECONDS = 0.5
 
@@ -51,6 +51,7 @@ class Tailer:
         storage: LocalStorage,
         cache: IndexCache,
         dispatcher: Dispatcher,
+        queues: ReduceQueues,
         jobs: Jobs[str],
     ) -> None:
         self._endpoint = endpoint
@@ -58,7 +59,7 @@ class Tailer:
         self._cache = cache
         self._dispatcher = dispatcher
         self._jobs = jobs
-        self._slots = asyncio.Semaphore(MAX_CONCURRENT_STREAMS)
+        self._queues = queues
         self._version = self._full_listing_version = 0
         self._next_full_listing_at = 0.0
         self._interval_seconds = MIN_POLL_INTERVAL_SECONDS
@@ -129,7 +130,7 @@ class Tailer:
         for partition in range(partition_count):
             if await self._dispatcher.is_preferred(self._endpoint, stream, partition):
                 has_partition = True
-                async with self._slots:
+                async with self._queues.admit("tail", "indexed", stream.stream_id):
                     await self._cache.extend_index(reduction, partition)
         self._visited_record_counts[stream.stream_id] = item.record_count
         if has_partition:
