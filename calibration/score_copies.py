@@ -3,6 +3,7 @@
 import argparse
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 from itertools import product
 from typing import Any
@@ -11,11 +12,12 @@ import numpy as np
 from numpy.random import Generator
 
 import forkline
-from calibration.score_designs import Effects, Records, ScoreDesign
+from calibration.score_designs import Effects, Records, ScoreDesign, draw_design
 from forkline.results import Interval
 
 Scores = list[dict[str, Any]]
 
+_FIRST_DESIGN_SEED = 9000  # the rules were not tuned on these designs
 _FORKED = partial(ScoreDesign, Effects(branch=0.3, noise=0.5), score="pass_fail")
 COPY_DESIGNS = {
     "private": _FORKED((6,) * 8, own_count=30),
@@ -66,9 +68,10 @@ def draw_copies(records: Records, kind: str, is_inside: bool, rng: Generator) ->
     if not is_inside:
         lineages = [OUTSIDE_LINEAGES[rng.integers(len(OUTSIDE_LINEAGES))]]
     copies = COPY_KINDS[kind](_select_records([item["scores"] for item in records], rng), rng)
+    evidence = {id(item["scores"]): item["evidence"] for item in records}  # of a whole copy
     return [
         {"worker_id": f"copy{n}", "lineage": lineages[rng.integers(len(lineages))]}
-        | {"scores": row, "evidence": records[0]["evidence"]}
+        | {"scores": row, "evidence": evidence.get(id(row), records[0]["evidence"])}
         for n, row in enumerate(copies)
     ]
 
@@ -95,6 +98,17 @@ def measure_copies(
     return np.array(ratios), covered_count / trial_count
 
 
+def measure_random_design(seed: int) -> list[float]:
+    """Return the width with copies over that without, for each placement and kind, in one run."""
+    design = replace(draw_design(seed), repeat_count=1, reexecuted_count=0, cluster_weights=())
+    rng = np.random.default_rng(seed)
+    records = design.draw_records(rng, design.draw_test_effects(rng))
+    copies = [draw_copies(records, *item[::-1], rng) for item in product((False, True), COPY_KINDS)]
+    intervals = [compute_gate_interval(records + item) for item in [[], *copies]]
+    before, *widths = (item.upper - item.lower for item in intervals)
+    return [width / before for width in widths]
+
+
 def _format_cell(trial_count: int, cell: tuple[str, bool, str]) -> str:
     name, is_inside, kind = cell
     ratios, coverage = measure_copies(COPY_DESIGNS[name], kind, is_inside, trial_count)
@@ -114,6 +128,14 @@ def main() -> None:
         for name, is_inside in rows:
             texts = " | ".join(next(cells) for _ in COPY_KINDS)
             print(f"| `{name}` | {'inside' if is_inside else 'outside'} | {texts} |", flush=True)
+        seeds = range(_FIRST_DESIGN_SEED, _FIRST_DESIGN_SEED + args.trials)
+        ratios = np.array(list(executor.map(measure_random_design, seeds, chunksize=10)))
+    for name, columns in zip(("outside", "inside"), np.split(ratios.T, 2), strict=True):
+        texts = " | ".join(
+            f"{row.min():.2f}, {np.median(row):.2f}, {np.mean(row < 0.98):.0%} below 0.98"
+            for row in columns
+        )
+        print(f"| Random designs | {name} | {texts} |")
 
 
 if __name__ == "__main__":

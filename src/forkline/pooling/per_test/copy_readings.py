@@ -21,7 +21,7 @@ from forkline.pooling.queries import Rounds
 
 # Pass/fail scores with a smaller sum of variances, that of 8 fair coins, tie by chance.
 _MIN_CLONE_VARIANCE = 2
-# In a larger run, the scores of a short record always stand elsewhere by chance. And to save passes
+# In a larger run, the scores of any record may stand elsewhere by chance. And to save passes
 # over all scores, its sizes are rounded to powers of 2 and copies under _MIN_COPY_SHARE remain.
 _MAX_SMALL_RECORD_COUNT, _MIN_COPY_SHARE = 1000, 1 / 200
 # Whether an order is by the size of branches or of records, and its direction.
@@ -45,7 +45,8 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
         run = replace(run, max_copy_counts=np.where(is_tied, limits[groups] - 1, 1))
     ordered, is_small = np.sort(sizes), len(sizes) <= _MAX_SMALL_RECORD_COUNT
     median_size = ordered[np.searchsorted(np.cumsum(ordered), sizes.sum() / 2, "right")]
-    max_new_counts = (is_tied | is_shared & is_small & (sizes < median_size)) - 1
+    is_unusual = is_small & ((sizes < median_size) | (sizes >= 2 * median_size))
+    max_new_counts = (is_tied | is_shared & is_unusual) - 1
     if np.count_nonzero(is_tied) >= MIN_REPLICATE_COUNT:  # a merged record may have further tests
         max_new_counts = np.where(sizes >= 2 * ordered[-2], sizes // 2, max_new_counts)
     levels = sizes if is_small else np.frexp(1.5 * sizes / median_size)[1]
