@@ -48,6 +48,8 @@ shorter, and would have excused every bug in the detection. With detection disab
 | A delayed commit gave a restored store a notice cursor of a later epoch, and the node never finished a start | The node's entry decides whether its epoch has ended |
 | A list lacked the runs of a removed home group until its slots were copied | It is refused until then |
 | A delayed first value returned to a node that the run had left. The earlier fix had exempted first values, to save a read in each creation | The read is made if the value is older than the last departure |
+| A recovery went on unasked although a whole home group had been removed, and its slots had not moved | It needs `--allow-missing-nodes` |
+| A damaged disk whose start was repeated claimed the new epoch, with the positions that it had lost, and a third start condemned that epoch too | An old disk claims nothing |
 | A wrong fix: a store that was emptied between two reads of a start made an intact disk count as old | A check that no intact disk is ever incomplete found it in 1 of about 5,000 seeds. A store that is behind the disk is no evidence |
 
 Four failures were the simulated operator's. It gave up while its own `accept-loss` waited for the 10 s timeout of a message that a fault had dropped, miscounted the

@@ -681,3 +681,37 @@ def test_run_that_is_created_again_after_a_forced_recovery_has_none_of_the_old_r
         assert (await seal_run(third)).record_count == 1
 
     run_steps(steps)
+
+
+def test_recovery_needs_permission_while_the_slots_of_a_removed_group_have_not_moved(monkeypatch):
+    async def steps(cluster):
+        monkeypatch.setattr(Handoffs, "_advance_layout", Mock(side_effect=UnavailableError("late")))
+        others, destroyed = cluster.machines[:3], cluster.machines[3:]
+        for machine in destroyed:
+            cluster.nodes.pop(machine.node_name).lose_power()
+            await remove_node(others[0], machine.node_name)
+        await recover_store(cluster, EMPTY_STORE)
+        assert not cluster.metadata.is_in_order()
+        assert "(n3, n4, n5)" in str(others[0].exit_error)
+
+    run_steps(steps, node_count=6)
+
+
+def test_second_interrupted_start_of_a_damaged_disk_does_not_condemn_later_epochs():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        await start_machines([third])
+        delete_files(first, "log/")
+        for _ in range(2):
+            entry = cluster.metadata.entries[NODES_PREFIX + first.node_name]
+            first.start()
+            while cluster.metadata.entries[entry.key] == entry:
+                await asyncio.sleep(0.0001)
+            first.lose_power()
+        await create_run(third, "y")
+        delete_files(second, "")
+        await start_machines(cluster.machines)
+        await submit_records(third, [0], "y")
+
+    run_steps(steps)

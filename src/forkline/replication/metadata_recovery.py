@@ -278,9 +278,8 @@ class _Recovery:
                 if not layout.has_homes:
                     self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
                 for group in layout.list_groups() if layout.has_homes else layout.groups:
-                    if absent := {n for n in group.names if n in missing or n not in nodes}:
-                        count = len(absent | removed.intersection(group.names))
-                        self._require_few_missing(count, len(group.names), absent)
+                    absent = set(group.names) - (names - missing)  # removed ones too
+                    self._require_few_missing(len(absent), len(group.names), absent)
             await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
             if have_all_joined:

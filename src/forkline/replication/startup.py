@@ -142,12 +142,13 @@ class _Start:
         epoch = max(last.epoch, forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._judge_disk)
         trust, _ = self._judge_disk(last)
-        self._local_checkpoint.record_verdict(is_damaged=trust == Trust.DAMAGED)
+        # The verdict on an epoch that the disk has not claimed can hide that on an earlier one.
         is_old = trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch)
-        if is_old and last.epoch >= self._witness.get_stored_epoch():  # else the store is old
-            await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
-        if trust > Trust.DAMAGED:
+        self._local_checkpoint.record_verdict(is_damaged=is_old)
+        if not is_old:
             await self._local_checkpoint.claim_epoch(epoch)
+        elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
+            await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
         self._witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
         checkpoint = Checkpoint(
             epoch=epoch,

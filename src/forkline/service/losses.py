@@ -37,9 +37,12 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
                 f"no replica reports a damaged majority for run {run_id!r}, so no loss was "
                 "accepted; `forkline cluster status` shows what the run waits for"
             )
-    for run_id in run_ids:
-        for stream_id, epochs in damage_by_run.get(run_id, {}).items():
-            await _accept_stream_loss(lifecycle, stream_id, epochs)
+    damage = {k: v for run_id in run_ids for k, v in damage_by_run.get(run_id, {}).items()}
+    for stream_id, epochs in damage.items():
+        await _accept_stream_loss(lifecycle, stream_id, epochs)
+    for stream_id, epochs in damage.items():  # last, since no stream is placed on damaged disks
+        if epochs.keys() & context.directory.list_removed_names():
+            await _fence_remaining_replicas(lifecycle, stream_id)
     with suppress(TimeoutError, UnavailableError):
         async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
             while (await _find_damage(context)).keys() & run_ids:
@@ -60,28 +63,30 @@ async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, in
 
 
 async def _accept_stream_loss(lifecycle: Lifecycle, stream_id: str, epochs: dict[str, int]) -> None:
-    run_id, directory = get_run_id(stream_id), lifecycle.context.directory
-
     def add_losses(run: Run) -> Run:
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
         return run.replace_stream(stream_id, accepted_losses=stream.accepted_losses | epochs)
 
-    run = await lifecycle.runs.modify_run(run_id, add_losses)
-    obstacle = find_removed_quorum(run, directory.list_removed_names()).get(stream_id)
-    if obstacle and obstacle.is_acceptable:
-        await _fence_remaining_replicas(lifecycle, run, stream_id, obstacle.removed_nodes)
+    await lifecycle.runs.modify_run(get_run_id(stream_id), add_losses)
 
 
-async def _fence_remaining_replicas(
-    lifecycle: Lifecycle, run: Run, stream_id: str, removed_names: tuple[str, ...]
-) -> None:
+async def _fence_remaining_replicas(lifecycle: Lifecycle, stream_id: str) -> None:
     """Let a stream close without its removed majority. It acknowledges nothing on fewer disks.
 
     A successor needs no announcement, since no reader of the earlier placement finds a majority.
     """
-    nodes, stream = lifecycle.context.directory.nodes, run.get_stream(stream_id)
+    run = await lifecycle.read_run(get_run_id(stream_id))
+    directory = lifecycle.context.directory
+    obstacle = find_removed_quorum(run, directory.list_removed_names()).get(stream_id)
+    if obstacle is None or not obstacle.is_acceptable:
+        return
+    nodes, stream, removed_names = (
+        directory.nodes,
+        run.get_stream(stream_id),
+        obstacle.removed_nodes,
+    )
     changed = run.replace_stream(
         stream_id,
         state="fenced",
