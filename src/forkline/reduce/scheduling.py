@@ -35,8 +35,8 @@ MAX_CONCURRENCY: dict[Purpose, dict[CostClass, int]] = {
 }
 # A job's deadline is this long after its arrival, and again after each quantum that it has run.
 SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
-    ("seal", "small"): 0.0,
-    ("seal", "indexed"): 0.0,
+    ("seal", "small"): -0.15,  # so that a seal ends before a waiting read gets a quantum
+    ("seal", "indexed"): -0.15,
     ("poll", "small"): 0.02,
     ("poll", "indexed"): 0.05,
     ("seal", "unindexed"): 0.05,
