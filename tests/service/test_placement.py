@@ -59,3 +59,11 @@ def test_nodes_that_miss_a_health_check_change_no_group():
 def test_too_few_nodes_never_lower_the_replication_factor():
     with pytest.raises(UnavailableError, match="2 nodes; replication factor 3"):
         place_runs(build_nodes(2), 1)
+
+
+@pytest.mark.parametrize(("home_load", "is_chosen"), [(104, True), (110, False)])
+def test_home_group_is_preferred_at_a_similar_load(home_load, is_chosen):
+    groups = list_replica_groups(nodes := build_nodes(9), SETTINGS, Layout())
+    home, names = tuple(sorted(node.name for node in groups[1])), [node.name for node in nodes]
+    loads = dict.fromkeys(names, 100) | dict.fromkeys(home, home_load)
+    assert (choose_replicas(groups, names, loads, random.Random(0), home) == home) is is_chosen

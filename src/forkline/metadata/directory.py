@@ -18,6 +18,7 @@ REFRESH_WAIT_SECONDS = 0.05
 class NodeDirectory:
     def __init__(self, registry: Registry) -> None:
         self.nodes: dict[str, Node] = {}
+        self.revision = 0  # of the newest entry at the last refresh; 0: unknown
         self._registry = registry
         self._listing: list[Node] = []
         self._refresh_task: asyncio.Task[dict[str, Node]] | None = None
@@ -25,9 +26,11 @@ class NodeDirectory:
 
     async def refresh(self) -> dict[str, Node]:
         """Read the nodes from the metadata store."""
+        started_at = asyncio.get_running_loop().time()
         if (listing := await self._registry.list_nodes()) is not self._listing:
-            self._listing = listing
+            self._listing, self.revision = listing, self._registry.get_nodes_revision()
             self.remember_nodes(listing)
+        self._refresh_started_at = max(self._refresh_started_at, started_at)
         return self.nodes
 
     def remember_nodes(self, nodes: Iterable[Node]) -> None:

@@ -117,6 +117,10 @@ class Registry:
             self._nodes = last_node if is_consistent else None, nodes
         return nodes
 
+    def get_nodes_revision(self) -> int:
+        """Return the revision of the newest entry of the last `list_nodes`, or 0 if unknown."""
+        return get_revision(self._nodes[0])
+
     async def read_node(self, name: str) -> tuple[Node | None, int]:
         """Return the node and the revision of its entry."""
         entry = await self.store.get(NODES_PREFIX + name)

@@ -211,6 +211,8 @@ class PlaceStream(Request, frozen=True):
     """Reply: the names of the replicas of a new stream."""
 
     new_run_id: str | None  # a new run counts as load, and toward `max_open_runs`
+    nodes_revision: int  # the caller's `NodeDirectory.revision`
+    hedged_node: str | None  # which was asked earlier, and has yet to reply
 
 
 class StartScrub(Request, frozen=True):

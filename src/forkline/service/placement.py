@@ -10,6 +10,9 @@ from forkline.metadata.model import Node, get_replication_factor
 from forkline.replication.obstacles import format_nodes
 from forkline.settings import NodeSettings
 
+# A run on its home group has half as many witnesses, so that group is preferred at similar loads.
+HOME_LOAD_FACTOR = 0.95
+
 
 def list_replica_groups(
     members: list[Node], settings: NodeSettings, layout: Layout
@@ -40,6 +43,7 @@ def choose_replicas(
     healthy_names: Collection[str],
     loads: Mapping[str, float],
     rng: random.Random,
+    home_names: Collection[str] = (),
 ) -> tuple[str, ...]:
     """Return the least loaded of the healthiest `groups` that span the most zones."""
     healthy_names = {
@@ -53,7 +57,8 @@ def choose_replicas(
         key=lambda group: (
             sum(node.name not in healthy_names for node in group),
             -len({node.zone for node in group}),
-            max(loads.get(node.name, 0) for node in group),
+            max(loads.get(node.name, 0) for node in group)
+            * (HOME_LOAD_FACTOR if all(node.name in home_names for node in group) else 1),
             sum(loads.get(node.name, 0) for node in group),
         ),
     )

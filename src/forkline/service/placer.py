@@ -17,7 +17,7 @@ from forkline.metadata.layout import Names
 from forkline.metadata.model import Node
 from forkline.replication.homes import HomeGroups
 from forkline.replication.messages import GetLoad, NodeLoad, PlaceStream
-from forkline.rpc.transport import Endpoint, Handlers, Request
+from forkline.rpc.transport import Endpoint, Handlers
 from forkline.service.load_forecast import LoadForecast, ReservedLoads
 from forkline.service.open_run_limit import OpenRunLimit
 from forkline.service.placement import choose_replicas, list_replica_groups
@@ -31,13 +31,6 @@ LOAD_TIMEOUT_SECONDS = 0.5
 REFRESH_INTERVAL_SECONDS = 1.0
 MAX_LOAD_AGE_SECONDS = 3.0  # a creation waits for newer loads
 MAX_FORECAST_AGE_SECONDS = 2.0
-
-
-class HedgePlacement(Request, frozen=True):
-    """Like `PlaceStream`, while the caller still waits for `first_name`."""
-
-    new_run_id: str | None
-    first_name: str
 
 
 def list_placer_names(nodes: Iterable[Node]) -> list[str]:
@@ -64,11 +57,8 @@ async def request_replicas(context: NodeContext, new_run_id: str | None) -> Name
     while True:
         if names and is_next_due:
             endpoint, hedge_at = Endpoint(names.pop(0)), loop.time() + MAX_HEDGE_DELAY_SECONDS
-            request = (
-                HedgePlacement(new_run_id, min(pending.values()))
-                if pending
-                else PlaceStream(new_run_id)
-            )
+            hedged_node = min(pending.values(), default=None)
+            request = PlaceStream(new_run_id, context.directory.revision, hedged_node)
             call = context.transport.call(
                 endpoint, request, Names, settings.request_timeout_seconds
             )
@@ -100,11 +90,7 @@ class Placer:
         self._limit = OpenRunLimit(context)
 
     def get_handlers(self) -> Handlers:
-        return {
-            PlaceStream: self.place_stream,
-            HedgePlacement: self.hedge_placement,
-            LoadForecast: self.adopt_forecast,
-        }
+        return {PlaceStream: self.place_stream, LoadForecast: self.adopt_forecast}
 
     async def adopt_forecast(self, request: LoadForecast) -> None:
         self._forecast_at = self._loop.time()
@@ -117,18 +103,16 @@ class Placer:
             else:
                 context.liveness.probe_endpoint(Endpoint(name))
 
-    async def hedge_placement(self, request: HedgePlacement) -> Names:
-        """Wait unless the first placer is silent: two would choose the same idle groups."""
-        silence_seconds = self._context.liveness.get_silence_seconds(Endpoint(request.first_name))
-        if self._has_forecast() and silence_seconds < MAX_SILENCE_SECONDS:
-            await asyncio.sleep(MAX_SILENCE_SECONDS - silence_seconds)
-        return await self.place_stream(PlaceStream(request.new_run_id))
-
     async def place_stream(self, request: PlaceStream) -> Names:
         context = self._context
-        nodes = (await context.directory.refresh()).values()
+        if request.hedged_node and self._has_forecast():  # two placers would fill the same groups
+            silence_seconds = context.liveness.get_silence_seconds(Endpoint(request.hedged_node))
+            await asyncio.sleep(max(MAX_SILENCE_SECONDS - silence_seconds, 0))
+        if not 0 < request.nodes_revision == context.directory.revision:
+            await context.directory.refresh()
+        nodes, layout = context.directory.nodes.values(), await self._homes.get_layout()
         members = [node for node in nodes if node.membership == "member"]
-        groups = list_replica_groups(members, context.settings, await self._homes.get_layout())
+        groups = list_replica_groups(members, context.settings, layout)
         if len(groups) > 1 or any(node.damaged_before_epoch for node in members):
             await self._refresh_loads(len(members))
         if request.new_run_id:
@@ -136,7 +120,8 @@ class Placer:
         run_id, has_forecast = request.new_run_id, self._has_forecast()
         counts = {node.name: self._loads[node.name] for node in members}
         loads = self._reserved_loads.predict_loads(counts) if has_forecast else counts
-        replicas = choose_replicas(groups, self._healthy_names, loads, context.rng)
+        homes = layout.list_holders(run_id) if run_id else ()
+        replicas = choose_replicas(groups, self._healthy_names, loads, context.rng, homes)
         self._loads.update(replicas if run_id else ())
         if run_id and has_forecast:
             self._reserved_loads.reserve_load(run_id, replicas, self._loop.time())
