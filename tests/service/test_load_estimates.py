@@ -47,7 +47,7 @@ def test_complete_run_has_no_rate_as_soon_as_it_stops():
 
 def test_weights_follow_differences_of_utilization():
     averages = {}
-    for _ in range(20):
+    for _ in range(40):
         averages = average_utilizations(averages, {"slow": 1.0, "mean": 0.6, "fast": 0.2})
     weights = compute_weights(averages)
     assert 1.5 < weights["slow"] <= MAX_WEIGHT

@@ -54,7 +54,7 @@ class Balancer:
         self._reports: dict[Names, NodeRates] = {}
         self._calls: dict[Names, asyncio.Future[NodeRates]] = {}
         self._estimates: dict[str, RunEstimate] = {}  # by run ID
-        self._utilizations: dict[str, float] = {}  # by node; empty while no run is busy
+        self._utilizations: dict[str, float] = {}  # by node
         self._excluded_until: dict[Names, float] = {}
         # The runs that are being moved or are settling, with their new routed groups.
         self._routes: dict[str, tuple[Names, ...]] = {}
@@ -65,7 +65,9 @@ class Balancer:
             group.create_task(repeat_forever(self._measure_nodes, UTILIZATION_INTERVAL_SECONDS))
 
     async def _measure_nodes(self) -> None:
-        names = [node.name for node in self._members if self._estimates]
+        if not self._estimates:  # an idle node shows nothing of its speed
+            return
+        names = [node.name for node in self._members]
         samples = await broadcast(self._context, names, GetUtilization(), float)
         # A node that is too busy to answer must not look like an average one.
         samples = dict.fromkeys(names, 1.0) | samples

@@ -18,7 +18,7 @@ BURST_FACTOR = 3.0  # a sample that exceeds the estimate this much begins a new 
 # A run with this multiple of its expected workers has several records for each. Its end is unknown.
 MAX_RECORDS_PER_WORKER = 1.25
 MAX_GROUP_SHARE = 1.6  # times an equal share; more means that the run's clients ignore its URLs
-UTILIZATION_SAMPLE_WEIGHT = 0.25
+UTILIZATION_SAMPLE_WEIGHT = 0.1  # small, because the moves that weights cause change the samples
 # A node's weight is exp(this * its utilization above the mean), between the inverse limits.
 WEIGHT_GAIN = 1.5
 MAX_WEIGHT = 2.0
