@@ -1,5 +1,6 @@
 """Choosing the replicas of a new stream. No I/O."""
 
+import math
 import random
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -11,7 +12,7 @@ from forkline.replication.obstacles import format_nodes
 from forkline.settings import NodeSettings
 
 # A run on its home group has half as many witnesses, so that group is preferred at similar loads.
-HOME_LOAD_FACTOR = 0.95
+HOME_DISCOUNT = 0.05
 
 
 def list_replica_groups(
@@ -52,13 +53,18 @@ def choose_replicas(
         for node in group
         if node.name in healthy_names and not node.damaged_before_epoch
     }
+
+    def compute_load(group: list[Node]) -> float:
+        load = max(loads.get(node.name, 0) for node in group)
+        is_home = all(node.name in home_names for node in group)
+        return load - math.floor(HOME_DISCOUNT * load) if is_home else load
+
     best_group = min(
         rng.sample(groups, len(groups)),
         key=lambda group: (
             sum(node.name not in healthy_names for node in group),
             -len({node.zone for node in group}),
-            max(loads.get(node.name, 0) for node in group)
-            * (HOME_LOAD_FACTOR if all(node.name in home_names for node in group) else 1),
+            compute_load(group),
             sum(loads.get(node.name, 0) for node in group),
         ),
     )
