@@ -55,7 +55,8 @@ def choose_replicas(
     }
 
     def compute_load(group: list[Node]) -> float:
-        load = max(loads.get(node.name, 0) for node in group)
+        """The busiest node dominates, but the others still rank overlapping groups."""
+        load = math.sqrt(math.hypot(*(loads.get(node.name, 0) ** 2 for node in group)))
         is_home = all(node.name in home_names for node in group)
         return load - math.floor(HOME_DISCOUNT * load) if is_home else load
 
@@ -65,7 +66,6 @@ def choose_replicas(
             sum(node.name not in healthy_names for node in group),
             -len({node.zone for node in group}),
             compute_load(group),
-            sum(loads.get(node.name, 0) for node in group),
         ),
     )
     _require_lasting_disks(best_group, healthy_names)

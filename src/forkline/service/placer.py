@@ -30,6 +30,7 @@ MAX_SILENCE_SECONDS = 0.2
 LOAD_TIMEOUT_SECONDS = 0.5
 REFRESH_INTERVAL_SECONDS = 1.0
 MAX_LOAD_AGE_SECONDS = 3.0  # a creation waits for newer loads
+NEW_CONNECTION_SECONDS = 0.05  # for the loads after a change of the nodes
 MAX_FORECAST_AGE_SECONDS = 2.0
 
 
@@ -85,6 +86,7 @@ class Placer:
         self._loads: Counter[str] = Counter()  # the last reports, plus later choices
         self._healthy_names: set[str] = set()
         self._calls: list[asyncio.Future[NodeLoad]] = []  # of the last round, to prompt nodes
+        self._asked_nodes: dict[str, Node] = {}  # the directory at that round
         self._asked_at = self._awaited_until = -math.inf
         self._reserved_loads, self._forecast_at = ReservedLoads(), -math.inf
         self._limit = OpenRunLimit(context)
@@ -131,13 +133,16 @@ class Placer:
         return self._loop.time() < self._forecast_at + MAX_FORECAST_AGE_SECONDS
 
     def _request_due_loads(self) -> None:
-        now, nodes = self._loop.time(), self._context.directory.nodes.values()
+        now, nodes = self._loop.time(), self._context.directory.nodes
         if now > self._asked_at + MAX_LOAD_AGE_SECONDS:
             self._healthy_names.clear()
             self._awaited_until = now + PROBE_DELAY_SECONDS
+        if nodes is not self._asked_nodes:  # one may have joined or restarted
+            self._asked_at, self._awaited_until = -math.inf, now + NEW_CONNECTION_SECONDS
         if now > self._asked_at + REFRESH_INTERVAL_SECONDS:
-            self._calls = [self._request_load(n.name) for n in nodes if n.membership == "member"]
-            self._asked_at = now
+            names = [node.name for node in nodes.values() if node.membership == "member"]
+            self._calls = list(map(self._request_load, names))
+            self._asked_at, self._asked_nodes = now, nodes
 
     async def _refresh_loads(self, member_count: int) -> None:
         self._request_due_loads()
