@@ -62,7 +62,7 @@ def test_standing_queue_refuses_any_submission_past_the_maximum_delay():
 
 
 def test_refusals_do_not_displace_all_work():
-    limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusals_per_request": 2}
+    limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusal_ratio": 2}
     with run_server(max_connections=3, **limits) as server:
         client, statuses = server.connect(), []
         for _ in range(11):

@@ -169,6 +169,12 @@ def run_node_command(
     max_connections: Annotated[
         int, declare_limit_option("max-connections", "Connections of each HTTP process.")
     ] = DEFAULTS.max_connections,
+    max_refusal_ratio: Annotated[
+        float,
+        declare_limit_option(
+            "max-refusal-ratio", "In an overload, refusals for each served submission.", 0
+        ),
+    ] = DEFAULTS.max_refusal_ratio,
     retention_seconds: Annotated[
         float | None,
         declare_limit_option(
@@ -202,7 +208,9 @@ def run_node_command(
     if cpus is not None:
         os.sched_setaffinity(0, configuration.parse_cpu_list(cpus))
     core_count = processes or configuration.get_default_core_count()
-    default_ingress_count, default_reducer_count = configuration.derive_process_counts(core_count)
+    default_ingress_count, default_reducer_count = configuration.derive_process_counts(
+        core_count, has_tls=tls_certificate_file is not None
+    )
     settings = NodeSettings(
         name=name,
         data_directory=str(data_directory.absolute()),
@@ -230,6 +238,7 @@ def run_node_command(
         run_quota_bytes=convert_gib_to_bytes("run-quota-gib", run_quota_gib),
         max_open_runs=max_open_runs,
         max_connections=max_connections,
+        max_refusal_ratio=max_refusal_ratio,
         retention_seconds=retention_seconds,
         recover_metadata=recover_metadata,
         allow_missing_nodes=allow_missing_nodes,

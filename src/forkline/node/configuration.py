@@ -25,13 +25,14 @@ def get_default_core_count(node_count: int = 1) -> int:
     return max(1, min(MAX_DEFAULT_CORE_COUNT, len(os.sched_getaffinity(0)) // node_count))
 
 
-def derive_process_counts(core_count: int) -> tuple[int, int]:
+def derive_process_counts(core_count: int, has_tls: bool) -> tuple[int, int]:
     """Return (ingress count, reducer count) for a node with `core_count` cores.
 
-    The replica takes one core. A reducer computes on several threads, and further reducers
-    only divide the memory budget.
+    The replica takes one core, but TLS handshakes can be most of a node's work. A reducer computes
+    on several threads, and further reducers only divide the memory budget.
     """
-    return max(1, core_count - 1), max(1, core_count // CORES_PER_REDUCER)
+    ingress_count = core_count if has_tls else max(1, core_count - 1)
+    return ingress_count, max(1, core_count // CORES_PER_REDUCER)
 
 
 def parse_cpu_list(text: str) -> set[int]:

@@ -28,7 +28,7 @@ MAX_REQUESTS_IN_FLIGHT = 4
 # A writer with a window of coded bytes in flight waits, which bounds what it puts ahead of others.
 # A batch has at most about that size, too. Both are smaller after another writer's append.
 WRITER_WINDOW_BYTES = 3 * 2**19
-SHARED_WINDOW_FRACTION = 0.25
+SHARED_WINDOW_FRACTION = 1 / 6
 SHARING_SECONDS = 1.0
 # A request that is due this soon leaves now, which saves a wakeup.
 MIN_DELAY_SECONDS = 0.0015

@@ -1,5 +1,6 @@
 """Limits of one ingress process. docs/api.md states them for users."""
 
+import math
 from dataclasses import dataclass
 
 from forkline.records.limits import MAX_BODY_SIZE
@@ -34,13 +35,10 @@ class ConnectionLimits:
     min_bytes_per_tick: int = 16 * 1024
     # Once the queueing delay has exceeded its target for `burst_seconds`, a request gets 429 after
     # the maximum delay, or after twice the target if its run is over its share.
-    target_queue_delay_seconds: float = 0.015
+    target_queue_delay_seconds: float = 0.04
     max_queue_delay_seconds: float = 0.1
     burst_seconds: float = 0.5
-    # Past this ratio to the served requests, those that have waited too long are served, too.
-    # 4 keeps refusals immediate up to three times the capacity. 0.5 serves 90% of the capacity
-    # at any load, but makes all requests wait past 1.4 times it: journal/ingress-admission.md.
-    max_refusals_per_request: float = 4
+    max_refusal_ratio: float = math.inf  # see `NodeSettings`
 
 
 def derive_limits(settings: NodeSettings) -> ConnectionLimits:
@@ -48,5 +46,6 @@ def derive_limits(settings: NodeSettings) -> ConnectionLimits:
     share = int(settings.memory_budget_bytes * _BUFFER_SHARE_OF_MEMORY) // settings.ingress_count
     return ConnectionLimits(
         max_connections=settings.max_connections,
+        max_refusal_ratio=settings.max_refusal_ratio,
         max_buffered_bytes=max(share, 2 * MAX_BODY_SIZE),
     )

@@ -82,7 +82,7 @@ class SocketPoller:
         self.state["target_delay_ns"] = server.limits.target_queue_delay_seconds * 1e9
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
-        self.state["refusals_per_request"] = server.limits.max_refusals_per_request
+        self.state["max_refusal_ratio"] = server.limits.max_refusal_ratio
 
     def start_accepting(self) -> None:
         self._listener.setblocking(False)

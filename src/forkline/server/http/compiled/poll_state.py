@@ -136,7 +136,7 @@ _DTYPE = np.dtype(
     [
         *((name, np.int64) for name in _INTEGERS),
         ("unix_time", np.float64),
-        ("refusals_per_request", np.float64),
+        ("max_refusal_ratio", np.float64),
         ("refusal_credit", np.float64),  # how many requests may be refused for their delay
         ("expiry_margin_seconds", np.float64),
         *(

@@ -9,7 +9,7 @@ others by at most a quantum and one request.
 The queue is *standing* once its delay has exceeded `target_delay_ns` for `burst_ns`. Requests are
 then refused before they are parsed: any that has waited for `max_delay_ns`, and without a wait the
 excess of a run whose deferred requests have fallen behind. A refusal has a cost too, so each
-converted request permits only `refusals_per_request` of them: retries cannot displace all work.
+converted request permits only `max_refusal_ratio` of them: retries cannot displace all work.
 
 Only its response closes a SUBMITTED connection, so the descriptor in a ticket stays valid.
 """
@@ -307,7 +307,7 @@ def _hold_request(
     request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, run.group, offset
     state.request_count += 1
     state.record_count += record_count
-    credit = state.refusal_credit + state.refusals_per_request
+    credit = state.refusal_credit + state.max_refusal_ratio
     state.refusal_credit = min(credit, state.max_connections)
     _await_response(state, descriptor, body_size)
 
