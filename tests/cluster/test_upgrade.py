@@ -1,13 +1,18 @@
 """Data that earlier releases wrote, with fixtures/write_data_directory.py, opens whole."""
 
+import asyncio
 import json
 import shutil
 import tarfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import forkline
+from forkline.metadata import open_store
+from forkline.metadata.model import format_stream_id
+from forkline.metadata.registry import Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.archive import read_description
@@ -148,3 +153,32 @@ def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path)
         for run_id in SEALED_RUN_IDS:
             assert client.export_result(run_id).decode() == runs[run_id]["result"]
         assert [run.run_id for run in client.list_runs("deleted")] == ["deleted"]
+
+
+def test_peers_find_the_run_that_a_node_of_0_1_0_created_beside_them(start_cluster, monkeypatch):
+    """In a rolling upgrade, the last node of 0.1.0 still creates runs, and writes no notices."""
+
+    async def create_run_as_0_1_0():
+        store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
+        registry = Registry(store)
+        await registry.load_generation(None)
+        await registry.modify_node("node-2", lambda node: replace(node, protocol_version=1))
+        _, cursor_revision = await registry.read_notice_cursor("node-2")
+        await registry.commit_notice_cursor("node-2", None, cursor_revision)
+        run = await registry.get_run("template")
+        stream_id = format_stream_id("unnoticed", 0, registry.generation)
+        streams = (replace(run.streams[0], stream_id=stream_id, revision=0),)
+        monkeypatch.setattr(Registry, "_build_notices", lambda *_: {})
+        await registry.create_run(replace(run, run_id="unnoticed", streams=streams))
+        await store.close()
+
+    cluster, records = start_cluster(), generate_records(5)
+    with forkline.Client(cluster.urls) as client:
+        client.create_run("template")
+        cluster.nodes[2].stop()
+        asyncio.run(create_run_as_0_1_0())
+        cluster.restart_node(2)
+        client.submit_many("unnoticed", records)
+        assert_pools(client.get_result("unnoticed"), records)
+        assert [run.run_id for run in client.list_runs()] == ["template", "unnoticed"]
+        assert_pools(client.seal("unnoticed"), records)

@@ -276,6 +276,12 @@ class Registry:
         key = CURSORS_PREFIX + node_name
         return await self.commit({key: revision}, {key: encode_value(cursor) if cursor else None})
 
+    async def invalidate_notice_cursor(self, node_name: str) -> None:
+        """Make the node compare all runs with its disk, also if it is running."""
+        # No run has the ID "-". The node finds its cursor missing when it clears that notice.
+        writes = {CURSORS_PREFIX + node_name: None, _format_notice_key(node_name, "-"): b"0"}
+        await self.commit({}, writes)
+
     async def _commit_run(self, run: Run, previous: Run | None) -> Run | None:
         if previous is None:
             run = replace(run, version=1)

@@ -150,6 +150,8 @@ class _Start:
         elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
             await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
         self._witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
+        if self._witness.is_admitted and previous.epoch:
+            await self._invalidate_peer_cursors()
         checkpoint = Checkpoint(
             epoch=epoch,
             directory_id=self._node.directory_id,
@@ -176,6 +178,13 @@ class _Start:
             return None
         self._log_verdict(epoch, last, trust)
         return checkpoint, history
+
+    async def _invalidate_peer_cursors(self) -> None:
+        """0.1.0 changes runs without notices, so nodes that were upgraded earlier may lack some."""
+        registry = self._context.registry
+        for node in await registry.list_nodes():
+            if node.protocol_version >= FIRST_WITNESS_PROTOCOL_VERSION:
+                await registry.invalidate_notice_cursor(node.name)
 
     async def _require_same_generation(self) -> None:
         if await self._context.registry.has_generation_changed():
