@@ -57,7 +57,7 @@ def test_refusal_of_a_recovering_replica_repeats_no_append():
         await asyncio.sleep(1)
         appends = script.block("Append", targets=[c], is_holding=True)
         submission = asyncio.ensure_future(script.client.submit(b, [RECORD]))
-        await asyncio.sleep(STEP_SECONDS)
+        await asyncio.sleep(quorum.MAX_PARTIAL_WAIT_SECONDS / 2)
         assert len(appends.held) == 1
         script.unblock(appends)
         assert await submission == "ok"

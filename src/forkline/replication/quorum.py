@@ -25,6 +25,7 @@ ISOLATED_WAIT_SECONDS = 0.05  # for unreachable replicas, which may have just re
 # A replica that has been silent for longer is asked only if the others give no prompt majority.
 # Requests would otherwise queue up, and reach it in one burst when it returns.
 MAX_SILENCE_SECONDS = 0.3
+MAX_PARTIAL_WAIT_SECONDS = 1.0
 
 
 class DamagedMajorityError(UnavailableError):
@@ -120,9 +121,7 @@ class _Gathering(Generic[Q]):
             self._check_replies()
         liveness = self._quorums.liveness
         nodes = [node for node in self._group.replicas if node not in known_replies]
-        silent = [
-            n for n in nodes if liveness.get_silence_seconds(Endpoint(n)) > MAX_SILENCE_SECONDS
-        ]
+        silent = list(filter(self._is_silent, nodes))
         spare_count = len(self._group.replicas) - self._group.majority
         if len(silent) <= spare_count:
             self._deferred_nodes = silent
@@ -152,7 +151,7 @@ class _Gathering(Generic[Q]):
             if node in self._waiting_nodes:
                 liveness.probe_endpoint(Endpoint(node))
         if not self._outcome.done():
-            self._check_replies(is_overdue=True)
+            self._check_replies()
         if self._outcome.done():
             return
         self._send_deferred()
@@ -208,18 +207,25 @@ class _Gathering(Generic[Q]):
         self._quorums.epochs.observe(call.result().epochs)
         self._check_replies()
 
-    def _check_replies(self, *, is_overdue: bool = False) -> None:
+    def _check_replies(self) -> None:
         for node, reply in list(self._replies.items()):
             if not self._quorums.epochs.is_current(node, reply):
                 del self._replies[node]
                 self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
         complete = {node: reply for node, reply in self._replies.items() if not reply.is_partial()}
-        # After a partial reply, the next one costs less than sending its refused parts again.
-        may_wait = not is_overdue and self._waiting_nodes - self._errors.keys()
-        for replies in (complete,) if may_wait else (complete, self._replies):
-            if len(replies) >= self._group.majority:
-                self._outcome.set_result(replies)
-                return
+        if len(complete) >= self._group.majority:
+            self._outcome.set_result(complete)
+        elif len(self._replies) >= self._group.majority and not self._expects_reply():
+            self._outcome.set_result(self._replies)
+
+    def _expects_reply(self) -> bool:
+        """After a partial reply, the next one costs less than sending each refused part again."""
+        return self._loop.time() < self._started_at + MAX_PARTIAL_WAIT_SECONDS and not all(
+            map(self._is_silent, self._waiting_nodes - self._errors.keys())
+        )
+
+    def _is_silent(self, node: str) -> bool:
+        return self._quorums.liveness.get_silence_seconds(Endpoint(node)) > MAX_SILENCE_SECONDS
 
     def _check_errors(self) -> None:
         full = [node for node, error in self._errors.items() if isinstance(error, StorageFullError)]
