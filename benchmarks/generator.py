@@ -76,7 +76,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     is_single_attempt: bool = False
     duplicate_fraction: float = 0.05
     leave_runs_open: bool = False
-    # Generators with one `run_prefix` divide the workers of each run. The last to finish seals it.
+    # Generators with one `run_prefix` divide the workers of each run. The first shard seals it.
     shard_index: int = 0
     shard_count: int = 1
 

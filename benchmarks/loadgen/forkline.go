@@ -14,7 +14,10 @@ import (
 	"time"
 )
 
-const contentLengthWidth = 10
+const (
+	contentLengthWidth = 10
+	shardDelay         = 500 * time.Millisecond // the first shard waits this long for the others to finish
+)
 
 // forkline submits with minimal HTTP/1.1 framing and uses net/http for the other requests.
 type forkline struct {
@@ -152,7 +155,8 @@ func (f *forkline) requestOnce(e *endpoint, method, path, body string) ([]byte, 
 		return nil, err
 	}
 	if f.network.plan.ShardCount > 1 && bytes.Contains(reply, []byte(`"run_incomplete"`)) {
-		return []byte("null"), nil // Another shard is still sending, and will seal the run.
+		time.Sleep(shardDelay)
+		return nil, refusal("another shard is still sending")
 	}
 	return reply, checkStatus(response.StatusCode, reply)
 }
@@ -194,13 +198,15 @@ func (f *forkline) pollRun(r *run) {
 }
 
 func (f *forkline) sealRun(r *run, metric string) {
+	if f.network.plan.ShardIndex > 0 {
+		return
+	} else if f.network.plan.ShardCount > 1 {
+		time.Sleep(shardDelay)
+	}
 	var result json.RawMessage
 	start := time.Now()
 	body := fmt.Sprintf(`{"allow_incomplete":%t}`, r.sentCount < r.WorkerCount)
 	f.request(r.route.Load().endpoints, http.MethodPost, r.RunID+"/seal", body, &result)
-	if string(result) == "null" {
-		return
-	}
 	f.recorder.recordLatency(metric, r.label, start, 1)
 	emitEvent("sealed", map[string]any{"spec": r.getSentSpec(), "result": result})
 }
