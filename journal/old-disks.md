@@ -50,6 +50,7 @@ shorter, and would have excused every bug in the detection. With detection disab
 | A delayed first value returned to a node that the run had left. The earlier fix had exempted first values, to save a read in each creation | The read is made if the value is older than the last departure |
 | A recovery went on unasked although a whole home group had been removed, and its slots had not moved | It needs `--allow-missing-nodes` |
 | A damaged disk whose start was repeated claimed the new epoch, with the positions that it had lost, and a third start condemned that epoch too | An old disk claims nothing |
+| Only the store recorded which batches a start had found corrupt, so a lost store made that log look whole | The disk's own checkpoint records them too |
 | A wrong fix: a store that was emptied between two reads of a start made an intact disk count as old | A check that no intact disk is ever incomplete found it in 1 of about 5,000 seeds. A store that is behind the disk is no evidence |
 
 Four failures were the simulated operator's. It gave up while its own `accept-loss` waited for the 10 s timeout of a message that a fault had dropped, miscounted the

@@ -26,6 +26,7 @@ from tests.simulator.progress import wait_until_resolved
 from tests.simulator.reducers import Document, create_record
 from tests.simulator.simulation import run_scenario
 from tests.simulator.store_faults import is_store_accepted, restart_to_recover
+from tests.simulator.test_damage import flip_record
 
 RUN_ID = "x"
 EMPTY_STORE = StoreImage({}, 1)
@@ -713,5 +714,25 @@ def test_second_interrupted_start_of_a_damaged_disk_does_not_condemn_later_epoch
         delete_files(second, "")
         await start_machines(cluster.machines)
         await submit_records(third, [0], "y")
+
+    run_steps(steps)
+
+
+def test_corrupt_batch_that_a_start_has_found_outlasts_the_store():
+    async def steps(cluster):
+        first, second, _ = cluster.machines
+        await store_records_without_third_node(cluster)
+        volume = delete_files(second, "log/")
+        first.lose_power()
+        first.file_system.mount_volume(flip_record(first, create_record(RUN_ID, 5)))
+        await start_machines([first])
+        await recover_store(cluster, EMPTY_STORE)
+        with pytest.raises(UnavailableError, match="disks of nodes n0, n1 are empty, old or"):
+            await seal_run(first)
+        second.lose_power()
+        second.file_system.mount_volume(volume)
+        await start_machines(cluster.machines)
+        document = await seal_run(first)
+        assert (len(document.records), document.lost_disks) == (10, [])
 
     run_steps(steps)

@@ -104,6 +104,8 @@ class Checkpointer:
             last_segment_number=max([self._checkpoint.last_segment_number or 0, *numbers]),
             is_final=is_final,
         )
+        if history is not None:
+            self._local_checkpoint.lost_batches = history.lost_batches
         await self._local_checkpoint.write(checkpoint)
         await self._commit(encode_writes(self._context.settings.name, checkpoint, history))
         if history is not None:

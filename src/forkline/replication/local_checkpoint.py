@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from forkline.batch_sets import BatchSet
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.disk_history import Checkpoint
 from forkline.replication.hosts import Host, ProcessIdentity
@@ -29,6 +30,7 @@ class CheckpointSlot(msgspec.Struct, frozen=True):
     claimed_epoch: int
     # The last processes whose logs a later start on this disk has found complete.
     verified_processes: list[ProcessIdentity] = []
+    lost_batches: dict[str, BatchSet] = {}  # as in `DiskHistory`
 
 
 class LocalCheckpoint:
@@ -41,6 +43,8 @@ class LocalCheckpoint:
     def __init__(self, disk: Disk) -> None:
         # The process from whose directory this one was copied, if it may have written more since.
         self.original: ProcessIdentity | None = None
+        # The next write stores these, since its positions no longer count them.
+        self.lost_batches: dict[str, BatchSet] = {}
         self._disk = disk
         self._slot: CheckpointSlot | None = None
         self._verified_processes: list[ProcessIdentity] = []
@@ -48,6 +52,7 @@ class LocalCheckpoint:
     async def load(self, host: Host) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
         self._slot = max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
+        self.lost_batches = self._slot.lost_batches if self._slot else {}
         last = self._slot.checkpoint if self._slot else None
         if last and last.process and not (last.is_final or host.has_exited(last.process)):
             is_copy = last.process.directory_inode != host.identify_process().directory_inode
@@ -117,7 +122,9 @@ class LocalCheckpoint:
 
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
         sequence = self._slot.sequence + 1 if self._slot else 0
-        self._slot = CheckpointSlot(sequence, checkpoint, claimed_epoch, self._verified_processes)
+        self._slot = CheckpointSlot(
+            sequence, checkpoint, claimed_epoch, self._verified_processes, self.lost_batches
+        )
         value = encode_value(self._slot)
         content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
         content += bytes(-len(content) % BLOCK_BYTES)

@@ -87,6 +87,7 @@ async def begin_epoch(
     store.log.begin_epoch(
         host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
     )
+    local_checkpoint.lost_batches = history.lost_batches
     await local_checkpoint.write(checkpoint)
     await witness.adopt_epoch(checkpoint.epoch)
     streams = StreamTable(node.name, checkpoint.epoch, history, store)
@@ -213,6 +214,8 @@ class _Start:
             has_run_epoch = not self._local_checkpoint.has_missed_epoch(last.epoch, last.epoch)
             if stored and stored.last_segment_number is not None and has_run_epoch:
                 last = replace(last, positions=stored.positions)
+        lost_batches = self._local_checkpoint.lost_batches | history.lost_batches
+        history = replace(history, lost_batches=lost_batches)
         update_positions = self._local_checkpoint.update_positions
         last = self._local_checkpoint.add_later_positions(update_positions(last))
         return history.map_absent_disks(update_positions), last, revision
