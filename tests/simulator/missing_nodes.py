@@ -36,7 +36,7 @@ class MissingNodesOperator:
         cluster, rng = self._cluster, self._rng
         offline_machines = [machine for machine in cluster.nodes.values() if machine.is_offline]
         if offline_machines and cluster.metadata.was_replaced and rng.random() < 0.8:
-            has_given_up = await self._recover_store()
+            has_given_up = await self.recover_store()
             if rng.random() < 0.7:
                 await self._repeat_jobs()
             if has_given_up and rng.random() < 0.4:
@@ -44,7 +44,7 @@ class MissingNodesOperator:
         for machine in rng.sample(offline_machines, len(offline_machines)):
             bring_online([machine])
             await self._workload.send_requests(rng.choice((0, 0, 0.3)))
-        await self._recover_store()
+        await self.recover_store()
 
     async def delete_runs_with_unlisted_streams(self) -> None:
         """Only a tombstone frees the batches of a stream that a forced recovery has given up."""
@@ -75,7 +75,7 @@ class MissingNodesOperator:
                 kept = _find_records(records, contents)
                 require_subset(records, kept, f"the only copy of records of {run_id} was deleted")
 
-    async def _recover_store(self) -> bool:
+    async def recover_store(self) -> bool:
         """Returns whether nodes were given up."""
         cluster = self._cluster
         is_accepted = await recover_store(cluster, self.damaged_names)

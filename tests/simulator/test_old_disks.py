@@ -23,6 +23,7 @@ from tests.simulator.checker import PromiseViolationError, require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, ClusterOptions, Machine
 from tests.simulator.disk import Volume
+from tests.simulator.missing_nodes import MissingNodesOperator
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.reducers import Document, create_record
 from tests.simulator.script import RECORD, Script, check_race, run_script
@@ -36,6 +37,7 @@ from tests.simulator.store_faults import (
 )
 from tests.simulator.test_homes import take_offline
 from tests.simulator.test_store_loss import hide_changes, restore_and_catch_up
+from tests.simulator.workload import Workload
 
 EMPTY_VOLUME = Volume({}, "empty", "empty")
 
@@ -276,3 +278,26 @@ def test_forced_recovery_excuses_only_the_late_records_of_streams_that_it_lacks(
         assert script.checker.known.late_records == {kept_record, lost_record}
 
     check_race(steps, "skip_late_stream_after_forced_recovery")
+
+
+def test_disks_that_return_after_a_forced_recovery_keep_the_only_archives():
+    async def steps(script: Script) -> None:
+        cluster, (a, b, c) = script.cluster, script.list_replicas()
+        operator = MissingNodesOperator(cluster, Workload(cluster, 0), [])
+        take_offline([c])
+        assert await script.client.submit(a, [RECORD]) == "ok"
+        assert await script.client.seal(a, True) == "ok"
+        await asyncio.sleep(3)
+        for machine in a, b:  # a power loss would otherwise bring back the freed segments
+            machine.file_system.sync_directory("log")
+        take_offline([a, b])
+        cluster.replace_store(EMPTY_IMAGE)
+        bring_online([c])
+        assert await operator.recover_store()
+        bring_online([a, b])
+        await asyncio.sleep(4)
+        operator.check_only_copies()
+
+    run_script(steps)
+    with PLANTED_BUGS["discard_returning_seal"](), pytest.raises(AssertionError, match="only copy"):
+        run_script(steps)

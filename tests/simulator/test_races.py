@@ -313,7 +313,7 @@ def test_seal_does_not_count_the_fence_of_a_superseded_process():
         seal = script.client.seal(c)
         await asyncio.sleep(0.2)
         script.unblock(recovery)
-        await asyncio.sleep(0.5)
+        await asyncio.wait([submission], timeout=1.5)
         script.unblock(*script.cluster.network.blockages)
         await asyncio.gather(seal, submission)
 

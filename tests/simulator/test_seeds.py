@@ -26,7 +26,6 @@ SEARCHED_BUGS = {
     "ignore_accepted_loss": ("damage_majority", 3, "no progress"),
     "list_without_audit": ("empty_store", 3, "a list with"),
     "confirm_on_replicas_only": ("restore_after_creation", 9, "201 for a run that existed"),
-    "discard_returning_seal": ("replace_store_without_majority", 3, "the only copy"),
     "hide_given_up_disks": ("replace_store_without_majority", 3, "no lost_disks"),
     "ignore_restored_checkpoints": ("replace_store_and_damage_majority", 3, "lacks"),
     "start_in_old_generation": ("replace_store_during_start", 3, "does not end"),
