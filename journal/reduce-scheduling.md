@@ -125,6 +125,10 @@ above did not help, since operations of one class never paused for each other.
 
 The last three rows also include other changes, which the other entry lists, so only the first table isolates this one.
 
+A fixed quantum of 20 ms then starved the rebuilds of a takeover on a reducer that short operations kept busy: reads of 40,000 workers took 10 to 60 s
+beside small ones of 1 to 5 s. A later quantum now lasts half as long as the job has waited for it. In a test with a simulated clock, a rebuild's share
+rose from 13% to over 20%. On the machines, the noise between trials hid its effect.
+
 The queues of 2 for small reads were a second limit. An operation holds its position while it waits for its replica, which took 20 to
 120 ms under load, so they allowed about ten reads a second. With one job running at a time, they need to bound only memory.
 

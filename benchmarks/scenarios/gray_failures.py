@@ -27,7 +27,7 @@ from benchmarks.verification import verify_sealed_runs
 from forkline import Client
 
 CLIENT_METRICS = ("ack", "first_ack", "read", "large_read", "seal", "create")
-DELETION_DELAY_SECONDS = 30  # long enough for the run to be archived, and for its reads to end
+DELETION_DELAY_SECONDS = 90  # long enough for the run to be archived, and for its reads to end
 GENERATOR_RUN_PREFIX = "background-"
 GENERATOR_FAILOVER_SECONDS = 0.5
 GENERATOR_BACKLOG_SECONDS = 60

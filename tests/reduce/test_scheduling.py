@@ -1,6 +1,7 @@
 """Seals, polls, hedges and the memory limit change when a result is computed, never its bits."""
 
 import asyncio
+import functools
 import itertools
 import json
 import os
@@ -191,6 +192,29 @@ def test_long_operation_continues_under_a_seal_that_never_ends(is_seal_blocked):
             await seal
 
     run_on_executor(run)
+
+
+def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatch):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    queues, step_counts = ReduceQueues(), {"rebuild": 0, "read": 0}
+
+    def run_step(name):
+        time.sleep(0.001)  # lets the event loop submit the next reads
+        clock.seconds += 0.01
+        step_counts[name] += 1
+
+    async def read_repeatedly(rebuild):
+        while not rebuild.done():
+            await run_steps(queues, ("poll", "small"), functools.partial(run_step, "read"), 2)
+
+    async def run():
+        step = functools.partial(run_step, "rebuild")
+        rebuild = asyncio.create_task(run_steps(queues, ("seal", "unindexed"), step, 100))
+        await asyncio.gather(rebuild, *(read_repeatedly(rebuild) for _ in range(8)))
+
+    run_on_executor(run)
+    assert step_counts["read"] < 4 * step_counts["rebuild"]
 
 
 def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():

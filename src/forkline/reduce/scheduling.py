@@ -45,6 +45,9 @@ SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
 }
 DEFAULT_SLACK_SECONDS = 0.1
 QUANTUM_SECONDS = 0.02
+# A later quantum is this fraction of the wait for it, so a rebuild also ends in a busy reducer.
+QUANTUM_WAIT_FRACTION = 0.5
+MAX_QUANTUM_SECONDS = 0.2
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
 MAX_STEP_SECONDS = 0.05
 
@@ -114,14 +117,16 @@ class _Job:
     resumed_at: float | None = None  # None while it waits
     queued_at: float = field(default_factory=lambda: time.monotonic())  # for its current quantum
     quantum_count: int = 0  # that it has used up
-    remaining_seconds: float = QUANTUM_SECONDS
+    used_seconds: float = 0.0  # of the current quantum
 
     def suspend(self) -> None:
         now = time.monotonic()
-        self.remaining_seconds -= now - (self.resumed_at or now)
+        self.used_seconds += now - (self.resumed_at or now)
         self.resumed_at = None
-        if self.remaining_seconds <= 0:
-            self.queued_at, self.remaining_seconds = now, QUANTUM_SECONDS
+        waited_seconds = now - self.queued_at - self.used_seconds if self.quantum_count else 0
+        extended_seconds = min(QUANTUM_WAIT_FRACTION * waited_seconds, MAX_QUANTUM_SECONDS)
+        if self.used_seconds >= max(QUANTUM_SECONDS, extended_seconds):
+            self.queued_at, self.used_seconds = now, 0.0
             self.quantum_count += 1
 
     def compute_deadline(self) -> float:
