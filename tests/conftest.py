@@ -9,8 +9,21 @@ from typing import Any
 import pytest
 import trustme
 
+from forkline.node import local_process
 from forkline.node.local_cluster import LocalCluster
 from forkline.settings import TlsSettings
+from tests.node_fork_server import fork_or_spawn_process
+
+# These test a node's start, depend on its duration, or need a different hash seed in each node.
+NEW_INTERPRETER_PATHS = ("tests/node/", "tests/faults/", "tests/cluster/test_reproducibility.py")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def use_node_fork_server(request: pytest.FixtureRequest) -> Iterator[None]:
+    with pytest.MonkeyPatch.context() as patch:
+        if not request.node.nodeid.startswith(NEW_INTERPRETER_PATHS):
+            patch.setattr(local_process, "spawn_process", fork_or_spawn_process)
+        yield
 
 
 # Idle nodes poll, so keeping them between modules costs more CPU time than a new start.

@@ -31,6 +31,24 @@ IGNORED_ENVIRONMENT_PREFIXES = ("FORKLINE_", "ETCD_")
 _spawner = ThreadPoolExecutor(max_workers=1, thread_name_prefix="spawner")
 
 
+def spawn_process(
+    command: list[str], environment: dict[str, str], log_path: Path
+) -> subprocess.Popen[bytes]:
+    """Start `command` in a session of its own, which is killed if this process dies."""
+    with log_path.open("ab") as log_file:
+        return _spawner.submit(
+            lambda: subprocess.Popen(
+                command,
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=subprocess.STDOUT,
+                env=environment,
+                start_new_session=True,
+                preexec_fn=functools.partial(exit_with_parent, os.getpid()),
+            )
+        ).result()
+
+
 @dataclass
 class LocalProcess:
     """A process group that is killed if this process dies. Its output goes to `log_path`."""
@@ -63,18 +81,7 @@ class LocalProcess:
             if not name.startswith(IGNORED_ENVIRONMENT_PREFIXES)
         }
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
-        with self.log_path.open("ab") as log_file:
-            self._process = _spawner.submit(
-                lambda: subprocess.Popen(
-                    [*self.command, *arguments],
-                    stdin=subprocess.DEVNULL,
-                    stdout=log_file,
-                    stderr=subprocess.STDOUT,
-                    env=environment,
-                    start_new_session=True,
-                    preexec_fn=functools.partial(exit_with_parent, os.getpid()),
-                )
-            ).result()
+        self._process = spawn_process([*self.command, *arguments], environment, self.log_path)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
         """Signal the whole process group, if it runs."""
