@@ -59,3 +59,55 @@ for each host. A run was then simulated with one host's link down.
 That machine does not run systemd. The units pass `systemd-analyze verify`; in place of `systemctl`,
 a script started each unit's `ExecStart` with its user, environment and directories. The units'
 restart and sandboxing options are therefore untested. The Debian packages were already installed.
+
+## The upgrade to 0.3.0
+
+The upgrade tests open stored directories, but run no old code. This audit installed 0.1.0 and 0.2.0 and let each
+fill three `forkline node` processes on three etcd members, with TLS and tokens: 9 and 22 runs that were sealed,
+incomplete, open, empty or deleted, with late records, and for 0.2.0 scores, rosters, edited labels and pins.
+
+| Check | Outcome |
+|---|---|
+| SIGTERM under load, or SIGKILL of all nodes and etcd under load, and then the changelog's steps | Every sealed result has its bytes on every node, and exports hold every acknowledged record. Open runs continue, and seal to the bits of `pool`. Old tokens work |
+| One node at a time, against the changelog's advice | The side with the majority serves, and the other answers 503. `cluster status` names the releases, except on a node of 0.1.0. One defect, below |
+| An old release on upgraded directories | It exits with 2, shows both format versions, and changes no data file |
+| An old release on an empty directory, in an upgraded cluster | It never becomes ready, and logs that the wire version differs. Nothing is lost |
+| The Python, curl and shell blocks of the old manuals, the clients' methods and the commands, with the old and the new package | They run, except as listed below. No documented name, option or metric is gone |
+| A backup by 0.2.0 from before the upgrade, and one from after it | Both restore, after the first fix below |
+
+Blocks that install, test or benchmark were left out, as were those with `--retention-seconds` and `--recover-metadata`.
+Inspect AI logs were read only by the new package. The hosts were one machine, without systemd.
+
+### Old commands stored the marks of an export
+
+An export of an open or incomplete run has marks unless it asks for `raw=true`, which old clients cannot do. Their
+`cluster backup`, `runs amend` and `runs export` exited with 0, and the copy had `forkline_incomplete` in every record.
+IDs and results were right, so no digest noticed. A gate would have refused such a run's exports even after its completion.
+
+| Option | Outcome |
+|---|---|
+| An upgrade step alone | A scheduled backup on a forgotten host alters records silently |
+| Remove the marks at submission | Every parser would need it, and the backup's archives would still differ |
+| Refuse old clients | Breaks programs that gain nothing by it |
+| **The records as stored for `User-Agent: forkline`** | Both old releases send exactly that, and the client now sends `forkline-python`. Their exports are what they always were |
+
+### A run that 0.1.0 created beside upgraded nodes was unusable
+
+The manual of 0.1.0 describes a rolling upgrade. Its last old node still creates runs, because that needs only etcd, and
+it writes no notices. The upgraded replicas took the unknown stream for a retired one: the run was not listed, and
+answered 503, also once all nodes were upgraded.
+
+Refusing to start beside a running old node needs a probe that tells it from a new process on the same port, and misses an
+old node that starts later. Instead, a node's first start after 0.1.0 deletes the notice cursors of the upgraded nodes.
+They then compare all runs with the store, as after the loss of a disk's writes. 0.2.0 writes notices to a run's replicas, and passed
+without this. Mixed releases were tried only on three nodes.
+
+### Left as it is
+
+- The client of 0.2.0 decodes `warnings` as a closed set, so it fails on a result with a new one, with an error that names
+  the value. Filtering the reply would change a sealed result's bytes, and hide a warning from a gate. The changelog has the step.
+- `plan` of 0.2.0 requires the method `forkline-scores/1`, and its table export fails on a `null` score. An old `pool`
+  has an old method, so the manual's `assert sealed.interval == result.interval` needs the new package.
+- A bounded `compare` of runs that draw their own tests needs `--allow-different-tests`, as the changelog says.
+- Running nodes do not see the registration of an old release, so `cluster status` calls such a node on an empty
+  directory unreachable, without naming its release.
