@@ -57,6 +57,17 @@ Four failures were the simulated operator's. It gave up while its own `accept-lo
 majority of four replicas, missed a destroyed node whose first commit arrived late, and missed a store that only a request could
 show to be stale, because a retry had repeated the anchor's change at the same revision.
 
+| Change to the checks | As strict? | Shown by |
+|---|---|---|
+| A seed ends at a violation that the oracle explains; the budget no longer avoids such faults | Wider faults, and a narrower excuse than the exclusion | `vote_with_old_disk` and `vote_with_new_disk` are not excused |
+| A forced recovery excuses only late records whose stream it may lack, and only until that returns | Stricter | `skip_late_stream_after_forced_recovery` |
+| A mark for a minority of replicas forfeits records only after a fork | As before, since such marks are new | `mark_only_missing_majority`, and that script's assertion without a fork |
+| A refused client waits for the operator's pending request, up to 30 s, and still has ten attempts | As strict | `ignore_accepted_loss` |
+| A node whose disk cannot vote no longer counts toward the home quorum that must show a pin or deletion | Looser, to match the guarantees | No planted bug. An intact disk may never count as incomplete |
+| A recovery may refuse for a node whose full disk did not store its epoch | Looser | No planted bug |
+| After a repeated revision, the operator requests each run, and recovers if the store is then stale | Looser in those seeds only | No planted bug |
+| After a forced recovery, the operator deletes a run whose logs hold a stream that its value lacks | That run's final reads are 410. Its segments must then be freed | Reverting the fix fails a script |
+
 ## A removed majority
 
 `accept-loss` had refused such a run, since shrinking its stream would acknowledge on one disk. Shrinking and fencing it in one

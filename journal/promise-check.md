@@ -219,3 +219,5 @@ The seeds ran again at 0cf5a45, which fixes the first, second and fourth row. Of
 directed ones. Fifteen had failed before. The new 24646, d350, and 567 of `replace_store_and_damage_majority` each have a lost
 store with an old disk. In 24646, acknowledged records are missing with no `lost_disks`: one holder was given up,
 and the other's earlier clone took its name. The other three fixes have had only their seeds, the scripts and 800 new seeds.
+
+[The follow-up](old-disks.md) fixes the open rows, and narrows what is not promised.

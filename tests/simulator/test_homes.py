@@ -18,7 +18,7 @@ from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.cluster_client import ClusterClient
 from tests.simulator.script import Script, check_race, run_script
 from tests.simulator.store_faults import EMPTY_IMAGE, bring_online, list_holders, recover_store
-from tests.simulator.test_store_loss import block_store, hide_changes, restore_and_catch_up
+from tests.simulator.test_store_loss import block_store, restore_and_catch_up
 
 
 def get_layout(cluster: Cluster) -> Layout:
@@ -264,26 +264,6 @@ def test_slots_leave_a_group_whose_majority_is_removed(removed_count):
         assert await client.create_run(script.list_replicas()[0]) == "run_deleted"
 
     run_script(steps, node_count=6)
-
-
-def test_new_disk_does_not_vote_before_its_group_has_checked_the_store():
-    async def steps(script: Script) -> None:
-        cluster, (a, b, c) = script.cluster, script.list_replicas()
-        client = RunClient(cluster, "new", RunConfig())
-        image = cluster.metadata.take_image()
-        blockages = hide_changes(script, c)
-        assert await client.create_run(a) == "ok"
-        take_offline([b])
-        restore_and_catch_up(script, image)
-        await script.restart(a, wipe=True)
-        script.unblock(*blockages)
-        await asyncio.sleep(2)
-        await client.get_run(c)
-        bring_online([b])
-        require(await recover_store(cluster), "the recovery failed")
-        await progress.finish_run(cluster, client)
-
-    check_race(steps, "vote_with_new_disk")
 
 
 def test_list_is_refused_until_the_slots_of_a_removed_group_are_copied():

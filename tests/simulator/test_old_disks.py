@@ -104,6 +104,10 @@ async def roll_back_behind_checkpoint(script: Script) -> None:
     await lose_creation(script, volume)
 
 
+async def boot_from_empty_disk(script: Script) -> None:
+    await lose_creation(script, EMPTY_VOLUME)
+
+
 async def boot_from_file_copy(script: Script) -> None:
     await lose_creation(script, copy_volume(script.list_replicas()[0], is_block_copy=False))
 
@@ -115,6 +119,7 @@ async def boot_from_block_copy(script: Script) -> None:
 @pytest.mark.parametrize(
     ("steps", "bug_name", "is_undetectable"),
     [
+        (boot_from_empty_disk, "vote_with_new_disk", False),
         (roll_back_behind_checkpoint, "vote_with_old_disk", False),
         (boot_from_file_copy, "vote_with_old_disk", False),
         (boot_from_block_copy, None, True),
