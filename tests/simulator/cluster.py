@@ -96,7 +96,7 @@ class Cluster:
         self.event_counts: Counter[str] = Counter()
         self.trace_digest = 0
         self._is_verbose = is_verbose
-        self._run_commits: set[tuple[str, int]] = set()  # key and revision, in any history
+        self._run_revisions: set[int] = set()  # at which any history has changed a run
 
     def start_nodes(self) -> None:
         for index in range(self.options.node_count):
@@ -176,10 +176,10 @@ class Cluster:
         self.old_disks.observe_writes(writes, replaced)
         stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
         self.checker.check_metadata_writes(writes)
-        for key in (key for key in writes if key.startswith(RUNS_PREFIX)):
-            if (commit := (key, self.metadata.revision)) in self._run_commits:
-                self.record_event("repeated_revision", key)
-            self._run_commits.add(commit)
+        if any(key.startswith(RUNS_PREFIX) for key in writes):
+            if self.metadata.revision in self._run_revisions:
+                self.record_event("repeated_revision", self.metadata.revision)
+            self._run_revisions.add(self.metadata.revision)
         for run_id, checker in self.checker.runs.items():
             for stream in (
                 checker.stored.streams[stream_counts.get(run_id, 0) :] if checker.stored else ()

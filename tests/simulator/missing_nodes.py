@@ -50,15 +50,20 @@ class MissingNodesOperator:
         """Only a tombstone frees the batches of a stream that a forced recovery has given up."""
         if not self._cluster.event_counts["allow_missing_nodes"]:
             return
-        machines = list(self._cluster.nodes.values())
-        files = [item for machine in machines for item in machine.file_system.files.items()]
-        stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
-        for client in self._workload.clients:
-            run = client.checker.stored
-            own_ids = {key for key in stream_ids if get_run_id(key) == client.run_id}
-            if own_ids - {s.stream_id for s in run.streams}:
-                self._cluster.record_event("given_up_batches", client.run_id)
-                await client.delete_run(self._rng.choice(machines))
+        for machine in list(self._cluster.nodes.values()):
+            files = machine.file_system.files.items()
+            stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
+            stream_ids -= {
+                stream.stream_id
+                for client in self._workload.clients
+                for stream in client.checker.stored.streams
+            }
+            for client in self._workload.clients:
+                if client.run_id in map(get_run_id, stream_ids):
+                    self._cluster.record_event("given_up_batches", client.run_id)
+                    await client.delete_run(machine)
+                    machine.kill_replica()  # no notice reaches a node outside the new run
+                    machine.start()
 
     def check_only_copies(self) -> None:
         """Giving up nodes permits no deletion. Accepting a run's loss gives up its logs."""

@@ -3,12 +3,13 @@
 import asyncio
 import functools
 import itertools
+from unittest import mock
 
 import pytest
 
 from forkline.metadata.layout import Layout
 from forkline.metadata.model import decode_value
-from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX
+from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX, _decode_run
 from forkline.schema import RunConfig, RunFilter
 from forkline.service.cluster import ClusterService
 from tests.simulator import progress
@@ -287,3 +288,15 @@ def test_list_is_refused_until_the_slots_of_a_removed_group_are_copied():
         assert await list_deleted() == "ok"
 
     run_script(steps, node_count=6)
+
+
+def test_list_has_no_value_of_a_store_that_was_in_place_only_for_its_read():
+    async def steps(script: Script) -> None:
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        old_entry = cluster.metadata.entries[RUNS_PREFIX + script.client.run_id]
+        assert await script.client.pin_run(machine) == "ok"
+        registry = machine.ingress.runs._lifecycle.context.registry
+        with mock.patch.object(registry, "find_runs", return_value=[_decode_run(old_entry)]):
+            assert await ClusterClient(cluster).list_runs(machine) == "unavailable"
+
+    run_script(steps)

@@ -127,6 +127,8 @@ class _Gathering(Generic[Q]):
             self._deferred_nodes = silent
         elif len(liveness.list_unreachable(silent)) > spare_count:
             # Nothing is sent: the peers would have to pull what a minority stores meanwhile.
+            for node in silent:
+                liveness.repeat_ping(Endpoint(node))
             await asyncio.sleep(ISOLATED_WAIT_SECONDS)
             if len(liveness.list_unreachable(silent)) > spare_count:
                 self._expire(IsolatedError, silent)

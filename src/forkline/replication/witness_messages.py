@@ -83,6 +83,7 @@ class SearchCopies(Request, frozen=True):
 
 class SearchReply(HomeReply, frozen=True):
     page: IndexPage
+    anchor: Run | None  # as in `WitnessHeader`
 
 
 class RecallRun(Request, frozen=True):

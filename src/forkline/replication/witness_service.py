@@ -90,7 +90,8 @@ class WitnessService:
         await self._prepare_vote(request.layout_id)
         page = await witness.search_copies(request.run_filter, request.after, request.limit)
         has_layout = request.layout_id == witness.layout.layout_id
-        return SearchReply(self._replica.get_epochs(request.replicas), has_layout, page)
+        epochs = self._replica.get_epochs(request.replicas)
+        return SearchReply(epochs, has_layout, page, witness.copies.header.anchor)
 
     async def recall_run(self, request: RecallRun) -> Recollection:
         return self._add_nodes(await self._recalls.get(request.run_id))

@@ -29,6 +29,7 @@ class _Probe:
     checked_at: float  # event loop time
     silence_seconds: float = 0.0  # as of `checked_at`
     is_refused: bool = False  # the process is down, but its machine answers
+    repeated_at: float = -math.inf  # event loop time of the last `repeat_ping`
     task: asyncio.Task[None] = field(init=False)
 
 
@@ -50,6 +51,19 @@ class LivenessMonitor:
         now = asyncio.get_running_loop().time()
         if now >= self._replied_at.get(endpoint, -math.inf) + PING_INTERVAL_SECONDS:
             self._start_probe(endpoint)
+
+    def repeat_ping(self, endpoint: Endpoint) -> None:
+        """Send a silent `endpoint` one more ping in this interval: the pending one may be lost."""
+
+        def record_success(call: asyncio.Future[None]) -> None:
+            if not (call.cancelled() or call.exception()):
+                self.record_reply(endpoint)
+
+        now, probe = asyncio.get_running_loop().time(), self._probes.get(endpoint)
+        if probe and now >= probe.repeated_at + PING_INTERVAL_SECONDS:
+            probe.repeated_at = now
+            call = self._transport.call(endpoint, Ping(), type(None), PING_TIMEOUT_SECONDS)
+            call.add_done_callback(record_success)
 
     def record_reply(self, endpoint: Endpoint) -> None:
         """Note any reply from `endpoint`: a ping can wait behind large requests."""

@@ -6,8 +6,10 @@ name the candidates, and the store supplies their current values.
 
 import asyncio
 import functools
+from collections.abc import Collection
 
 from forkline.errors import InvalidRequestError, UnavailableError
+from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.replication.confirmation import ConfirmedRuns
@@ -37,7 +39,7 @@ async def find_runs(
         replies = await homes.gather(None, build_request, SearchReply, None)
         page = merge_pages([reply.page for reply in replies], limit + 1)
         run_ids = dict.fromkeys(decode_position(order, position)[1] for position in page.positions)
-        candidates = await registry.find_runs(run_ids)
+        candidates = await _read_with_anchor(registry, run_ids, replies)
         if lost_ids := run_ids.keys() - {run.run_id for run in candidates}:
             # A node that has the run then marks the store as stale.
             build_read = functools.partial(ReadCopy, min(lost_ids), False)
@@ -57,6 +59,19 @@ async def find_runs(
     await homes.audit_homes()  # another store may have been put in place since the search
     ordered = sorted(runs.values(), key=functools.partial(_get_position, order))
     return ordered[:limit], _format_cursor(order, ordered[limit - 1]) if len(runs) > limit else None
+
+
+async def _read_with_anchor(
+    registry: Registry, run_ids: Collection[str], replies: list[SearchReply]
+) -> list[Run]:
+    """An old store can be in place for this read alone, and so pass both the search and audit."""
+    anchors = (reply.anchor for reply in replies if reply.anchor)
+    if (anchor := max(anchors, key=lambda run: run.revision, default=None)) is None:
+        return await registry.find_runs(run_ids)
+    runs = await registry.find_runs(dict.fromkeys((anchor.run_id, *run_ids)))
+    if not (runs and runs[0].run_id == anchor.run_id and includes_run(runs[0], anchor)):
+        raise UnavailableError(f"the metadata store has an old value of run {anchor.run_id!r}")
+    return [run for run in runs if run.run_id in run_ids]
 
 
 def _is_match(run: Run, run_filter: RunFilter) -> bool:
