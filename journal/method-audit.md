@@ -1,70 +1,83 @@
-# Auditing the method with new generators
-
-This is about `forkline/1`. [smaller-method.md](smaller-method.md) describes what replaced it.
+# An audit of retries, copies and omitted records
 
 ## Problem
 
-The method had been tuned on its own calibration suite. To see what that hid, about 530 designs were
-generated independently of `calibration/` and run through `forkline.pool`, 300 trials each: 17 ways
-to report a pass rate's precision, seven score distributions with estimated precisions, clones,
-forgeries, diluted kinds, strays and uneven trees. 65 covered significantly less than 95%. Another
-7,200 random record sets checked the floor, the result's fields, clones, re-executions, shifts and
-scales against separate computations. The floor, its proof, the fields and finiteness held.
+The rules for retries and copies were measured on the designs that they were built for. This audit used others, which
+eval harnesses produce. The bound, set before, was a coverage of 92%. `calibration/audited_designs.py` has the designs.
 
-Figures are the coverage of the 95% interval and its median width over the oracle's.
+## Retries
 
-## What was wrong
+"First" is never decided: a test with any failure scores 0. That is exact only if every repeated test was repeated for a
+failure. The detector had two answers, and both were wrong where the records allow either. Bias, coverage and median width
+in 200 runs of 500 tests:
 
-| Design | Before | After | Cause |
-|---|--:|--:|---|
-| Rate 0.98, 90% shared, variance + 0.001 | 61%, 1.09 | 100%, 1.38 | Pass rates were recognized from a list of formulas |
-| Rate 0.97, 200 workers, Agresti-Coull with z² | 100%, 16.6 | 99%, 1.47 | The same, and then a false alarm for undeclared sharing |
-| Percentages at 95, 90% shared | 92%, 1.02 | 96%, 1.07 | Only fractions were recognized |
-| Exponential scores, 10 of 20 shared | 86%, 0.91 | 100%, 1.09 | Skewed sample variances looked like real differences |
-| Log-normal scores, 10 workers of 5 | 75%, 0.86 | 95%, 1.09 | The same |
-| Shared prompts and worker noise | 74%, 0.60 | 94%, 1.00 | The noise refuted the view of the prompts |
-| 150 jittered near-clones among 8 | 85%, 0.95 | 95%, 1.08 | Near-clones had to tie exactly |
-| Forged precision and sample count among 20 | 18%, 0.00 | 98%, 0.98 | Only the variance per sample was checked |
-| Forged precision, 88 standard errors off, among 20 | 100%, 20.1 | 98%, 1.03 | The forged estimate kept an ordinary weight |
+| Design | Before | After |
+|---|---|---|
+| Every failure is retried, up to four attempts | 0.002, 97.5%, 0.088 | The same |
+| A third of the failures once, 2,000 tests | 0.020, 53%, 0.043 | 0.020, 97.5%, 0.095 |
+| Retries, and a tenth of the tests re-executed | −0.012, 93%, 0.087 | 0.012, 100%, 0.34 |
+| Retries beside a core with five attempts | −0.028, 23.5%, 0.085 | 0.089, 100%, 0.59 |
+| Three forks on the same tests, each with retries | 0.111, 0%, 0.12 | 0.111, 100%, 0.71 |
+| Eight such forks | 0.109, 4.5%, 0.18 | 0.109, 100%, 0.83 |
+| A second record that carries the passes over (100 runs, one worker ID, mean width) | 0.068, 11%, 0.088 | 0.068, 99%, 0.25 |
+| Sound: stable tests pass once, flaky ones run three times | −0.085, 1.5%, 0.079 | 0.001, 100%, 0.30 |
+| Sound: hard tests run four times | 0.002, 95%, 0.083 | The same, and 8.5% warn |
+| Sound: a resumed shard, a shared core, random counts | 95.5% to 98% | The same |
 
-The property checks found two more faults, both with rounded estimates. Clones of one worker raised
-the mean overlap of all workers with that estimate, which merged unrelated ones. And ties were
-broken by record ID, which a shift changes, so 4% of such record sets did not follow a shift.
-[method-weak-spots.md](method-weak-spots.md) has what each change gains alone.
+The false detection mattered at a gate: it lowered a baseline by 0.085, so an equal candidate won.
 
-## Wrong guesses
+Under any rule that retries only failures, the first attempts' mean lies between the lowest mean and the mean of all
+attempts. So the detector now returns both values unless the scores exclude one, and the second is one more reading. The
+widths are the price. About half of each is waste, since a reading widens both margins and the doubt has one side.
+The result warns, but does not count the attempts that it discarded.
 
-- **An asymmetric interval fixes skewed scores.** With the variance's slope alone, 100 exponential
-  workers that share 3 of 5 samples covered 83%, and 63% when drawing 5 from a pool of 20. The bias of
-  inverse-variance weights was the larger fault. The same regression now also sets how much sample
-  variances may differ before they are used as weights.
-- **The slope is zero for Gaussian scores.** Given the shared samples it is not, and it widened
-  4 of 5 shared samples from 1.13 to 1.42. Subtracting the standard error of a sample skewness leaves
-  1.23. The slope points at the shared samples' error, so these designs now cover nearly always.
-  Moving the other bound inward might recover width, and was not tried.
-- **A forged record can be given its squared distance as its variance.** Weights by sample count
-  ignore variances, and the outlier would read as skewness. Lowering its discount works under both
-  weightings. Leveling then handed the weight back among six workers (19 times too wide), so it is
-  now rejected if it moves the estimate by more than the margin.
-- **The majority of workers can be counted before merging exact clones.** 100 clones then absorbed
-  any worker close to them.
-- **A threshold of 0.1 standard errors is harmless.** Estimates 0.70 and 0.71 at precision 100 are
-  exactly on it, and fell on either side after a shift.
+Wrong guesses:
 
-## Left as it is
+- That few unfailing tests are the only signature. Beside a core, 18% of the runs had enough of them, and coverage was 82%.
+  That no failure stands alone is evidence by itself.
+- That the screen on the number of passes only saves time. Without it, a flaky core beside private tests that all pass
+  looks like 39 retries. The lowest mean alone now also needs few passes for each repeated test.
 
-32 designs still cover too little.
+Left as they are: graded scores, and k for lists of repeats. One record with a single attempt sets k to 1 for a run with
+eight repeats, which is unbiased and 1.4 times as wide.
 
-- **A dominant worker with a small error of its own** (12 designs). The records are distributed
-  almost as without the error, so no rule has both nominal coverage there and a width near the
-  oracle's without it.
-- **Weak undeclared sharing** (12), for the same reason.
-- **Two forgeries, or one that is only 300 times too precise** (5). They cannot be told from precise
-  workers.
-- **One skewed record** (2). Its mean and variance do not show the skewness, and assuming scores in
-  [0, 1] would stop the result from following a shift.
-- **Clones with a noise of 0.3 standard errors** (1). A cluster-robust variance with the evidence
-  overlap as its kernel might cover them, and was not tried.
+## Records that means leave out
 
-Quantiles were already rounded to 32 bits. The Clopper-Pearson bound was rounded inward, and is now
-rounded outward.
+The omission looked only at the number of records. Beside 2,000 workers that pass 20 tests each, four reruns that fail
+everything changed no bit, and neither did one failing record of 20,000 samples. Now the omitted records must also have at most
+0.2% of the samples, and shift their mean by at most 0.15 standard errors; random records shift it by at most about 0.045. The lower
+bound is 0.99978 and 0.99985 in those runs, for 0.99991. The effect is small because the discounts give a record without a private ID
+almost no weight, even if it contradicts the others. Deleting the omission would have doubled the reduce of Zipf runs.
+
+## Clones in a sibling fork
+
+Both impossibility arguments hold: they need only that a result is a function of the record set. They rule out a strict
+method, and say nothing of coverage, which had been measured with seven or eight forks. Coverage in 200 runs with a branch effect of
+0.5, where half of the records have a clone in a random other fork:
+
+| Workers of each fork | Tests | Without clones | Before | After |
+|---|---|--:|--:|--:|
+| 4, 4 | Private | 97 | 85.5 | 98 |
+| 4, 4 | 30 shared, 40 private | 97.5 | 86.5 | 98.5 |
+| 12, 3, 1 | Private | 98.5 | 92.5 | 96 |
+| 12, 3, 1 | Shared | 96.5 | 83 | 97.5 |
+| Five of 4 | Shared | 97 | 91 | 98 |
+
+Counting a clone in every branch that holds it was already the rule from three branches on, and dilutes each branch's mean. The
+records without a clone have a certain branch, so they are now a reading. For any number of branches, that widened eight
+deterministic forks with half of the shards run twice from 1.5 to 2.2 times the true width, and coverage needed none of it.
+A limit of four branches left the last row at 91%, so it is six. Single runs can still be a tenth as wide.
+
+If every fork has a clone of every record, and the forks had 12, 3 and 1 workers, coverage stays at 70% to 80%. That record
+set is also a sound run in which equal forks repeat the same deterministic shards, so nothing in it shows the original forks.
+
+## Forks that repeat the same deterministic shards
+
+Rule 1 forces the width: the run is one fork and whole clones of it, and that fork alone has its own workers or forks as replicates. No
+score tells a reproduction from a copy. Median width over the true one, for eight forks on 480 tests in 60 runs:
+
+| Shards of a fork | 1 | 2 | 4 | 10 | 40 | 10 in two forks | The same with `branch_depth=1` | The same with 0.2% flaky scores |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Width | 1.02 | 5.1 | 1.53 | 1.12 | 1.10 | 4.7 | 1.02 | 1.04 |
+
+So only forks with two or three parts pay much, and a declared setting recovers it.

@@ -16,7 +16,7 @@ ResultWarning = Literal[
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
     "possible_worker_effects",  # workers without a lineage disagree beyond their tests' noise
     "informative_branch_size",  # a branch's size predicts its score
-    "unequal_repeats",  # only as many of each test's first repeats count as every test has
+    "unequal_repeats",  # some repeats do not count, or may be retries of failures
 ]
 Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[

@@ -43,7 +43,8 @@ WARNINGS: dict[str, str] = {
         "they are shards of unequal difficulty, or 1 if each has an effect of its own"
     ),
     "unequal_repeats": (
-        "tests have unequal numbers of repeats, so only the first ones that all of them have count"
+        "tests have unequal repeats or failures were retried, so only first attempts count; if the "
+        "records do not show which those are, the interval covers either case"
     ),
     "informative_branch_size": (
         "a branch's size predicts its score, as when good parents are forked more often, so the "

@@ -201,3 +201,14 @@ def test_chance_ties_neither_bias_the_estimate_nor_look_like_fork_effects(
 
     assert result.estimate == pytest.approx(passes.mean())
     assert get_half_width(result) < 1.3 * 1.96 * stats.sem(passes[0].ravel())
+
+
+def test_few_reruns_that_contradict_a_large_run_are_not_left_out():
+    def build_shard(worker_id: str, shard: int, score: float, count: int) -> forkline.Record:
+        return build_record(worker_id, {f"{shard}/{i}": score for i in range(count)}, ["root"])
+
+    passing = [build_shard(f"w{n}", n, 1.0, 20) for n in range(1000)]
+    failing = [build_shard(f"rerun{n}", n, 0.0, 10) for n in range(2)]
+    before, after = forkline.pool(passing), forkline.pool(passing + failing)
+    assert after.estimate < before.estimate
+    assert after.interval.lower < before.interval.lower

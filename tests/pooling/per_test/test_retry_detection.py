@@ -4,11 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from calibration.audited_designs import RETRY_DESIGNS, draw_attempts
 from forkline import compare, pool
 from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.schema import PoolingOptions
-from tests.pooling.per_test.score_builders import build_record, get_bounds
+from tests.pooling.per_test.score_builders import build_record, get_bounds, name_scores
 
 TEST_COUNT = 200
 RETRY_RULES = {
@@ -94,3 +95,28 @@ def test_no_bit_of_a_retried_run_depends_on_the_partitions():
         explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
         documents.add(msgspec.json.encode(explanation))
     assert len(documents) == 1
+
+
+@pytest.mark.parametrize("name", RETRY_DESIGNS)
+def test_interval_covers_whether_or_not_the_attempts_are_retries(name):
+    rng = np.random.default_rng(1)
+    runs = [draw_attempts(name, rng) for _ in range(20)]
+    bounds = [(*get_bounds(pool(records).interval), rate) for records, rate in runs]
+    assert sum(lower <= rate <= upper for lower, upper, rate in bounds) >= 17
+
+
+def test_repeated_flaky_tests_keep_their_passes_and_let_no_equal_candidate_win():
+    baseline, _ = draw_attempts("sound_flaky_repeated", np.random.default_rng(0))
+    first_attempts = [item for item in baseline if item["worker_id"].endswith("-0")]
+    comparison = compare(first_attempts, baseline)
+    assert comparison.difference == pytest.approx(0, abs=0.03)
+    assert comparison.verdict == "inconclusive"
+
+
+def test_flaky_core_beside_private_tests_that_all_pass_keeps_its_passes():
+    core = np.random.default_rng(0).random((40, 10)) < 0.8
+    records = [
+        build_record(n, name_scores(row) | name_scores([1] * 12, 10 + 12 * n))
+        for n, row in enumerate(core.tolist())
+    ]
+    assert pool(records).estimate == pytest.approx((480 + 10 * core.mean()) / 490)

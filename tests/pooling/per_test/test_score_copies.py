@@ -161,3 +161,17 @@ def test_no_bit_of_a_run_with_copies_depends_on_order_or_partitions(seed):
         explanation = reduction.run_rounds(compute_explanation(reduction.columns, options))
         documents.add(msgspec.json.encode(explanation))
     assert len(documents) == 1
+
+
+def test_clones_of_half_of_the_records_in_the_sibling_fork_keep_the_coverage():
+    design = ScoreDesign(Effects(branch=0.5, noise=0.5), (4, 4), own_count=40, score="pass_fail")
+    rng, covered_count = np.random.default_rng(1), 0
+    for _ in range(200):
+        records = design.draw_records(rng, design.draw_test_effects(rng))
+        copies = [
+            records[n] | {"worker_id": f"retry{n}", "lineage": records[7 - n]["lineage"]}
+            for n in rng.permutation(8)[:4]
+        ]
+        interval = pool(records + copies).interval
+        covered_count += interval.lower <= design.true_value <= interval.upper
+    assert covered_count >= 184

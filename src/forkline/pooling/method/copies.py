@@ -4,10 +4,13 @@ A mean does not show which of two overlapping records came first. Each *reading*
 choice of originals, and no margin of a run is smaller than that of any of its readings.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.arrays import Array
+from forkline.pooling.method.arithmetic import compute_mean, normalize_weights, sum_ordered
 from forkline.pooling.method.branches import find_branch_nodes
 from forkline.pooling.method.covariance import View, build_view
 from forkline.pooling.method.units import Units, build_units, rank_names, select_one_row
@@ -21,8 +24,9 @@ _SCORE_STEP = 0.25  # discrete scores are multiples of this
 _NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
 # Evidence sets that hold the average ID more often than this are samples of a pool.
 _MAX_HOLDER_COUNT = 32
-# If this fraction of the records holds every ID, the rest is left out, which saves a second fit.
-_MIN_ORIGINAL_FRACTION = 0.998
+# Possible copies are left out, which saves a second fit, if they have at most this fraction of the
+# records and of the samples, and move the mean by at most so many naive standard errors.
+_MAX_OMITTED_FRACTION, _MAX_OMITTED_SHIFT = 0.002, 0.15
 # These bound the search: the layers, the steps for one layer, and the IDs that those steps read.
 _MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
 
@@ -42,7 +46,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     if not is_original.all():
         is_partition, covered_count = yield from _check_partition(view, is_original)
         is_pool = view.sizes.sum() > _MAX_HOLDER_COUNT * id_count
-        if covered_count == id_count and is_original[sets].mean() >= _MIN_ORIGINAL_FRACTION:
+        if covered_count == id_count and _is_negligible(columns, ~is_original[sets]):
             rows = rows[is_original[sets]]
         elif covered_count == id_count:
             covers = [is_original]
@@ -71,6 +75,16 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     clone_counts[may_be_chance] = 1
     private_fractions = (private_counts / view.sizes)[sets] * ~is_repeated
     return [build_units(columns, rows, clone_counts, private_fractions) for rows in readings]
+
+
+def _is_negligible(columns: RecordColumns, is_omitted: Mask) -> bool:
+    weights = normalize_weights(columns.sample_counts.astype(np.float64))
+    shifts = weights * (columns.estimates - compute_mean(weights, columns.estimates))
+    max_shift = _MAX_OMITTED_SHIFT * math.sqrt(sum_ordered(np.square(shifts)))
+    fraction = max(is_omitted.mean(), sum_ordered(weights[is_omitted]))
+    return bool(
+        fraction <= _MAX_OMITTED_FRACTION and abs(sum_ordered(shifts[is_omitted])) <= max_shift
+    )
 
 
 def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask]:

@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from forkline.pooling.method.arithmetic import sum_ordered
 from forkline.pooling.per_test.factors import RecordSet
 from forkline.pooling.per_test.group_spread import MIN_REPLICATE_COUNT
 from forkline.pooling.per_test.score_queries import (
@@ -24,6 +25,8 @@ _MIN_CLONE_VARIANCE = 2
 # In a larger run, the scores of any record may stand elsewhere by chance. And to save passes
 # over all scores, its sizes are rounded to powers of 2 and copies under _MIN_COPY_SHARE remain.
 _MAX_SMALL_RECORD_COUNT, _MIN_COPY_SHARE = 1000, 1 / 200
+_MIN_UNCLONED_SHARE = 1 / 4  # fewer records without a clone may be only the flaky ones
+_MAX_BRANCH_COUNT = 6  # by Kish's formula; with more, misplaced clones keep the coverage
 # Whether an order is by the size of branches or of records, and its direction.
 _ORDERS = (False, 1), (False, -1), (True, 1), (True, -1)
 
@@ -53,7 +56,7 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
     column, rates = run.columns.metrics.by_name[metric], np.full(len(sizes), 0.5)
     if column.is_pass_fail:
         rates[column.positions] = column.compute_estimates()
-    variances = sizes * rates * (1 - rates)
+    variances, min_share = sizes * rates * (1 - rates), 0 if is_small else _MIN_COPY_SHARE
 
     def omit_copies(records: RecordSet, is_by_branch: bool, sign: int) -> Rounds[RecordSet]:
         """Omit the records, or else the whole branches, that are copies of earlier ones."""
@@ -63,14 +66,14 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
         if is_by_branch:
             units = records.tree_factors[0].record_groups
             is_varied = np.bincount(units, variances[positions]) >= _MIN_CLONE_VARIANCE
-            is_copy = is_unanimous[positions] | records.is_clone & is_varied[units]
+            is_copy = is_unanimous[positions] | (records.clone_branch_counts > 0) & is_varied[units]
             limits = (np.bincount(units, ~is_copy) == 0)[units] - 1
             order = np.argsort(np.bincount(units, sizes), kind="stable")[::sign]
             ranks = (np.argsort(order) + 1)[units] * (limits + 1)
         is_suspect = (limits >= 0) & (ranks > ranks.min())
         branch_share = is_by_branch * np.mean(np.bincount(units, is_suspect) > 0)
         share = max(sizes[is_suspect].sum() / sizes.sum(), branch_share)
-        if share <= (0 if is_small else _MIN_COPY_SHARE):
+        if share <= min_share:
             return records
         grouping = records.build_factor("branches", ranks - ranks.min()).grouping
         [new_counts] = yield [NewScoresQuery(metric, grouping)]
@@ -89,4 +92,13 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
                 end = index + len(_ORDERS) + 1
             records, index = steps[key], index + 1
         readings[records.positions.tobytes()] = records
+    # A clone that remains in a sibling branch may belong to either, so one reading omits both.
+    records = min(readings.values(), key=lambda item: len(item.positions))
+    branch_sizes = np.bincount(records.tree_factors[0].record_groups, records.test_counts)
+    if np.square(branch_sizes.sum()) > _MAX_BRANCH_COUNT * sum_ordered(np.square(branch_sizes)):
+        return list(readings.values())
+    is_unlikely_tie = (is_tied | (variances >= _MIN_CLONE_VARIANCE))[records.positions]
+    is_kept = (records.clone_branch_counts != 2) | ~is_unlikely_tie
+    if _MIN_UNCLONED_SHARE <= is_kept.mean() < 1 - min_share:
+        readings[b""] = replace(records, positions=records.positions[is_kept])
     return list(readings.values())

@@ -51,15 +51,16 @@ class RecordSet:
         return _find_tree_factors(self)
 
     @cached_property
-    def is_clone(self) -> Array:
-        """Whether another record has the evidence and the scores of each."""
+    def clone_branch_counts(self) -> Integers:
+        """How many branches have each record's evidence and scores, or 0 if no other record has."""
         sets = self.columns.evidence_set_indexes[self.positions]
-        is_clone: Array = np.bincount(sets)[sets] > 1
-        fingerprints = self.columns.metrics.fingerprints[self.positions[is_clone]]
-        keys = sets[is_clone] * len(sets) + np.unique(fingerprints, return_inverse=True)[1]
+        rows, result = np.flatnonzero(np.bincount(sets)[sets] > 1), np.zeros_like(self.positions)
+        fingerprints = self.columns.metrics.fingerprints[self.positions[rows]]
+        keys = sets[rows] * len(sets) + np.unique(fingerprints, return_inverse=True)[1]
         _, classes, counts = np.unique(keys, return_inverse=True, return_counts=True)
-        is_clone[is_clone] = counts[classes] > 1
-        return is_clone
+        pairs = np.unique(classes * len(sets) + self.tree_factors[0].record_groups[rows])
+        result[rows] = (np.bincount(pairs // len(sets)) * (counts > 1))[classes]
+        return result
 
     def build_factor(self, kind: FactorKind, labels: Integers, relevance: float = 1.0) -> "Factor":
         """Group the records that have equal `labels`, which are small and not negative."""

@@ -54,8 +54,12 @@ class ScoredRun:
     columns: RecordColumns
     options: PoolingOptions
     metric: str
-    # Of each metric: the factors of the whole run, and then of each reading of its copies.
+    # Of each metric: the factors of the run, and then of each reading of its copies and retries.
     factors: dict[str, list[list[Factor]]]
+
+    @property
+    def may_have_retries(self) -> bool:
+        return any(factors[0].grouping.has_retries for factors in self.factors[self.metric])
 
     def list_metrics(self) -> list[str]:
         """Return the metrics to report. `metric` is last, so that its table stays cached."""
@@ -160,12 +164,11 @@ def _find_factors(
     """Return an element of `ScoredRun.factors`. It does not depend on `where`."""
     sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
     [totals] = yield [queries.TotalsQuery(sample)]
-    if (yield from detect_retries(run, metric, totals)):
-        run = replace(run, has_retries=True)
     rows = []
-    for records in (yield from find_readings(run, metric)) if totals.shared_count else [run]:
-        context_factors = yield from find_context_factors(records, metric)
-        rows.append(records.tree_factors + context_factors)
+    for has_retries in (yield from detect_retries(run, metric, totals)):
+        whole = replace(run, has_retries=True) if has_retries else run
+        for item in (yield from find_readings(whole, metric)) if totals.shared_count else [whole]:
+            rows.append(item.tree_factors + (yield from find_context_factors(item, metric)))
     return rows
 
 
@@ -227,7 +230,7 @@ def _list_warnings(
         "possible_worker_effects": worker_interval is not None,
         "informative_branch_size": _does_size_predict_score(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
-        or fit.sums.query.sample.grouping.has_retries,
+        or run.may_have_retries,
     }
     return tuple(warning for warning, is_met in conditions.items() if is_met)
 
@@ -269,11 +272,8 @@ def _list_repeated_pass_rates(
     """Return pass@k and pass^k for each k that at least half of the tests have scores for."""
     scale, totals, sample = run.get_scale(run.metric), fit.sums.totals, fit.sums.query.sample
     has_repeats = run.columns.metrics.by_name[run.metric].has_repeats
-    if (
-        scale.model != "pass_fail"
-        or sample.grouping.has_retries
-        or not (has_repeats or 2 * totals.shared_count >= totals.test_count)
-    ):
+    has_attempts = has_repeats or 2 * totals.shared_count >= totals.test_count
+    if scale.model != "pass_fail" or run.may_have_retries or not has_attempts:
         return ()
     histogram: KeyedSums
     [histogram] = yield [queries.AttemptsQuery(sample)]

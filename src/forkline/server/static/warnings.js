@@ -16,7 +16,7 @@ const WARNINGS = new Map(
     possible_worker_effects:
       "Workers without a lineage disagree more than their tests explain. Unless they are shards of unequal difficulty, use the interval with worker effects. Declare which with branch_depth.",
     unequal_repeats:
-      "Tests have unequal numbers of repeats, as when failures are retried. Only the first repeats that all of them have count.",
+      "Tests have unequal numbers of repeats, as when failures are retried. Only first attempts count. If the records do not show which those are, the interval covers either case.",
     informative_branch_size:
       "A branch's size predicts its score, as when good parents are forked more. The estimate may be biased.",
   }),
