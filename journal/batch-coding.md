@@ -1,5 +1,7 @@
 # Raw against dictionary-coded batches, and the archive
 
+[named-records.md](named-records.md) has block version 3.
+
 ## Problem
 
 A stored record has 6.7 KB, and three replicas write it. At 120,000 records/s that is 2.4 GB/s, against

@@ -126,4 +126,4 @@ Of 172 re-saved and damaged variants of two tables, two record files and a sampl
 result, 39 were refused with the cause named, 7 had a score removed and gave a null, and 5 were empty files.
 
 Rows are handled in Python. With the checks, 300,000 rows take 7.5 CPU seconds and 298 MB, against 5.2 s and
-195 MB before (one run each). Large runs arrive as records, so this was left as it is.
+195 MB before (one run each). [bulk-operations.md](bulk-operations.md) has what was done about that.

@@ -1,5 +1,7 @@
 # Parsing a JSON record
 
+This is the first parser. [named-records.md](named-records.md) has the cache of names and the present sort.
+
 ## Problem
 
 Every record arrives as 13.5 KB of JSON, 98% of it hex digests, and leaves ingress as 6.7 KB: decoded,

@@ -43,7 +43,7 @@ from forkline.run_gaps import describe_gap, get_run_arguments, list_unbounded_ga
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
-# Allocations between collections. With the default, they take a third of a table's import.
+# Allocations between collections. By default they would scan a table's rows many times.
 GC_THRESHOLD = 1_000_000
 FILE_SUFFIXES = (
     ".json",
