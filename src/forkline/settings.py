@@ -50,10 +50,10 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     run_quota_bytes: int = 32 * GIB  # of one run's records in a node's log
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
-    # Submissions refused for their queueing delay, for each one served. The default refuses at once
-    # up to three times the capacity, and then serves about 60% of it. 0.5 serves about 90% at any
-    # load, but lets requests wait: for clients that retry eagerly (journal/ingress-admission.md).
-    max_refusal_ratio: float = 6
+    # Refusals for queueing delay, for each served submission, past which requests wait instead.
+    # The default refuses at once at three times the capacity, and serves about 60% of it. 0.5
+    # serves about 90%, but replies can take seconds: journal/ingress-admission.md.
+    max_refusal_ratio: float = 12
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
     recover_metadata: bool = False  # rebuild a store that is behind this node's disk
     allow_missing_nodes: bool = False  # finish that recovery without a majority of the disks

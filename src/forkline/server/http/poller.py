@@ -23,6 +23,7 @@ from forkline.server.http.compiled.poll_state import (
     HAS_UNKNOWN_HEAD,
     IS_PAST_LIMIT,
     RECEIVING,
+    REFUSAL_CREDIT_PER_CONNECTION,
 )
 from forkline.server.http.connection import HttpConnection
 from forkline.server.http.context import ServerContext
@@ -78,7 +79,8 @@ class SocketPoller:
         self._handoffs = self.state["handoffs"]
         self._received = self.state["received"].data
         self.state["epoll"], self.state["listener"] = self._epoll.fileno(), listener.fileno()
-        self.state["max_connections"] = self.state["refusal_credit"] = server.limits.max_connections
+        self.state["max_connections"] = server.limits.max_connections
+        self.state["refusal_credit"] = REFUSAL_CREDIT_PER_CONNECTION * server.limits.max_connections
         self.state["target_delay_ns"] = server.limits.target_queue_delay_seconds * 1e9
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9

@@ -33,6 +33,8 @@ MAX_POLL_REQUESTS = 2048
 MAX_HELD_RECORDS = 2048
 MAX_HELD_SIZE = 2 * 2**20
 MAX_TEMPLATE_COUNT = 8192
+# The credit suffices to refuse what has queued up by the time that the queue is standing.
+REFUSAL_CREDIT_PER_CONNECTION = 8
 MAX_HEADER_NAME_COUNT = 16
 DIGEST_SIZE = 32
 
@@ -146,6 +148,7 @@ _DTYPE = np.dtype(
         ),
         ("is_listener_ready", np.bool_),
         ("has_signing_key", np.bool_),
+        ("is_saturated", np.bool_),  # the standing queue has used all refusal credit
     ],
     align=True,
 )

@@ -8,8 +8,10 @@ others by at most a quantum and one request.
 
 The queue is *standing* once its delay has exceeded `target_delay_ns` for `burst_ns`. Requests are
 then refused before they are parsed: any that has waited for `max_delay_ns`, and without a wait the
-excess of a run whose deferred requests have fallen behind. A refusal has a cost too, so each
-converted request permits only `max_refusal_ratio` of them: retries cannot displace all work.
+excess of a run whose deferred requests have fallen behind. A refusal has a cost too, and uses
+a credit, of which each converted request earns `max_refusal_ratio`. If the credit runs out,
+refusals cannot empty the queue and only invite retries. The process is then *saturated* until the
+queue no longer stands: it refuses little, and the requests wait.
 
 Only its response closes a SUBMITTED connection, so the descriptor in a ticket stays valid.
 """
@@ -59,6 +61,7 @@ from forkline.server.http.compiled.poll_state import (
     MAX_REQUEST_SIZE,
     RECEIVING,
     RECORDS_EACH,
+    REFUSAL_CREDIT_PER_CONNECTION,
     REQUEST_COUNT,
     RUN,
     STORED_OFFSET,
@@ -106,6 +109,7 @@ _MAX_POLL_NS = 5_000_000
 _MIN_PACED_SUBMISSIONS, _MIN_PACED_HELD = 32, 3
 # With this fraction of their connections in use, clients' pools would soon limit the rate.
 _EXHAUSTED_FRACTION = 0.95
+_SATURATED_RATIO = 0.25  # refusals then take about 5% of a node's CPU time
 # A longer interval between polls counts as this much backlog: a pause is not an overload.
 _MAX_BACKLOG_STEP_NS = 20_000_000
 # An acknowledgement ends in `"ID","ID"]}`.
@@ -307,8 +311,11 @@ def _hold_request(
     request[DESCRIPTOR], request[GROUP], request[STORED_OFFSET] = descriptor, run.group, offset
     state.request_count += 1
     state.record_count += record_count
-    credit = state.refusal_credit + state.max_refusal_ratio
-    state.refusal_credit = min(credit, state.max_connections)
+    credit = state.max_refusal_ratio
+    credit = state.refusal_credit + (
+        min(credit, _SATURATED_RATIO) if state.is_saturated else credit
+    )
+    state.refusal_credit = min(credit, REFUSAL_CREDIT_PER_CONNECTION * state.max_connections)
     _await_response(state, descriptor, body_size)
 
 
@@ -332,6 +339,7 @@ def _update_backlog(state: PollState, now_ns: int) -> None:
     step_ns = min(step_ns, _MAX_BACKLOG_STEP_NS) if is_delayed else -step_ns
     state.backlog_ns = max(0, min(state.backlog_ns + step_ns, 2 * state.burst_ns))
     state.polled_ns, state.longest_wait_ns = now_ns, 0
+    state.is_saturated &= state.backlog_ns >= state.burst_ns
 
 
 @compile_inline_helper
@@ -340,11 +348,15 @@ def _has_used_quantum(state: PollState, run: Any) -> bool:
 
 
 @compile_helper
-def _must_refuse(state: PollState, run: Any, wait_ns: int, now_ns: int) -> bool:
+def _must_refuse(state: PollState, run: Any, connection: Any, now_ns: int) -> bool:
+    wait_ns = now_ns - connection.queued_ns
     if now_ns < run.refused_until_ns:
         return True
-    if state.backlog_ns < state.burst_ns or state.refusal_credit < 1:
+    if state.backlog_ns < state.burst_ns:
         return False
+    if state.refusal_credit < 1:
+        state.is_saturated = True
+        return bool(connection.has_hangup)  # Its client has probably given up.
     if not _has_used_quantum(state, run):
         return bool(wait_ns >= state.max_delay_ns)
     if wait_ns >= 2 * state.target_delay_ns:
@@ -384,7 +396,7 @@ def _serve_request(
     # Deferred requests leave half of the budget to the runs that are within their share.
     can_defer = 2 * (state.buffered_bytes - connection.charged_size) <= state.max_buffered_bytes
     is_excess = _has_used_quantum(state, run) and not can_defer and state.refusal_credit >= 1
-    if is_excess or _must_refuse(state, run, now_ns - connection.queued_ns, now_ns):
+    if is_excess or _must_refuse(state, run, connection, now_ns):
         _refuse_request(state, descriptor, to_int(template.is_last))
         return SUBMITTED, 0
     if _has_used_quantum(state, run) and can_defer:
@@ -427,7 +439,7 @@ def _serve_connection(state: PollState, workspace: Workspace, descriptor: int, n
     elif connection.state != DEFERRED:
         return
     elif _has_used_quantum(state, state.runs[connection.run]) and not _must_refuse(
-        state, state.runs[connection.run], now_ns - connection.queued_ns, now_ns
+        state, state.runs[connection.run], connection, now_ns
     ):
         _enqueue_connection(state, descriptor, connection.queued_ns)
         return
