@@ -66,6 +66,36 @@ retry burst was verified. `experiments/group_commit` sets the tick and the size.
 
 The replicas miss their goal of 10 us. Half of what remains is the kernel's work for sockets, new pages and fsyncs.
 
+## Exhausted pools
+
+With 3,072 connections, a backlog makes the load a closed loop, and a remainder under 1 MiB waited for its tick while
+no client could add to it. A process now sends once nearly all of its reused connections wait for a reply. Records a
+second with 150,000 offered, in alternating trials:
+
+| Rule | A separate, contended machine | The shared machine |
+|---|---|---|
+| None | 137,000; 142,000 | 119,000; 108,000 |
+| At 75% of the connections | 126,000; 44,000 in a stall | |
+| 512 KiB instead of 1 MiB, and at 75% | 124,000 | |
+| **At 95%** | | 130,000; 128,000 |
+
+**Wrong guess: 75%.** The last quarter of each cycle then left in requests of 32 records, which filled the four requests in flight.
+
+## A longer tick at low rates
+
+At 1,000/s, each of nine processes wakes for about 110 arrivals, 50 ticks and 150 replies a second, and the profile is
+flat. A wakeup costs more on an idle virtual CPU: the cluster took 0.86 to 0.90 cores beside other work, and 1.1 to 1.2 on
+reserved cores, both with the longer tick. `experiments/group_commit/sparse_tick.patch` uses every other tick below 250 records a
+second for each process.
+
+| Tick, alternating on reserved cores | CPU us a record | Ingress | Replicas | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| **16 ms** | 1,335; 1,454 | 661; 802 | 544; 561 | 13; 14 | 25; 25 |
+| 32 ms | 1,119; 1,218 | 584; 623 | 418; 444 | 22; 22 | 40; 38 |
+
+It saves 16%, still misses the goal of one core, and took p99 to 52 and 56 ms on busy cores, so it is not used. Two
+ingress processes saved 23% in one pair of trials (1,061 against 1,372 us) at the same latency; `--ingress-count 2` suits a cluster that is never busy.
+
 ## Not built
 
 - **Merging a node's appends in its replica.** A replica would still receive five requests a tick and send two,
@@ -75,8 +105,8 @@ The replicas miss their goal of 10 us. Half of what remains is the kernel's work
 
 ## Sharing
 
-Before, one queue and one budget served all runs in arrival order. Now runs take turns in a request, a run with 1 MiB
-in flight waits, and a run may hold only as many pending bytes as are still free.
+Before, one queue and one budget served all runs in arrival order. Now runs take turns in a request, a run with a full
+[window](ingress-admission.md#a-noisy-run) in flight waits, and a run may hold only as many pending bytes as are still free.
 
 The quota is enforced by the ingress, from a flag in the replicas' replies. If the replicas refused, a record could
 be on a minority and later be sealed, and 413 promises that nothing was stored. The price is an excess of a few requests.

@@ -86,11 +86,66 @@ At 10,000 handshakes a second offered, three nodes served 9,340 on 9.1 cores. Th
 **Compression** uses the same kind of callback, for one member of at most 128 KiB that expands to at most 2 MiB.
 `zstandard`'s one-call API ignores bytes after a frame of unknown size, so such a frame is decoded twice.
 
+## Holding requests until the append
+
+`perf` on the nine ingress processes, with a symbol map of the kernels, in us a record. The machine was shared, and its
+host stole up to 40% of the CPU time, so only the proportions of one column are reliable.
+
+| Part | `--sandboxes` at 70,000/s, at first | Later, with a faster parser | Means at 100,000/s |
+|---|---|---|---|
+| Parsing, hashing and coding | 32 | 23 | 8 |
+| Heads and tokens | 2, and up to 4 in OpenSSL and `malloc` | 1 | 0.5 |
+| Python, uvloop, NumPy | 17 | 14 | 8 |
+| libc: copies and `malloc` | 6 | 3 | 2 |
+| `send` of the response: our side | 7 | 6 | 4 |
+| The same call: the client's TCP, its ACK and its wakeup | 10 | 10 | 6 |
+| `recv`, epoll, appends' sockets, scheduling | 10 | 8 | 6 |
+| Total | 88 | 67 | 35 |
+
+Python's cost was flat: under `cProfile` a call took several times its time in a hot loop, and no function stood out. It
+followed the number of groups, about six in each poll of 2 ms, although an append left only every 16 ms.
+
+The kernels now *hold* converted requests across polls. Python takes them 1 ms before the tick, or at 1 MiB, as one
+buffer for each run. That also saves a copy, and fills all 16 lanes of the record IDs' hash. The pacer gets the true first
+and last arrival times. Otherwise it would see one burst and stop pacing, or miss its tick after a late timer.
+
+| Means at 100,000/s, alternating | Ingress, us a record | Python's part |
+|---|---|---|
+| Before | 44.7 (a contended trial), 36.0 | 9.1, 7.8 |
+| Held | 34.5, 34.1 | 7.4, 6.8 |
+
+**Wrong guess:** we expected Python's part to fall by two thirds. It fell by an eighth. What remains is about 100 us
+for each run's batch, 300 us for each append and 90 us for each poll, and six of the eight batches hold a few records.
+
+**Connections.** With `--sandboxes`, an ingress took 58.3 us on 3,072 connections and 60.8 us on 40,000, in consecutive
+trials. Earlier profiles of means against `--sandboxes` put `send` at 10 against 14 to 17 us, in functions that first
+touch a socket (`__inet_lookup_established`, `__fget_files`). No work in the process grows with idle connections,
+except a vectorized scan for timeouts each second.
+
+Single trials of 6 to 10 s on a separate machine, with the parser's name cache. Its host was contended in the first
+round, in which the generator lagged by 60 to 300 ms, and in the last trial with new connections.
+
+| Load | p50, p99 ms | CPU a record: ingress, all | The first round: p99 ms |
+|---|---|---|---|
+| `--sandboxes` at 70,000/s | 15, 36 | 70, 115 us | 1,290 |
+| The same with two ingress processes | 16, 49 | 66, 111 us | |
+| TLS handshakes at 10,000/s, three ingress processes | 25, 49 | 684, 783 us | 242 |
+| **The same with four**, now the default with TLS | 23, 39 | 683, 783 us | 287 |
+| New connections at 55,000/s | 26, 816 | 69, 111 us | 3,385 |
+
+On the shared machine, later trials of `--sandboxes` had a p99 of 37, 52 and 160 ms at 112 to 123 us. The last was verified.
+
+A handshake's profile has no dominant part: 450 of 1,000 us in `do_handshake`, of which key generation, signing and
+OpenSSL 3.0's lookups of algorithms take 50 to 70 us each. Three processes were 75 to 87% busy, so the tail was queueing.
+A new plain connection adds about 16 us in `accept`, `close` and epoll. Its p99 was not shown to be under 50 ms.
+
 ## Tried without a gain
 
 | Change | Result |
 |---|---|
 | Polling every 5 ms instead of 2 | 87.2 against 87.9 us for scored records at 60,000/s, and p99 166 against 94 ms |
+| Polling every 4 ms while requests are held | 46.2 against 46.1 and 46.7 us for means at 100,000/s |
+| Two ingress processes on four cores | 4 us less, but a worse tail for scores, and a third less capacity for parsing |
 
 ## What is left
 

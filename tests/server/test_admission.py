@@ -65,8 +65,8 @@ def test_refusals_do_not_displace_all_work():
     limits = {"burst_seconds": 0, "max_queue_delay_seconds": 0, "max_refusal_ratio": 2}
     with run_server(max_connections=3, **limits) as server:
         client, statuses = server.connect(), []
-        for _ in range(35):
+        for _ in range(15):
             client.send(QUIET_SUBMISSION)
             statuses.append(client.read_response()[0])
-        # The general path serves the first. The initial credit is eight refusals a connection.
-        assert statuses == [200] + [429] * 24 + ([200] * 4 + [429]) * 2
+        # The general path serves the first. The initial credit is 2 * 3 * 2 / 3 refusals.
+        assert statuses == [200] + [429] * 4 + ([200] * 4 + [429]) * 2

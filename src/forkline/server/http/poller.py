@@ -23,7 +23,6 @@ from forkline.server.http.compiled.poll_state import (
     HAS_UNKNOWN_HEAD,
     IS_PAST_LIMIT,
     RECEIVING,
-    REFUSAL_CREDIT_PER_CONNECTION,
 )
 from forkline.server.http.connection import HttpConnection
 from forkline.server.http.context import ServerContext
@@ -80,11 +79,13 @@ class SocketPoller:
         self._received = self.state["received"].data
         self.state["epoll"], self.state["listener"] = self._epoll.fileno(), listener.fileno()
         self.state["max_connections"] = server.limits.max_connections
-        self.state["refusal_credit"] = REFUSAL_CREDIT_PER_CONNECTION * server.limits.max_connections
         self.state["target_delay_ns"] = server.limits.target_queue_delay_seconds * 1e9
         self.state["max_delay_ns"] = server.limits.max_queue_delay_seconds * 1e9
         self.state["burst_ns"] = server.limits.burst_seconds * 1e9
         self.state["max_refusal_ratio"] = server.limits.max_refusal_ratio
+        # The default's credit suffices for what has queued up by the time that the queue stands.
+        credit = server.limits.max_refusal_ratio * server.limits.max_connections * 2 / 3
+        self.state["refusal_credit"] = self.state["max_refusal_credit"] = credit
 
     def start_accepting(self) -> None:
         self._listener.setblocking(False)

@@ -33,8 +33,6 @@ MAX_POLL_REQUESTS = 2048
 MAX_HELD_RECORDS = 2048
 MAX_HELD_SIZE = 2 * 2**20
 MAX_TEMPLATE_COUNT = 8192
-# The credit suffices to refuse what has queued up by the time that the queue is standing.
-REFUSAL_CREDIT_PER_CONNECTION = 8
 MAX_HEADER_NAME_COUNT = 16
 DIGEST_SIZE = 32
 
@@ -139,6 +137,7 @@ _DTYPE = np.dtype(
         *((name, np.int64) for name in _INTEGERS),
         ("unix_time", np.float64),
         ("max_refusal_ratio", np.float64),
+        ("max_refusal_credit", np.float64),
         ("refusal_credit", np.float64),  # how many requests may be refused for their delay
         ("expiry_margin_seconds", np.float64),
         *(

@@ -61,7 +61,6 @@ from forkline.server.http.compiled.poll_state import (
     MAX_REQUEST_SIZE,
     RECEIVING,
     RECORDS_EACH,
-    REFUSAL_CREDIT_PER_CONNECTION,
     REQUEST_COUNT,
     RUN,
     STORED_OFFSET,
@@ -315,7 +314,7 @@ def _hold_request(
     credit = state.refusal_credit + (
         min(credit, _SATURATED_RATIO) if state.is_saturated else credit
     )
-    state.refusal_credit = min(credit, REFUSAL_CREDIT_PER_CONNECTION * state.max_connections)
+    state.refusal_credit = min(credit, state.max_refusal_credit)
     _await_response(state, descriptor, body_size)
 
 
