@@ -61,6 +61,7 @@ served 36,800 and 42,300 a second in two trials; the capacity varied with the ho
 | At most 0.5 | 30,700 | 34,000 at p50 6.5 s; 26,600 if clients give up after 2 s |
 | 6, and 0.25 once a credit of 64,000 is used | One second at 12,000, then 39,000 to 46,000 | 41,700 at p50 5.7 s: the first backlog used the credit |
 | **12, and 0.25 once a credit of 128,000 is used** | Four seconds at 16 to 21,500, then 40,500 to 51,600 | 19,400, with clients that would give up after 2 s |
+| The same with `--max-refusal-ratio 0.5` | 34,400; one second at 21,700 | |
 
 In the last trial p99 was 164 to 222 ms in each second but the first and the last, refusals took 137 ms at the median
 and 240 ms at p99, and the slowest `/readyz` took 480 ms. It served 53% of the capacity. That fraction fell, because a
@@ -102,9 +103,9 @@ waited behind it. A run that shares its group now has a smaller window, which al
 | 384 KiB | 28, 51 | 42, 97 |
 | **256 KiB** | 20, 39 | 24, 51; 26, 57 (verified) |
 
-The flood itself was no slower. Batches at 170,000 a second had a p99 of 40 ms with 256 KiB, and 52 ms with 1.5 MiB. The
-small window was not measured with distinct evidence or long round trips, where it limits a busy run to 256 to 512 KiB
-for each round trip and process.
+The flood itself was no slower. Batches at 170,000 a second had a p99 of 40 ms with 256 KiB, and 52 ms with 1.5 MiB. Distinct
+evidence at 20,000 a second had 35 ms. Long round trips were not measured: a busy run that shares its group sends 256
+to 512 KiB for each round trip and process.
 
 ## Three nodes of four cores
 

@@ -51,8 +51,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True):
     max_open_runs: int = 10_000
     max_connections: int = 16_000  # for each ingress process
     # Refusals for queueing delay, for each served submission, past which requests wait instead.
-    # The default refuses at once at three times the capacity, and serves about 60% of it. 0.5
-    # serves about 90%, but replies can take seconds: journal/ingress-admission.md.
+    # The default refuses at once at three times the capacity, and serves about half of it. 0.5
+    # serves 80 to 95%, but replies can take seconds: journal/ingress-admission.md.
     max_refusal_ratio: float = 12
     retention_seconds: float | None = None  # delete runs this long after their seal; None: never
     recover_metadata: bool = False  # rebuild a store that is behind this node's disk
