@@ -4,23 +4,38 @@
 
 Crashes were fast, but partitions, their healing, slow disks and a node that rejoins on an empty disk were not. The
 goals: acknowledgements at p99 100 ms (150 ms in a partition) and at most 500 ms, and reads and seals within 1 s, at
-60% of the peak rate. **They are missed at that rate, and many also at half of it.**
+60% of the peak rate. **They are missed at that rate**, where two of these machines are saturated, but a fault no longer starts a collapse on the
+fastest of them. At half that rate, the fastest cluster meets most goals for reads and seals, and about half of those for the p99.
 
 ## Method
 
-`benchmarks.scenarios.gray_failures` on three 4-core virtual machines, each with a node and an etcd member. Their
-network is tunneled in user space, which took about 0.8 of a core, and the host stole up to 20%. A fault lasts 7 s, and is
-followed by 6 s without one. The default Python client sends 1,000 records a second, and `tests.faults.driver` records a
-history beside it. No checked history had a violation.
+`benchmarks.scenarios.gray_failures` on three 4-core virtual machines, each with a node and an etcd member. Three such
+clusters, A, B and C, run side by side and give the three trials. A fault lasts 7 s on the node with the first name, and is
+followed by 7 s without one (14 s after a power loss). The faults follow one another, so a row can include work left by the one before.
+Three generator machines keep 24 runs of 40,000 workers open. The default Python client sends 1,000 records a second, creates and seals two
+small runs a second, reads 12 times a second and lists the open runs. `tests.faults.driver` records a history beside it.
+No history had a violation, but for two that we spoiled by erasing all disks during their final audit. Every violation in those is later than the erasure.
 
-The main job alone ran 26,000 records a second at p99 58 ms, in one trial of 4 s from four generator machines.
-So 60% is about 15,000. The client's and the driver's reads, seals, lists and exports come on top of that.
+The machines are slow and uneven. Their network is tunneled in user space, their disk is a loop device, and the host
+stole between 0 and 55% of a core from second to second. The same cluster's p99 without a fault varied by a factor of two between trials.
+
+The main job alone, from the same generators. Each cell is the acknowledgement p99 in ms, in one trial of 13 s:
+
+| Offered a second | A | B | C |
+|---|---|---|---|
+| 15,000 | 77 | 56 | 61 |
+| 20,000 | 808 | 76 | 92 |
+| 25,000 | 213 | 126 | 103 |
+| 30,000 | 28,100 served | 28,300 served | 1,369 |
+
+So the peak is 25,000, and 60% is 15,000. The client's and the driver's other requests come on top of that, and they are not small. At 15,000,
+a node of C had 1.3 to 2.0 idle cores under the main job alone, and 0.8 to 1.3 in this scenario. That is what the main job alone leaves at its peak.
 
 Wrong guess: the peak seemed to be 17,000 to 19,000 from one generator machine, and the client first shared that
-machine. The generator's retries then filled the machine's link, and identical trials gave p99 87 ms and 2.3 s. The two
+machine. The generator's retries then filled the machine's link, and identical trials gave p99 87 ms and 2.3 s. The
 roles now run apart. Figures marked "shared" are from before that, and do not compare with the others.
 
-## Causes and changes
+## Elections and fetches
 
 | Observation | Cause | Change | Effect by itself |
 |---|---|---|---|
@@ -29,7 +44,6 @@ roles now run apart. Figures marked "shared" are from before that, and do not co
 | An election delayed acknowledgements | A process's first submission to a run [read etcd](append-pacing.md) | It asks the home group | Not isolated. With runs that turn over every 2 s, the slowest took 0.6 s before the change, because the client hedged |
 | A node on an empty disk logged that healthy peers answer no ping; reads took 9 s | Pings queued behind 4 MiB fetches. After 0.3 s the replica abandoned each fetch, and sent it again | A fetch's reply counts as a ping's | Not enough: see the next row |
 | At 15,000/s, partitions ended in a collapse that outlasted them: no quorum for 30 s, a replica of 6 GB, 8,000 abandoned fetches a minute | The source still sends an abandoned fetch, so its queue grew without bound, and with it the silence | Two fetches for each source; an abandoned one keeps its slot | Same load and first three faults: no collapse, replicas of 0.3 GB, about 100 abandoned fetches on each node |
-| Reads went to a node that was catching up | Its reducer answered a ping between two pulls, so no hedge started | It is silent for 1 s after a fetch of 2 MiB | Not isolated |
 | (From the code) a healed link stayed idle for up to 2 s | The kernel repeats a SYN after 1 s and 3 s | A new attempt every 0.2 s | Not isolated |
 | (From the code) each relapse of a lossy node delayed a third of the requests | It passes `/readyz` | It gets 1/16 of its share, and 5% more for each reply | Not isolated |
 
@@ -38,49 +52,114 @@ phase of the rotation, so the node could get nothing. The draw is now random.
 
 A shorter `TCP_USER_TIMEOUT` was rejected by reasoning: it also ends the connection of a peer that is only busy.
 
+## The collapse of the reducers
+
+With those changes, one partition at 15,000 a second still began a collapse that lasted as long as the load: reads of 20 to 55 s, seals
+of 10 to 20 s, and acknowledgements of up to 26 s, once the client's 200 connections were all in use. We profiled the nodes, and logged
+every slow peer call and the reducers' queues.
+
+| Observation | Cause | Change |
+|---|---|---|
+| Reducers had a growing backlog at 55 to 70% of a core, with five runnable threads | Contention for the interpreter lock multiplied the CPU time of a reduce by up to 13 | [One operation at a time](reduce-scheduling.md#one-operation-at-a-time) |
+| Counting progress took 18% of a reducer's samples, and was repeated from nothing after each takeover | A list expanded every record, and decoded its path in Python | It counts from the run's index if there is one, and otherwise from coded batches. Waiting counts of a run are merged |
+| One list a second caused up to 49 counts a second on one node | A list outlasts four submissions, so the client hedged each on every node | Only submissions and lookups of one run are hedged early |
+| One of the two remaining reducers got all of the failed one's runs | Every run had the same successor | A hash of the run chooses it |
+| After a partition, reads waited 3 to 4 s for the *healthy* replicas | The cut node had stored every refused submission locally. A read's union included them, and its peers had to pull them | A node that has reached no majority for 1 s sends nothing, and answers 503 after 50 ms |
+| Appends to a healed node took 1.4 s | Up to 16 MiB from each ingress process had queued for it | A replica that is silent for 0.3 s is asked only if the others give no majority |
+| Reads waited 3 s for a returning node's reducer | It pulled its whole backlog first. Its silence after each large fetch started a hedge only 0.3 s later | It refuses at once if it lacks over 128 batches of the run. The silence is gone |
+| (From the code) slow calls caused pings in proportion to their number | Each call began a new probe as soon as the last was answered | One ping in 0.1 s, and none after another reply |
+| A node on an empty disk caused 1,300 appends a second from each node, and acknowledgements of 12 s | When its refusal was in the first majority, each run's batch was sent again by itself | The quorum waits for the third replica while that is responsive, for up to 1 s |
+| (From the code) an election cost a seal 1.25 s | The fourth attempt went to the old leader again | Later rounds try it last |
+| A new client waited 300 to 500 ms for a cut or isolated node | See the fifth row. A connection attempt was hedged like a request | An attempt without a connection is hedged after 0.1 s |
+| (From the code) a third of the requests of 0.25 s were delayed when a fault began | A hedge waited for four times the mean latency | Twice, if only other nodes have answered later requests |
+
+The changes were measured in groups, since two trials of one design differ by more than most single changes. The table in the other entry has those steps.
+
+Failures and wrong guesses:
+
+- **First touch of memory.** 256 MiB took 0.19 to 0.80 s to touch the first time, and 0.11 to 0.23 s again at once. But growing arrays had 2.4% of the reducers' samples, and
+  the collapse was the same on machines that had already run trials. We did not touch memory before the trials.
+- **The reducers' priority.** Niceness 0 on one cluster, in one trial, gave results between those of the other two.
+- **One backlog fetch at a time, and refusing every reduce that lacked a batch meanwhile.** The returning node's reducer then stayed at 10 to 17% of a core for the whole
+  trial, while the other two were saturated. It now has two fetches of 1 MiB in flight, and refuses only the runs that are behind. The price of any pacing is a longer
+  recovery: a wiped node had not caught up 17 s after its start, at 15,000 a second.
+- **Waiting only 0.1 s for the third replica after a refusal.** Once that replica was slower, the repeated appends kept it so.
+- **Refusing at once when isolated.** The first request after a heal then failed, which a test forbids. Hence the 50 ms.
+
+## A warm standby
+
+`experiments/warm_standby.patch` has the second reducer of each run index it too, so that a takeover rebuilds nothing. One trial on each of B and C at 15,000 a second, over the first five faults:
+
+| | Without | With |
+|---|---|---|
+| Slowest read in the first fault, B / C | 2.5 / 6.1 s | 1.7 / 1.2 s |
+| Slowest read afterwards | 48 / 2.8 s | 29 / 2.5 s |
+| Acknowledgement p99 on C | 133 to 211 ms | 177 to 278 ms |
+| Reducer CPU without a fault, mean of six nodes | 34% of a core | 40% |
+
+It helps the first takeover. But it doubles the indexes' memory and the cost of indexing in every cluster, all the time, and it takes that CPU from two nodes that have none to spare. We did not keep it.
+
 ## Results
 
-Milliseconds, with all changes. The slowest is given except for p99. One trial each.
+Milliseconds, on A / B / C. Each figure is the slowest, except for p99. "New client" is the first submission of a client that knows nothing about the nodes. Reads include
+those of the large runs. All 315 large seals equaled an offline pooling of their records.
 
-At 7,600 records a second, about 30% of the peak. After the slash is the time after the fault.
+At 15,000 records a second, 60% of the peak:
 
-| Fault | Acknowledgement p99 | Acknowledgement | Small read | Large read | Small seal |
-|---|---|---|---|---|---|
-| None | 63 | 139 | 269 | 282 | 330 |
-| Cut from its peers | 82 / 142 | 222 / 362 | 250 / 2,252 | 280 / 968 | 722 / 925 |
-| One way, out | 84 / 138 | 156 / 294 | 2,450 / 3,094 | 2,574 / 4,382 | 759 / 709 |
-| One way, in | 121 / 216 | 295 / 380 | 1,446 / 1,031 | 3,483 / 550 | 667 / 822 |
-| Isolation | 74 / 104 | 148 / 127 | 327 / 642 | 155 / 578 | 241 / 623 |
-| Pause | 127 / 195 | 204 / 279 | 3,530 / 3,253 | 4,353 / 12,656 | 1,383 / 1,868 |
-| Disk at 20 operations a second | 151 / 159 | 206 / 257 | 1,669 / 3,626 | 8,092 / 9,561 | 1,174 / 1,393 |
-| 10% packet loss | 120 / 133 | 324 / 186 | 1,928 / 1,433 | 1,459 / 2,797 | 1,059 / 609 |
-| Power loss | 150 / 175 | 225 / 212 | 665 / 549 | 1,282 / 513 | 666 / 705 |
-| Empty disk, 14 s | 431 | 533 | 1,018 | 1,657 | 1,285 |
+| Fault | Acknowledgement p99 | Acknowledgement | New client | Read | Small seal | Large seal |
+|---|---|---|---|---|---|---|
+| None | 194 / 114 / 69 | 409 / 275 / 136 | 228 / 133 / 77 | 691 / 884 / 291 | 739 / 703 / 339 | - / - / - |
+| Cut from its peers | 428 / 464 / 149 | 542 / 827 / 221 | 628 / 606 / 476 | 6,151 / 2,522 / 6,127 | 2,321 / 1,702 / 1,484 | 2,802 / 8,372 / 2,274 |
+| ... after it | 356 / 265 / 169 | 518 / 435 / 320 | 431 / 409 / 232 | 3,369 / 4,227 / 1,449 | 1,636 / 2,388 / 1,123 | - / - / - |
+| One way, out | 633 / 371 / 198 | 965 / 641 / 260 | 721 / 535 / 485 | 3,362 / 4,584 / 903 | 2,697 / 2,473 / 1,047 | 3,419 / 3,488 / 1,067 |
+| ... after it | 321 / 299 / 133 | 475 / 424 / 256 | 325 / 300 / 180 | 13,046 / 8,544 / 557 | 2,020 / 1,937 / 837 | 4,090 / 2,858 / 1,215 |
+| One way, in | 343 / 342 / 163 | 550 / 461 / 236 | 651 / 561 / 426 | 10,948 / 4,523 / 565 | 2,261 / 2,620 / 769 | - / - / - |
+| ... after it | 344 / 291 / 169 | 490 / 421 / 230 | 362 / 398 / 229 | 14,814 / 23,266 / 1,546 | 2,575 / 3,975 / 889 | 8,626 / 9,528 / 832 |
+| Isolation | 402 / 401 / 211 | 590 / 647 / 303 | 476 / 427 / 330 | 10,741 / 13,416 / 767 | 2,881 / 4,640 / 954 | 3,930 / 7,966 / 703 |
+| ... after it | 348 / 315 / 145 | 449 / 593 / 243 | 415 / 435 / 266 | 4,969 / 23,979 / 642 | 2,059 / 3,390 / 878 | - / - / - |
+| Pause | 363 / 380 / 191 | 477 / 550 / 364 | 644 / 567 / 430 | 1,875 / 47,692 / 782 | 2,054 / 4,422 / 776 | 3,126 / 16,801 / 1,133 |
+| ... after it | 388 / 321 / 164 | 566 / 647 / 236 | 291 / 408 / 144 | 9,833 / 42,444 / 2,806 | 1,996 / 4,470 / 1,482 | - / - / - |
+| Slow disk | 517 / 610 / 274 | 653 / 674 / 472 | 421 / 473 / 280 | 12,007 / 40,411 / 2,428 | 2,453 / 5,115 / 1,223 | 4,256 / 30,220 / 2,100 |
+| ... after it | 335 / 673 / 269 | 605 / 746 / 317 | 313 / 344 / 306 | 8,312 / 29,782 / 4,112 | 1,292 / 5,157 / 1,078 | - / - / - |
+| 10% packet loss | 444 / 592 / 295 | 908 / 805 / 424 | 370 / 566 / 454 | 4,654 / 16,927 / 7,277 | 1,378 / 4,212 / 1,615 | - / - / - |
+| ... after it | 325 / 334 / 290 | 632 / 488 / 354 | 306 / 332 / 273 | 12,190 / 26,080 / 14,063 | 1,142 / 2,469 / 3,057 | 1,637 / 19,898 / 4,796 |
+| Power loss | 2,295 / 2,019 / 336 | 2,424 / 2,123 / 468 | 674 / 544 / 393 | 16,389 / 49,913 / 14,543 | 2,764 / 5,527 / 2,911 | - / - / - |
+| ... after it | 3,880 / 5,446 / 432 | 4,481 / 6,039 / 586 | 742 / 689 / 433 | 20,490 / 35,546 / 10,593 | 2,803 / 4,136 / 2,706 | 7,966 / 25,265 / 5,297 |
+| Empty disk | 11,945 / 11,673 / 403 | 12,329 / 12,950 / 528 | 1,123 / 763 / 441 | 21,093 / 27,203 / 3,922 | 2,520 / 4,641 / 1,872 | 7,809 / 12,342 / 1,527 |
 
-The faults followed one another, so a row can include work left by the one before. The generators' 40,000-worker seals
-took up to 2.7 s in the pause and 17 s on the slow disk.
+At 7,500:
 
-At 15,100 records a second:
+| Fault | Acknowledgement p99 | Acknowledgement | New client | Read | Small seal | Large seal |
+|---|---|---|---|---|---|---|
+| None | 84 / 81 / 57 | 206 / 202 / 107 | 82 / 89 / 69 | 419 / 231 / 286 | 362 / 469 / 317 | - / - / - |
+| Cut from its peers | 164 / 181 / 75 | 252 / 289 / 145 | 511 / 501 / 380 | 570 / 2,805 / 469 | 758 / 1,254 / 411 | - / - / - |
+| ... after it | 80 / 175 / 81 | 138 / 299 / 151 | 118 / 260 / 119 | 368 / 1,244 / 182 | 414 / 1,008 / 430 | - / - / - |
+| One way, out | 172 / 140 / 72 | 321 / 203 / 96 | 474 / 453 / 414 | 605 / 1,108 / 337 | 614 / 762 / 300 | - / - / - |
+| ... after it | 120 / 174 / 97 | 165 / 266 / 139 | 171 / 167 / 133 | 841 / 1,188 / 236 | 586 / 1,264 / 415 | 784 / 858 / 582 |
+| One way, in | 170 / 147 / 151 | 253 / 228 / 209 | 517 / 466 / 536 | 893 / 734 / 694 | 1,040 / 821 / 687 | - / - / - |
+| ... after it | 153 / 174 / 91 | 263 / 285 / 119 | 220 / 271 / 115 | 1,600 / 816 / 231 | 939 / 939 / 534 | - / - / - |
+| Isolation | 154 / 187 / 114 | 279 / 235 / 159 | 287 / 344 / 240 | 687 / 1,136 / 351 | 920 / 874 / 434 | - / - / - |
+| ... after it | 231 / 173 / 130 | 474 / 235 / 206 | 321 / 319 / 208 | 1,945 / 1,244 / 486 | 1,617 / 575 / 655 | 1,809 / 1,654 / 901 |
+| Pause | 242 / 233 / 134 | 325 / 286 / 222 | 508 / 508 / 326 | 880 / 1,181 / 355 | 1,216 / 871 / 585 | 1,527 / 784 / 866 |
+| ... after it | 166 / 210 / 166 | 271 / 290 / 224 | 215 / 283 / 329 | 459 / 782 / 667 | 662 / 810 / 802 | - / - / - |
+| Slow disk | 246 / 227 / 137 | 312 / 287 / 230 | 280 / 217 / 146 | 915 / 10,627 / 485 | 839 / 2,044 / 470 | - / - / - |
+| ... after it | 180 / 189 / 137 | 247 / 277 / 174 | 180 / 114 / 136 | 656 / 6,599 / 579 | 527 / 1,515 / 486 | - / - / - |
+| 10% packet loss | 167 / 191 / 164 | 309 / 361 / 215 | 242 / 524 / 295 | 510 / 1,143 / 483 | 872 / 886 / 340 | - / - / - |
+| ... after it | 198 / 175 / 133 | 334 / 243 / 174 | 202 / 229 / 146 | 796 / 562 / 220 | 715 / 709 / 285 | - / - / - |
+| Power loss | 375 / 300 / 237 | 460 / 412 / 288 | 378 / 296 / 287 | 2,781 / 5,832 / 660 | 1,834 / 2,268 / 513 | 2,229 / 4,941 / 832 |
+| ... after it | 272 / 235 / 232 | 392 / 445 / 295 | 293 / 289 / 274 | 5,734 / 6,571 / 2,869 | 1,355 / 1,382 / 844 | 776 / 2,858 / 746 |
+| Empty disk | 482 / 396 / 280 | 581 / 517 / 370 | 485 / 422 / 306 | 1,845 / 4,099 / 982 | 1,238 / 1,528 / 650 | 1,383 / 2,018 / 655 |
 
-| Phase | Acknowledgement p99 | Acknowledgement | Small read | Large read | Small seal |
-|---|---|---|---|---|---|
-| No fault | 276 | 431 | 676 | 687 | 614 |
-| Cut from its peers | 132 | 244 | 1,476 | 1,272 | 741 |
-| One way, out / in | 500 / 595 | 741 / 908 | 18,290 / 17,000 | 17,118 / 19,697 | 5,540 / 7,594 |
-| After each of the three | 282-703 | 485-825 | 9,513-22,055 | 12,549-24,778 | 1,409-7,152 |
+With two of three disks wiped, and no load, every submission, read and seal at every node of the three clusters got 503 within 216 to 277 ms.
 
-## What remains
+## What limits it
 
-- At 15,100 a second the machines had 14 to 25% idle time, mostly, and the goal was missed without a fault. After the first
-  fault each node's one reducer used 60 to 98% of a core and kept growing. The likely cause is that a takeover indexes
-  the runs again and the returning node does so too, with no spare CPU to work off either. It was not profiled.
-  The same may explain the long reads at 7,600 a second, where 24 large runs were open. The silence after a large fetch
-  causes further takeovers, so it may cost more than it gains: measure it by itself.
-- A new client knows no latency, and waits three times `failover_seconds` before it hedges. So a sandbox whose first
-  node is cut off needs 300 to 500 ms. A shorter wait would double the requests of all new clients under overload.
-- The etcd client tries a member at 0, 0.25, 0.5, 0.75 and 1.25 s, so an election can still cost a seal over 1 s.
-
-The long reads did not appear on one machine. With three nodes of two cores, 24 open runs and one node paused for 7 s, the
-slowest read took 0.6 s at 22,000 records a second, and 2.6 s at 30,000, where the two remaining nodes were overloaded (one
-trial each). The profile must therefore be taken on separate machines. Untested guess: their first touch of fresh memory is slow,
-and a takeover allocates whole indexes.
+- **CPU.** During the pause at 15,000, the remaining nodes of A and B had 0.4 to 0.6 of their four cores idle, and those of C 0.8. In percent of a core: ingress 60 to 86, replica 30 to 34,
+  reducer 39 to 50, tunnel 46 to 50, etcd 12 to 19, stolen 6 to 27, and the rest in the kernel's threads. Both replicas must now answer, and an append passes through a run queue at every hop. Its median
+  doubles, from 30 to 45 ms to 60 to 100. A seal is about ten such hops in sequence, with three commits in etcd.
+- **The reducer's share.** Its threads waited in run queues for 1.5 to 3 times as long as they ran, so a reducer got 0.4 to 0.6 of a core however much work it had. Its event loop took a quarter of that.
+  After a takeover that is less than the reads need. The large reads then wait longest, by design.
+- **The link.** Two nodes receive 7,500 records of 13.6 KB a second each. Three nodes saturated at about 9,500 each.
+- **The client's 200 connections.** At 1,000 records a second it queues once the mean latency exceeds 200 ms, which turns a slow cluster into acknowledgements of seconds. "New client" shows the nodes' own latency in those rows.
+- **A new client** still needs 0.3 s before it hedges, if its node accepts the connection and is paused, or has been cut off for less than 1 s. A shorter wait would double the requests of all new clients under overload.
+- **Not explained:** a power loss is worse than a pause in every trial. Profiles of the remaining ingress and replica processes in both showed no function that was heavier.
