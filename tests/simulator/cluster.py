@@ -1,6 +1,7 @@
 """Machines that run the production replica and ingress services on simulated devices."""
 
 import asyncio
+import itertools
 import random
 import zlib
 from collections import Counter
@@ -32,7 +33,7 @@ from forkline.settings import MIB, NodeSettings
 from forkline.storage.log import Log
 from tests.simulator.checker import Checker
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
-from tests.simulator.event_loop import ProcessLoop, Scheduler
+from tests.simulator.event_loop import TICKS_PER_SECOND, ProcessLoop, Scheduler
 from tests.simulator.host import SimulatedHost
 from tests.simulator.metadata import (
     CLUSTER_ID,
@@ -221,6 +222,7 @@ class Machine:
         self.exit_error: Exception | None = None  # of the last replica that has exited
         self._restart_delay_seconds = RESTART_DELAY_SECONDS
         self.clock_offset_seconds = cluster.rng.uniform(-0.2, 0.2)
+        self._clock_microseconds = itertools.cycle(range(10**6 // TICKS_PER_SECOND))
         self._cluster = cluster
         self._stop = asyncio.Event()
         addresses = {REPLICA_ROLE: (self.replica_name, 0)}
@@ -372,12 +374,17 @@ class Machine:
             directory,
             SimulatedTransport(cluster.network, loop, directory, namespace, self._node),
             cluster.rng,
-            lambda: UNIX_TIME_AT_START + cluster.scheduler.now + self.clock_offset_seconds,
+            self._read_wall_clock,
         )
         disk = SimulatedDisk(
             self.file_system, loop, cluster.controller, cluster.rng, self._handle_disk_event
         )
         return context, disk
+
+    def _read_wall_clock(self) -> float:
+        """Readings within a tick differ, as real ones do: `opened_at` identifies a stream."""
+        now = self._cluster.scheduler.now + next(self._clock_microseconds) / 1e6
+        return UNIX_TIME_AT_START + now + self.clock_offset_seconds
 
     def _handle_disk_event(self, event: str) -> None:
         if event != "interrupted":
