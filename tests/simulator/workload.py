@@ -101,6 +101,7 @@ class Workload:
         if rng.random() < 0.25:
             return client.evacuate_stream(machine)
         groups = {stream.replicas for stream in run.record_streams if rng.random() < 0.6}
+        groups = {names for names in groups if len(names) == size}  # as the balancer's are
         if not groups or rng.random() < 0.7:
             groups.add(tuple(sorted(rng.sample(names, size))))
         return client.route_run(machine, sorted(groups))

@@ -91,8 +91,7 @@ class Reconciler:
         self._member_names: set[str] = set()
         self._removed_names: set[str] = set()
         self._copied_slots = witness.copies.header.copied_slots
-        # The runs that removals have left without a quorum, with obstacles by stream.
-        self._orphaned_runs: dict[str, dict[str, Obstacle]] = {}
+        self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
 
     def get_handlers(self) -> Handlers:
@@ -209,10 +208,11 @@ class Reconciler:
         )
 
     async def list_obstacles(self, request: ListObstacles) -> dict[str, Obstacle]:
-        orphaned = dict(
-            item for streams in self._orphaned_runs.values() for item in streams.items()
-        )
-        return orphaned | self._replica.obstacles
+        obstacles: dict[str, Obstacle] = {}
+        for run in self._orphaned_runs.values():
+            if self._witness.build_copy(run, None):  # no notice follows a slot that has moved away
+                obstacles |= find_removed_quorum(run, self._removed_names)
+        return obstacles | self._replica.obstacles
 
     async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
@@ -305,9 +305,8 @@ class Reconciler:
             self._unsettled[run.run_id] = max(run.version, self._unsettled.get(run.run_id, 0))
             self._note_missing_archives(run, has_failed=False)
         # Such a run may have no replica left, so its home group reports it too.
-        obstacles = find_removed_quorum(run, self._removed_names)
-        if obstacles and self._witness.build_copy(run, None):
-            self._orphaned_runs[run.run_id] = obstacles
+        if find_removed_quorum(run, self._removed_names):
+            self._orphaned_runs[run.run_id] = run
         else:
             self._orphaned_runs.pop(run.run_id, None)
 
