@@ -66,7 +66,8 @@ method, and say nothing of coverage, which had been measured with seven or eight
 Counting a clone in every branch that holds it was already the rule from three branches on, and dilutes each branch's mean. The
 records without a clone have a certain branch, so they are now a reading. For any number of branches, that widened eight
 deterministic forks with half of the shards run twice from 1.5 to 2.2 times the true width, and coverage needed none of it.
-A limit of four branches left the last row at 91%, so it is six. Single runs can still be a tenth as wide.
+A limit of four branches left the last row at 91%, so it is six. Single runs can still be a tenth as wide. Of 400 random designs,
+clones inside other branches narrow 12% and not 20%, at worst to 0.19 and not 0.10.
 
 If every fork has a clone of every record, and the forks had 12, 3 and 1 workers, coverage stays at 70% to 80%. That record
 set is also a sound run in which equal forks repeat the same deterministic shards, so nothing in it shows the original forks.
