@@ -117,3 +117,26 @@ answering two vectors in one pass is the next thing to try.
   from a file is the next design to try.
 
 The new kernels take longer to compile: the reduce's warm-up went from 38 to 48 s of CPU time, parser included.
+
+## Scores that all workers share, and comparisons
+
+The benchmark's workers have private tests. Runs without them, where pass@k applies, were 3 to 7 times slower to reduce. CPU time in ms for 40,000 workers with 200
+pass/fail scores, best of 5, on a machine whose load changed timings by up to 1.7 times. No bit of a result changed.
+
+| Change | Step | Before | After |
+|---|---|--:|--:|
+| Attempts counted in log order, in one packed counter, and in vectors for equal lists | The same 200 tests | 28 | 2 to 5 |
+| | 200 of 2,000 tests | 35 | 5 to 7 |
+| | Zipf | 97 to 131 | 36 |
+| Clones found by two integer sorts, not one of complex numbers | The search for copies, the same 200 tests | 21 to 24 | 12 |
+| The exact sum aligned with its largest value; scratch rows cleared only for known tests | Totals, 90% shared | 14 to 23 | 11 to 15 |
+| Minimum holder counts in registers | 200 of 2,000 tests | 47 | 36 |
+
+The last step is still the largest for its shape. Prefetching and skipping tests by their count gained nothing there.
+
+A comparison now fits both runs in the same rounds, and each side has a thread: 0.28 s against 0.33 to 0.43 s on one. A rebuild reads and parses the next
+chunk on another thread, which was not timed alone. In a cluster, two scored runs with a tag of 12 values took 0.93 to 1.05 s when an index had to be built, against 0.95 to 1.26 s, and
+1.2 to 1.3 s as the cluster's first comparisons, against 1.8 to 1.9 s. So the goal of 1 s is missed narrowly. Of that, 0.3 s is the comparison, and the rest is indexing and new pages.
+
+Whole reducers still take 10 to 14 us for a record of means, and 19 to 20 us for one of scores. In a young cluster, a third of that is the kernel clearing new
+pages for growing indexes, 27% is kernels and 18% the interpreter. Growing in place, without copies, is the next design to try.

@@ -79,3 +79,90 @@ needs one pass for all the queries of a round, or lists that are kept up to date
 | Answer a round's queries on several threads (`experiments/parallel_queries.py`) | Median seal of Zipf runs at 45,000 records a second: 841 against 769 ms, and on shared cores 769 and 649 against 576 ms. We had expected half. The nodes probably have no idle core then |
 | One malloc arena for all threads | Peak proportional set size of the reducer: 1,385 against 1,387 MiB |
 | Merge neighbouring extents into one read | A stream's batches are ordered by writer, so neighbours in a buffer are far apart in the log. Not built |
+
+## Second pass: page faults, threads and the fixed steps
+
+The goals were a p99 of 100 ms at 45,000 records a second, 250 ms at the peak rate, and 300 ms for Zipf evidence. This time each step in a
+thread also recorded its CPU time, its time in the run queue and its page faults. Medians at 45,000 a second in ms, on a busy machine:
+
+| Step | Means before, 11 seals | Means after, 111 seals | Scores before, 11 seals |
+|---|--:|--:|--:|
+| Read the run and confirm it | 7 | 0 | 7 |
+| Quorum listing | 2 | 1 | 2 |
+| Missing batches, sort, count of workers | 19 | 14 | 16 |
+| Columns and the method; the fence and second listing run beside them | 74 | 49 | 64 |
+| of which CPU time in the rounds | 52 | 37 | 53 |
+| Compare-and-swap of the result | 7 | 7 | 8 |
+| Its confirmation | 19 | 11 | 13 |
+| Whole seal | 130 | 87 | 106 |
+
+The rounds of means take 20 ms on an idle machine. Niceness was not the cause of the rest: the median wait in the run queue was under 2 ms.
+
+**A seal begins from the cached run**, as a read does, because the listing shows that the run is open. That removes the first row. The simulator
+found the flaw of the first version: a deleted run could get `run_incomplete`. A refusal now reads the run.
+
+**Page faults** were 18 of the 60 ms of a scored reduce, 82 of 451 ms for Zipf evidence, and up to 144 ms in a reducer's first large reduce. Each of 40
+threads had its own malloc arena, and growing indexes took the mappings that reduces had freed.
+
+| Design | Median faults in the rounds of scores | Worst system time |
+|---|--:|--:|
+| An arena for each thread, one pool of mappings | 3,400 | 44 ms |
+| One arena, and a second pool for reduces | 730 | 144 ms, in first reduces |
+| One arena; arrays under 32 MiB on the heap, of which 96 MiB are touched in advance | 90 | 115 ms, in two reduces at once |
+
+It is now 160 MiB, touched once a reducer holds 10 MiB of indexes; the median of means is 0 faults. The cost is that much resident memory.
+
+**Zipf evidence.** A pass over the 5.5 million entries takes 7 ms, or 4.5 cycles an entry for its load and its store.
+
+| Design | Figure | Verdict |
+|---|---|---|
+| Two vectors in one pass, weights and sums in one cache line, with prefetching | 10 ms for both, against 14; explicit SIMD gained nothing | Not adopted, see the last row |
+| Bitmaps for the most shared classes | The 408 largest have 1.2 million entries, and would need 2 million table lookups | Not built |
+| Sums kept up to date while records arrive | Each record changes every weight | Not possible |
+| Threads that claim chunks of one pass from an atomic counter | The whole reduce on idle cores: 281, 209, 180 and 161 ms on 1 to 4 threads | Adopted |
+| One fit instead of two | 7 of 40,000 records had no private ID, which gave a second reading and so the pairs of queries | Adopted in the method: 15 queries instead of 26 |
+
+The serial rest is the transposition, 35 to 50 ms, and 14 ms for the lists of the rare kind. Filling the lists backwards on several threads
+would save an estimated 10 ms, and was not built.
+
+**Order.** With [one operation at a time](reduce-scheduling.md), waiting reads still took 60 ms of a Zipf seal's 270, so a short seal's deadline is 150 ms in the past.
+
+**Polling.** All reducers polled their replicas 100 times a second while any run was busy. Now only one with a nearly complete run does, and the others
+25 times. Indexes expire from their seal and not in bursts. Neither change was timed alone.
+
+### Result
+
+3 nodes of 4 cores on a fresh machine, alternating with `45ed330`, one trial each. Every result of the new code was verified. The
+host was contended: the virtual CPUs together waited 2 to 3 s for it in each second, and 0.6 to 1.7 s in the last four rows. The earlier code's medians were about twice
+those that it has in release-measurements.md. The new code includes the other changes of that period.
+
+| Load | Before: seals, median, slowest | After: seals, median, p99 | Goal |
+|---|---|---|---|
+| Means, 45,000/s | 10, 193, 350 | 103, 106, 252 | p99 100: **missed** |
+| Pass/fail scores, 45,000/s | 10, 191, 245 | 103, 129, 293 | p99 100: **missed** |
+| Zipf, 45,000/s | 8, 761, 884 | 13, 314, 682 | 300: **missed** |
+| Means, 100,000/s | | 35, 166, 270 | 250: **missed** |
+| `--sandboxes`, 70,000/s | | 21, 171, 491 | Median 250: met |
+| `scenarios.polled_runs --seconds 36` | | 3, 164, 247; read p99 361 | 300 and 500: met |
+
+The best trial of means, in a quiet minute, had a median of 59 ms for 11 seals, and one of 185 ms whose compare-and-swap took 109. In 110 seals on the busy
+machine, the median was 90 ms and the p99 293. In its slowest seals every step was 3 to 5 times slower, and the rounds took 140 ms with 66 ms of CPU and 4 ms in the
+run queue, which points at the host. So the limit is a serial path of about 35 ms of CPU and two fsyncs, which any stall lengthens.
+With Zipf evidence the nodes are near saturation at this rate: they write 780 MB/s to one disk, the last batches wait for it, and the method waited
+104 of its 346 ms for a core.
+
+A fresh read of about 530,000 workers of means that were still arriving took 1.1 s. The seal of 15,000 private lineages of depth 256 took 0.5 s,
+and 1.2 to 1.6 s as a cluster's first, with page faults.
+
+## A new record that meets a fence still waits for the seal
+
+It waits for the rest of the reduce and for the commit: a median of 45 ms for 40,000 workers of means, and seconds for a million. Two designs would end that.
+
+| Design | Why not |
+|---|---|
+| Commit the batch set before the result | It needs one more confirmed commit, which takes about as long as the wait for ordinary runs, and a way to undo it after an accepted loss |
+| List all replicas after the fence. If all have their first epoch and none has the record, no sealer can select it | No new stored state, but it needs every replica, and cannot decide a record that one of them holds |
+
+Both answer 409 `run_sealed` for a run that is not sealed. Today a client that has that reply finds the run sealed in every later request and
+list, and the simulator checks it ("409 run_sealed before the seal"). With either design the run could be `sealing`, and stay so if its reduce fails with
+`limit_exceeded`. That weakens a promise, so neither was built.
