@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -14,6 +14,7 @@ from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
 from forkline.replication.checkpoints import HISTORIES_PREFIX
+from forkline.replication.confirmation import ConfirmedRuns
 from forkline.replication.handoff import Handoffs
 from forkline.replication.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness_store import WITNESS_FILE_NAME
@@ -734,5 +735,29 @@ def test_corrupt_batch_that_a_start_has_found_outlasts_the_store():
         await start_machines(cluster.machines)
         document = await seal_run(first)
         assert (len(document.records), document.lost_disks) == (10, [])
+
+    run_steps(steps)
+
+
+def test_recovery_keeps_a_seal_whose_other_holder_was_removed(monkeypatch):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        monkeypatch.setattr(ConfirmedRuns, "_publish_confirmation", AsyncMock())
+        monkeypatch.setattr(Handoffs, "_advance_layout", Mock(side_effect=UnavailableError("late")))
+        await store_records_without_third_node(cluster)
+        image = cluster.metadata.take_image()
+        original = await seal_run(first)
+        first.lose_power()
+        cluster.nodes.pop(second.node_name).lose_power()
+        cluster.replace_store(image)
+        await start_machines([third, cluster.add_node()])
+        with contextlib.suppress(UnavailableError):  # commits, but no majority confirms it
+            await call_ingress(third, lambda i: i.runs.set_pinned(RUN_ID, True))
+        await start_machines([cluster.add_node()])
+        await remove_node(third, second.node_name)
+        cluster.machines.remove(second)
+        await recover_store(cluster, cluster.metadata.take_image())
+        assert (await call_ingress(third, lambda i: i.runs.get_run(RUN_ID))).state == "sealed"
+        assert await seal_run(first) == original
 
     run_steps(steps)

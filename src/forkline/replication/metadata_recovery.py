@@ -337,14 +337,14 @@ class _Recovery:
     def _choose_value(
         self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
     ) -> Run:
-        run = choose_run(stored, copies, missing, self._layouts) if copies else stored
+        run = choose_run(stored, copies, missing | removed, self._layouts) if copies else stored
         if run is None and self._context.settings.allow_missing_nodes:
             run, self._is_forced = choose_run(stored, copies, (), self._layouts), True
         if run is None:
             run_id = next(iter(copies.values())).run_id
             raise MissingWitnessError(
                 f"the nodes {', '.join(copies)} disagree about run {run_id!r}; "
-                f"start {', '.join(sorted(missing))} on their disks"
+                f"start {', '.join(sorted(missing | removed))} on their disks"
             )
         if missing and not self._layouts[0].has_homes:
             # Runs that no responding node has seen may have as few replicas as this one.
