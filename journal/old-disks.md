@@ -51,6 +51,10 @@ shorter, and would have excused every bug in the detection. With detection disab
 | A recovery went on unasked although a whole home group had been removed, and its slots had not moved | It needs `--allow-missing-nodes` |
 | A damaged disk whose start was repeated claimed the new epoch, with the positions that it had lost, and a third start condemned that epoch too | An old disk claims nothing |
 | Only the store recorded which batches a start had found corrupt, so a lost store made that log look whole | The disk's own checkpoint records them too |
+| A recovery did not count a removed node as a possible holder, and dropped a confirmed seal | It does, like a missing one |
+| A store that was restored and put back during one list gave it old values | The values are read together with the newest anchor of the search |
+| One lost ping kept a peer unreachable for 2 s, since requests to an unreachable majority are refused unsent | Such a refusal sends one more ping |
+| A former home went on reporting a run without a quorum after its deletion | It reports only the runs that it still follows |
 | A wrong fix: a store that was emptied between two reads of a start made an intact disk count as old | A check that no intact disk is ever incomplete found it in 1 of about 5,000 seeds. A store that is behind the disk is no evidence |
 
 Four failures were the simulated operator's. It gave up while its own `accept-loss` waited for the 10 s timeout of a message that a fault had dropped, miscounted the
@@ -66,7 +70,10 @@ show to be stale, because a retry had repeated the anchor's change at the same r
 | A node whose disk cannot vote no longer counts toward the home quorum that must show a pin or deletion | Looser, to match the guarantees | No planted bug. An intact disk may never count as incomplete |
 | A recovery may refuse for a node whose full disk did not store its epoch | Looser | No planted bug |
 | After a repeated revision, the operator requests each run, and recovers if the store is then stale | Looser in those seeds only | No planted bug |
-| After a forced recovery, the operator deletes a run whose logs hold a stream that its value lacks | That run's final reads are 410. Its segments must then be freed | Reverting the fix fails a script |
+| After a forced recovery, the operator deletes a run whose logs hold a stream that its value lacks, and restarts those replicas | That run's final reads are 410. Its segments must then be freed | Reverting the fix fails a script |
+
+Two more came from the simulator itself: its clock gave two creations the same `opened_at`, and its workload routed a run to the one
+replica that was left of a stream.
 
 ## A removed majority
 
@@ -82,3 +89,24 @@ spends its 125 s starting processes, so it was left alone.
 
 ## Seeds
 
+Each run used new seeds, on machines of 8 cores, and its failures were fixed before the next one. "Ended" seeds reached an undetectable old disk.
+
+| Commit | Random seeds | Failed | Ended | Directed seeds | Failed |
+|---|---|---|---|---|---|
+| 97489b9 | about 85,000 | 5 | 20 | 22,500 | 4 |
+| 3dd294b | 125,000 | 9 | 29 | 7,590 | 0 |
+| c5968fc | 107,000 | 5 | 26 | 7,584 | 0 |
+
+No run was clean. Three of the last five are fixed, and checked only by their own seeds, the scripts and 600 directed seeds. The failures
+of one run were mostly not those of the one before, so more causes of this rarity are likely.
+
+## Open
+
+- **A delayed value between two anchors** (466957 at 3dd294b; probably 687924 at c5968fc). A node checks only the oldest and the newest value of a
+  write against the store. A value from before a restore can arrive in one write between two valid ones, if the restored store repeats its
+  revision. The first request for that run marks the store as stale. But in 466957 two nodes had confirmed such a creation, one
+  of them was replaced before any request, and the run got 404. Reading every value of a write would close this, at up to one more etcd read
+  for each change on each witness. That was not measured, so it was not built.
+- **An archive of a given-up run** (625694) stays on a node that has no copy of the run. It costs only disk space.
+- A file copy that starts on its original's kernel, after that process has ended, is trusted like a moved directory.
+- If only `witness.sqlite3` is rolled back, on a majority, a recovery with every node accepts it as it does a full disk.
