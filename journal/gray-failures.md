@@ -4,8 +4,8 @@
 
 Crashes were fast, but partitions, their healing, slow disks and a node that rejoins on an empty disk were not. The
 goals: acknowledgements at p99 100 ms (150 ms in a partition) and at most 500 ms, and reads and seals within 1 s, at
-60% of the peak rate. **They are missed at that rate**, where two of these machines are saturated, but a fault no longer starts a collapse on the
-fastest of them. At half that rate, the fastest cluster meets most goals for reads and seals, and about half of those for the p99.
+60% of the peak rate. **They are missed at that rate**, where two of these machines are saturated. At half that rate, the fastest of three
+clusters keeps every acknowledgement of a warm client within 500 ms and all but one row of reads and seals within 1 s. It meets the p99 only in partitions.
 
 ## Method
 
@@ -127,7 +127,7 @@ At 15,000 records a second, 60% of the peak:
 | ... after it | 3,880 / 5,446 / 432 | 4,481 / 6,039 / 586 | 742 / 689 / 433 | 20,490 / 35,546 / 10,593 | 2,803 / 4,136 / 2,706 | 7,966 / 25,265 / 5,297 |
 | Empty disk | 11,945 / 11,673 / 403 | 12,329 / 12,950 / 528 | 1,123 / 763 / 441 | 21,093 / 27,203 / 3,922 | 2,520 / 4,641 / 1,872 | 7,809 / 12,342 / 1,527 |
 
-At 7,500:
+At 7,500, with the pauses of the benchmark's garbage collector that are described below:
 
 | Fault | Acknowledgement p99 | Acknowledgement | New client | Read | Small seal | Large seal |
 |---|---|---|---|---|---|---|
@@ -162,4 +162,7 @@ With two of three disks wiped, and no load, every submission, read and seal at e
 - **The link.** Two nodes receive 7,500 records of 13.6 KB a second each. Three nodes saturated at about 9,500 each.
 - **The client's 200 connections.** At 1,000 records a second it queues once the mean latency exceeds 200 ms, which turns a slow cluster into acknowledgements of seconds. "New client" shows the nodes' own latency in those rows.
 - **A new client** still needs 0.3 s before it hedges, if its node accepts the connection and is paused, or has been cut off for less than 1 s. A shorter wait would double the requests of all new clients under overload.
+- **Drift without a fault.** In a control of 150 s at 7,500, the Python client's p99 rose from 68 to 82 ms to 205 to 293 ms. A generator's rose from 57 to 66 ms to 89 to 155 ms.
+  The difference was probably the benchmark's own garbage collection, whose pauses grew with its samples; it no longer tracks them. The rest is in the nodes: a replica's CPU rose from 38 to 47% of a core, and its
+  commits had become too slow to run on the event loop. We did not find out why. So the later rows of each table are worse for their position too.
 - **Not explained:** a power loss is worse than a pause in every trial. Profiles of the remaining ingress and replica processes in both showed no function that was heavier.

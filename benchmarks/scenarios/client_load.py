@@ -9,7 +9,7 @@ import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 import msgspec
 
@@ -29,7 +29,9 @@ SHARED_IDS = [hashlib.sha256(b"%d" % index).hexdigest() for index in range(190)]
 _SHARED_JSON = msgspec.Raw(msgspec.json.encode(SHARED_IDS))
 
 
-class LatencySample(NamedTuple):
+class LatencySample(msgspec.Struct, array_like=True, gc=False):
+    """Not tracked by the garbage collector, whose pauses would grow with the samples."""
+
     metric: str
     scheduled_seconds: float  # since the start of the load
     latency_seconds: float
