@@ -136,7 +136,9 @@ The last step is still the largest for its shape. Prefetching and skipping tests
 
 A comparison now fits both runs in the same rounds, and each side has a thread: 0.28 s against 0.33 to 0.43 s on one. A rebuild reads and parses the next
 chunk on another thread, which was not timed alone. In a cluster, two scored runs with a tag of 12 values took 0.93 to 1.05 s when an index had to be built, against 0.95 to 1.26 s, and
-1.2 to 1.3 s as the cluster's first comparisons, against 1.8 to 1.9 s. So the goal of 1 s is missed narrowly. Of that, 0.3 s is the comparison, and the rest is indexing and new pages.
+1.2 to 1.3 s as the cluster's first comparisons, against 1.8 to 1.9 s. Of that, 0.3 s is the comparison, and the rest is indexing and new pages.
+Eight later ones took 1.3 to 1.9 s, and 0.35 to 0.5 s with both indexes. The load average was then 25 to 30, and the reducer had begun to compute one operation at a time; we
+did not separate the two. So the goal of 1 s is **missed**.
 
 Whole reducers still take 10 to 14 us for a record of means, and 19 to 20 us for one of scores. In a young cluster, a third of that is the kernel clearing new
 pages for growing indexes, 27% is kernels and 18% the interpreter. Growing in place, without copies, is the next design to try.

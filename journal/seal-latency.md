@@ -120,7 +120,7 @@ It is now 160 MiB, touched once a reducer holds 10 MiB of indexes; the median of
 | Bitmaps for the most shared classes | The 408 largest have 1.2 million entries, and would need 2 million table lookups | Not built |
 | Sums kept up to date while records arrive | Each record changes every weight | Not possible |
 | Threads that claim chunks of one pass from an atomic counter | The whole reduce on idle cores: 281, 209, 180 and 161 ms on 1 to 4 threads | Adopted |
-| One fit instead of two | 7 of 40,000 records had no private ID, which gave a second reading and so the pairs of queries | Adopted in the method: 15 queries instead of 26 |
+| One fit instead of two | 7 of 40,000 records had no private ID, which gave a second reading and so the pairs of queries | Adopted in the method: 15 queries instead of 27 |
 
 The serial rest is the transposition, 35 to 50 ms, and 14 ms for the lists of the rare kind. Filling the lists backwards on several threads
 would save an estimated 10 ms, and was not built.
@@ -133,7 +133,7 @@ would save an estimated 10 ms, and was not built.
 ### Result
 
 3 nodes of 4 cores on a fresh machine, alternating with `45ed330`, one trial each. Every result of the new code was verified. The
-host was contended: the virtual CPUs together waited 2 to 3 s for it in each second, and 0.6 to 1.7 s in the last four rows. The earlier code's medians were about twice
+host was contended: the virtual CPUs together waited 2 to 3 s for it in each second, and 0.6 to 1.7 s in the last four rows. The earlier code's medians were 1.3 to 2.5 times
 those that it has in release-measurements.md. The new code includes the other changes of that period.
 
 | Load | Before: seals, median, slowest | After: seals, median, p99 | Goal |
@@ -151,12 +151,12 @@ run queue, which points at the host. So the limit is a serial path of about 35 m
 With Zipf evidence the nodes are near saturation at this rate: they write 780 MB/s to one disk, the last batches wait for it, and the method waited
 104 of its 346 ms for a core.
 
-A fresh read of about 530,000 workers of means that were still arriving took 1.1 s. The seal of 15,000 private lineages of depth 256 took 0.5 s,
+A fresh read of about 530,000 workers of means that were still arriving took 1.1 s, and of up to 540,000 with pass/fail scores at most 1.5 s (one unverified trial each). The seal of 15,000 private lineages of depth 256 took 0.5 s,
 and 1.2 to 1.6 s as a cluster's first, with page faults.
 
 ## A new record that meets a fence still waits for the seal
 
-It waits for the rest of the reduce and for the commit: a median of 45 ms for 40,000 workers of means, and seconds for a million. Two designs would end that.
+It waits for the rest of the reduce and for the commit: by the steps above, about 50 ms for 40,000 workers of means, and seconds for a million. Two designs would end that.
 
 | Design | Why not |
 |---|---|
