@@ -111,3 +111,11 @@ without this. Mixed releases were tried only on three nodes.
 - A bounded `compare` of runs that draw their own tests needs `--allow-different-tests`, as the changelog says.
 - Running nodes do not see the registration of an old release, so `cluster status` calls such a node on an empty
   directory unreachable, without naming its release.
+
+## The suite's duration
+
+No test stood out: the suite started over 300 nodes, each with about 2 s of CPU time for imports and kernels. Most are now
+forks of one preloaded process. With four workers on a busy machine and compiled kernels, one run took 2,300 s of CPU time
+before and one 1,660 s after; about 220 s of the difference is a search for a planted bug that became a script meanwhile.
+Pinned to two cores, the suite was stopped after 16 minutes, at over 94% and with no failure, so it still misses 15 minutes.
+The largest costs left are the fault tests (240 s), the simulator's seeds (200 s) and the two fuzzers (140 s).
