@@ -37,6 +37,30 @@ With 1,000,000 sealed and 1,000,000 deleted runs, on 3 nodes and one etcd member
 
 The archives were hard links to 34 files, and the page cache was warm.
 
+### On separate machines
+
+Machines of 2 cores with round trips of 2 to 3 ms, as in [load-estimates.md](load-estimates.md#method). etcd has three
+members and no authentication. Creations are three trials of 6 s with at least 10,000 open runs; the rest is one trial.
+
+| | 30 machines, at first | 30 machines | 99 machines | Target |
+|---|---|---|---|---|
+| Creations a second, 50 callers | 259, 240, 241 | 339, 409, 429; 651 with 150 callers | 499, 471, 576 | 500 |
+| Burst of 500 | 0.8-0.9 s | 0.6-0.7 s | 0.9-1.1 s | 2 s |
+| Median creation: all up; the placer silent; another node silent | 72; 98; 76 ms | 52-58 ms; not measured | 60-68; 81; 70 ms | equal |
+| Median 404, likewise | 27; 32; 26 ms | 24 ms | 28-32; 32; 31 ms | equal |
+| Cores of the busiest etcd member: no run; 10,000 idle open runs | 0.12; 0.14 | | at most 0.28 | 0.2 |
+| Cores of all members with those runs | 0.34 | | at most 0.73 | 0.5 |
+| Distinct groups | 10 | | 33, among 1,000 runs | stable |
+
+The last two etcd figures of 99 machines are bounds only: about 20,000 runs were open, one machine was lost, and a few
+generators had not finished. So that size is not shown to meet either target.
+
+A creation is bound by latency: it waits for four requests to etcd in turn, and each of its six witnesses makes one more.
+Three changes, measured only together, gave the second column: a run goes to its home group if the loads are within 5%,
+which halves the witnesses; the placer does not read the nodes if the caller has the same revision of them; and the reply
+does not read them again. The 99 machines are faster, probably because their etcd had 6 cores a member instead of 2.
+The next step is to overlap the first read with the placement.
+
 ## Requests to etcd
 
 A request through the JSON gateway costs the three members 3 to 5 ms together, whatever it holds. So concurrent reads
@@ -72,7 +96,7 @@ epoch. Any other disk starts without a scan.
 | All creations conflict on one key | Even, but 48 a second |
 | Each ingress process caches the loads | Not built. Simultaneous creations choose the same group, and the load requests are quadratic |
 | The better of two random groups | Not built. With eight runs a group, it is uneven by one or two |
-| One replica places all runs, and callers hedge to the next after 20 ms | Chosen. 1,336 to 1,359 runs a node on 30 nodes |
+| One replica places all runs, and callers hedge to the next if it answers no ping | Chosen. 1,336 to 1,359 runs a node on 30 nodes |
 
 The first limit on open runs counted only the store, and a test of six simultaneous creations passed by luck of
 timing. Admitted runs now count until the store has them.
@@ -90,11 +114,22 @@ majority of each group names candidates, and etcd supplies their values. It cost
 | Shared requests, notices, one placer | 85-87 |
 | The builder of an archive drives its copies: 74 calls a run instead of 147; no survey at creation | 110 |
 | Shared thread hand-offs and directory fsyncs | 119, and 165 on a quieter machine |
+| No search for holders before the first build, no second confirmation, guards sent once, two statements a table write | 176 to 208, of which 140 to 170 were archived; 169 and 160 before |
 
-Halving the calls gained only a quarter. The replica process is the limit, at 6.6 ms a run, where 300 a second allows
-3.3. Over half of its samples are in disk threads: an archive file, its fsyncs and its verification on every replica,
-and three or four commits of the witness table. The next design would pack the archives of small runs into shared
-files. It was not built.
+The last row includes other changes to the seal and the ingress. By themselves, on one machine of 8 cores that runs nothing
+else, the archive steps gave 70, 78 and 72 instead of 68, 70 and 67. The other two were not timed alone.
+
+No single cost dominates. On that machine a cycle takes 100 ms of CPU time: etcd 33, replicas 27, ingress 21, reducers 10
+and archivers 5. It makes about 50 peer calls, 8 requests to etcd and 5 commits. A replica's largest items are handing over
+the interpreter lock (20%) and creating files (12%). etcd's is decoding JSON (19%).
+
+| Tried | Outcome |
+|---|---|
+| No archives at all, as the bound for packing them into shared files | 91 to 93 instead of 67 to 70: a factor of 1.35, where the target needs 1.5 or more |
+| Waiting twice the usual latency, instead of 20 ms, before the next request to etcd | 61, 74 and 67 instead of 70, 78 and 72. Removed |
+| 400 callers instead of 100 | 149 instead of 169: timeouts add pings and retries |
+
+Reaching 300 would take shared archive files together with etcd's gRPC interface, or fewer commits.
 
 ## What the simulator found
 

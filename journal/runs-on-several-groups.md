@@ -51,7 +51,7 @@ An archive names its part, so that pooling one alone reports a gap.
 The plan was to shuffle evidence by hash to partitions on all groups. Each partition decodes every batch, so twelve
 partitions would cost four times as much as three, and a real shuffle must split coded batches. Instead the first
 stream's reducers copy the other streams' batches, at about 7 us a record and partition, copy included. The balancer
-charges that group a quarter of the run's rate, and so takes all ingest off it when one run fills the cluster.
+charges that group 15% of the run's rate (at first a quarter), and so takes all ingest off it when one run fills the cluster.
 
 One run of 1,000,000 workers, on nodes of one core of a quiet machine, one trial each
 (`benchmarks.main_job --single-run --workers 1000000 --read-interval 0`):
@@ -64,10 +64,44 @@ One run of 1,000,000 workers, on nodes of one core of a quiet machine, one trial
 Neither was saturated, so the ratio of the limits is not measured. By CPU time they are about 39,000/s, and 137,000/s
 for the nine nodes that ingest. On a busy machine, the 12 nodes sealed in 5.1 s after 75,000/s.
 
+### On 12 machines
+
+Machines of 2 cores, as in [load-estimates.md](load-estimates.md#method). One generator's tunnel carries only 25,000 records
+a second, so ten filled the run (`--shard-count 10 --connections 40`). With 64 or more connections each, an overloaded
+group refused requests, the generators repeated them at once, and it served under 10,000/s.
+
+| Machines | Offered | Served | p99 | Seal |
+|---|---|---|---|---|
+| 3 | 20,000, 20,000 and 21,000/s | 19,400, 19,600 and 21,200/s | 0.8 to 3.1 s | - |
+| 12 | 40,000 and 44,000/s | all | 135 and 201 ms | 11.4 and 13.0 s, after nine refused seals of 0.25 s each |
+| 12 | 50,000/s | all | 0.5 s | 9.5 s |
+| 12 | 58,000/s, twice | 56,600 and 57,100/s | 3.0 and 1.9 s | 14.0 and 11.7 s, with one refused seal and its 0.5 s pause |
+
+All five results were verified. **Saturation is 2.8 times one group's, against a target of 3, and the seal misses its 3 s.** Three
+groups ingest and the fourth reduces, so 3 is also the limit of this design: adding the fourth group to the route gained
+little. In the seal at 40,000/s, the root's reducer used 0.6 to 0.7 cores for 11 s, the other two 0.1 to 0.3, and nine
+machines none. One process thus does most of the work, on a machine that is slow to touch new memory, and waits for the rest.
+It was not profiled further.
+
+### Changing the members
+
+Twelve machines took 16,000 records a second for 120 s. Three joined at 45 s; one was drained at 74 s, stopped at 100 s
+and removed at 106 s. Trials 1, 3 and 4 verified their 64 results, and in them a new node had 9 to 12 archives within 30 s.
+The verification of trial 2 was not read.
+
+| Trial | Failed attempts | p99 of the generators | The drained node after 6 s; after 25 s |
+|---|---|---|---|
+| 1 and 2, which began before the nodes were up | Creations before the load, and 45 refusals | 38 to 71 ms | Empty, and 7 open runs; empty, and 2 archives |
+| 3, likewise | Creations before the load | 44 to 46 ms | Empty |
+| 4 | None | 90 to 150 ms | 5 archives; 3 archives |
+
+In trial 4 one peer took over 25 s to copy three archives, probably because a congested log
+[defers them](long-trials.md). Stopping the drained node before it was empty lost nothing.
+
 ## Moving or spreading
 
-`experiments/balancing_policies.py` runs the planner on the skewed mix without noise. It gives the mean load over the
-busiest node's, as the median of all intervals:
+`experiments/balancing_policies.py` runs the planner on the skewed mix without noise. With the first planner, the mean load
+over the busiest node's was, as the median of all intervals:
 
 | Groups | Static | Move only | Move and spread |
 |---|---|---|---|
@@ -92,12 +126,22 @@ From 33 groups on, some group has always just received a busy run, whatever the 
 The model was wrong to favor spreading: it has no cost for smaller batches. An earlier trial on 12 nodes gave 81 ms with
 spreading, 299 ms with moves only and 1,057 ms without either, but its 128 connections favored spreading (see below).
 Only spreading lets one run exceed a group, so the planner now moves first, and adds a group to a run only if no move
-relieves the busy group. That planner was measured only in the model: the same balance with a tenth fewer changes.
-`--max-run-groups 1` is the simpler design.
+relieves the busy group. `--max-run-groups 1` is the simpler design. On separate machines, with the
+[forecast](load-estimates.md):
+
+| Policy | 30 machines at 6,800/s a group: p99; moves | 99 machines at 6,000/s |
+|---|---|---|
+| Static, placed by count | 180 ms, and 3,078 refusals; 0 | not measured |
+| Move only | 88 ms; 5 | 76 ms; 29, in a quieter period |
+| Move, then spread (three trials) | 73 to 106 ms; 12 to 15 | 93 to 102 ms; 42 to 57 |
+
+On this mix, where no run exceeds half of a group, spreading gains nothing measurable, and one trial on 99 machines suggests
+that it costs something. It stays the default for the run
+that does exceed a group, which it takes from 20,000 to 57,000 records a second.
 
 On 12 nodes of a busy machine, the earlier planner gave 71 ms at 72,000/s, and four independent clusters 65 ms at 84,000/s.
 
-### On 99 machines
+### The first trials on 99 machines
 
 Machines of 2 cores, 33 generators, 160 connections a node, 15 s, `--balance-above-rate 3000`, one trial a value, all
 results verified. This was the planner that spread as readily as it moved. Values are the median p99 of the generators.
@@ -113,9 +157,7 @@ results verified. This was the planner that spread as readily as it moved. Value
 So saturation is 97% of the control's, and **the rate at p99 <= 100 ms is about two thirds of it, against a target of
 85%.** A trial had 240 to 330 moves. Each took 0.3 to 0.75 s, against 0.05 to 0.3 s on one machine, with etcd above one
 core, so a new busy run overloads its group for up to a second. The machines also differ twofold in speed, and the
-planner equalizes rates. Not tried: weighing a group by its CPU use or append delay, which would also stop moves far from
-saturation; one commit for the several runs of a plan; and a stream on a second group prepared at creation, which would
-leave one commit for a move.
+planner equalizes rates. [load-estimates.md](load-estimates.md) has what followed.
 
 ## What failed
 
@@ -138,13 +180,17 @@ them. The fault test on six nodes ran 55 faults over 173 sealed runs, 95 of them
 
 ## Limits at 1,000 nodes
 
-- **One balancer.** It would send 1,700 requests a second and plan for 25 ms of every 200, on a replica's event loop.
-  It needs its own process, or one for each set of about 30 groups.
+- **One balancer.** It would send 2,700 requests a second and plan for 30 ms of every 200, on a replica's event loop, and
+  each forecast would list 2,700 runs. It needs its own process, or one for each set of about 30 groups.
+- **etcd under load.** Its three machines used 0.7 cores each for 30 busy nodes and 2.2 for 99, tunnels included, and 1.9
+  for the control, which moves no run. So nearly all of it is [checkpoints](control-plane.md#limits-at-1000-nodes), and
+  1,000 nodes would need about 20 cores on each member. This is the first limit: it already doubles the time of a move.
 - **Changes.** The model gives 70 a second, each with two commits, two confirmations and a read by every ingress of the
   run. etcd takes that, but it grows with the cluster.
 - **Reaction time.** A new busy run overloads its group for 0.4 to 1 s. Among 333 groups some group is always in that
-  state, although the share of records that it affects stays the same. Only a rate declared at creation avoids it.
+  state, although the share of records that it affects stays the same. The forecast avoids it only when runs end in
+  waves; otherwise it takes a rate declared at creation.
 - **One run** is reduced by one group, and its root by one process: about 130,000 records a second.
-- **Rates are not load.** A slow machine, costly records, or clients that ignore the header are invisible to the balancer.
-  A slow node is masked by its quorum, and no run moves because of it.
+- **Groups are as slow as their slowest node.** Weights move runs off such a group, but each node still gets a third of its
+  group's requests, and a slow disk is invisible to them.
 - **Joining nodes** take single copies of archives, which multiplies the sets of R disks whose loss destroys one.
