@@ -4,7 +4,7 @@
 
 Runs could [move and spread](runs-on-several-groups.md), but the skewed mix on 99 machines reached only two thirds of
 independent clusters' rate at p99 <= 100 ms. The target is 85%. On 30 machines at 8,000 records/s a group, the same
-balancer gave p99 477 ms, and 216 moves in three trials that started about 80 busy runs.
+balancer gave p99 477 ms, on machines that had only just started.
 
 ## Method
 
