@@ -4,7 +4,7 @@
 
 Crashes were fast, but partitions, their healing, slow disks and a node that rejoins on an empty disk were not. The
 goals: acknowledgements at p99 100 ms (150 ms in a partition) and at most 500 ms, and reads and seals within 1 s, at
-60% of the peak rate. **They are missed at that rate**, where two of these machines are saturated. At half that rate, the fastest of three
+60% of the peak rate. **They are missed at that rate**, where two of these machines are saturated, and reads of large runs take up to a minute. At half that rate, the fastest of three
 clusters keeps every acknowledgement of a warm client within 500 ms and all but one row of reads and seals within 1 s. It meets the p99 only in partitions.
 
 ## Method
@@ -102,30 +102,34 @@ It helps the first takeover. But it doubles the indexes' memory and the cost of 
 ## Results
 
 Milliseconds, on A / B / C. Each figure is the slowest, except for p99. "New client" is the first submission of a client that knows nothing about the nodes. Reads include
-those of the large runs. All 315 large seals equaled an offline pooling of their records.
+those of the large runs. All 504 large seals equaled an offline pooling of their records.
 
 At 15,000 records a second, 60% of the peak:
 
 | Fault | Acknowledgement p99 | Acknowledgement | New client | Read | Small seal | Large seal |
 |---|---|---|---|---|---|---|
-| None | 194 / 114 / 69 | 409 / 275 / 136 | 228 / 133 / 77 | 691 / 884 / 291 | 739 / 703 / 339 | - / - / - |
-| Cut from its peers | 428 / 464 / 149 | 542 / 827 / 221 | 628 / 606 / 476 | 6,151 / 2,522 / 6,127 | 2,321 / 1,702 / 1,484 | 2,802 / 8,372 / 2,274 |
-| ... after it | 356 / 265 / 169 | 518 / 435 / 320 | 431 / 409 / 232 | 3,369 / 4,227 / 1,449 | 1,636 / 2,388 / 1,123 | - / - / - |
-| One way, out | 633 / 371 / 198 | 965 / 641 / 260 | 721 / 535 / 485 | 3,362 / 4,584 / 903 | 2,697 / 2,473 / 1,047 | 3,419 / 3,488 / 1,067 |
-| ... after it | 321 / 299 / 133 | 475 / 424 / 256 | 325 / 300 / 180 | 13,046 / 8,544 / 557 | 2,020 / 1,937 / 837 | 4,090 / 2,858 / 1,215 |
-| One way, in | 343 / 342 / 163 | 550 / 461 / 236 | 651 / 561 / 426 | 10,948 / 4,523 / 565 | 2,261 / 2,620 / 769 | - / - / - |
-| ... after it | 344 / 291 / 169 | 490 / 421 / 230 | 362 / 398 / 229 | 14,814 / 23,266 / 1,546 | 2,575 / 3,975 / 889 | 8,626 / 9,528 / 832 |
-| Isolation | 402 / 401 / 211 | 590 / 647 / 303 | 476 / 427 / 330 | 10,741 / 13,416 / 767 | 2,881 / 4,640 / 954 | 3,930 / 7,966 / 703 |
-| ... after it | 348 / 315 / 145 | 449 / 593 / 243 | 415 / 435 / 266 | 4,969 / 23,979 / 642 | 2,059 / 3,390 / 878 | - / - / - |
-| Pause | 363 / 380 / 191 | 477 / 550 / 364 | 644 / 567 / 430 | 1,875 / 47,692 / 782 | 2,054 / 4,422 / 776 | 3,126 / 16,801 / 1,133 |
-| ... after it | 388 / 321 / 164 | 566 / 647 / 236 | 291 / 408 / 144 | 9,833 / 42,444 / 2,806 | 1,996 / 4,470 / 1,482 | - / - / - |
-| Slow disk | 517 / 610 / 274 | 653 / 674 / 472 | 421 / 473 / 280 | 12,007 / 40,411 / 2,428 | 2,453 / 5,115 / 1,223 | 4,256 / 30,220 / 2,100 |
-| ... after it | 335 / 673 / 269 | 605 / 746 / 317 | 313 / 344 / 306 | 8,312 / 29,782 / 4,112 | 1,292 / 5,157 / 1,078 | - / - / - |
-| 10% packet loss | 444 / 592 / 295 | 908 / 805 / 424 | 370 / 566 / 454 | 4,654 / 16,927 / 7,277 | 1,378 / 4,212 / 1,615 | - / - / - |
-| ... after it | 325 / 334 / 290 | 632 / 488 / 354 | 306 / 332 / 273 | 12,190 / 26,080 / 14,063 | 1,142 / 2,469 / 3,057 | 1,637 / 19,898 / 4,796 |
-| Power loss | 2,295 / 2,019 / 336 | 2,424 / 2,123 / 468 | 674 / 544 / 393 | 16,389 / 49,913 / 14,543 | 2,764 / 5,527 / 2,911 | - / - / - |
-| ... after it | 3,880 / 5,446 / 432 | 4,481 / 6,039 / 586 | 742 / 689 / 433 | 20,490 / 35,546 / 10,593 | 2,803 / 4,136 / 2,706 | 7,966 / 25,265 / 5,297 |
-| Empty disk | 11,945 / 11,673 / 403 | 12,329 / 12,950 / 528 | 1,123 / 763 / 441 | 21,093 / 27,203 / 3,922 | 2,520 / 4,641 / 1,872 | 7,809 / 12,342 / 1,527 |
+| None | 140 / 173 / 113 | 253 / 340 / 238 | 131 / 206 / 134 | 513 / 782 / 474 | 703 / 911 / 611 | - / - / - |
+| Cut from its peers | 258 / 393 / 222 | 396 / 571 / 435 | 517 / 595 / 531 | 2,943 / 13,687 / 1,079 | 2,566 / 3,535 / 1,161 | 3,034 / 19,506 / 976 |
+| ... after it | 275 / 295 / 190 | 407 / 488 / 292 | 332 / 288 / 211 | 3,105 / 26,684 / 758 | 1,883 / 3,283 / 993 | - / - / - |
+| One way, out | 259 / 331 / 242 | 344 / 585 / 484 | 541 / 586 / 521 | 5,590 / 30,454 / 860 | 3,284 / 3,134 / 813 | 4,608 / 11,062 / 1,738 |
+| ... after it | 253 / 323 / 163 | 400 / 483 / 234 | 324 / 302 / 234 | 5,881 / 36,005 / 1,876 | 1,972 / 3,550 / 922 | 5,458 / 15,516 / 1,621 |
+| One way, in | 353 / 473 / 198 | 583 / 683 / 323 | 580 / 544 / 485 | 19,514 / 40,753 / 1,030 | 2,724 / 3,002 / 1,082 | - / - / - |
+| ... after it | 257 / 295 / 257 | 436 / 496 / 339 | 324 / 380 / 293 | 17,017 / 19,809 / 7,069 | 3,527 / 2,997 / 1,883 | 5,193 / 15,986 / 2,747 |
+| Isolation | 352 / 351 / 260 | 473 / 515 / 391 | 440 / 386 / 315 | 25,888 / 46,842 / 7,719 | 3,364 / 5,883 / 1,307 | 10,014 / 14,910 / 2,512 |
+| ... after it | 291 / 318 / 198 | 428 / 504 / 275 | 394 / 463 / 281 | 17,630 / 43,611 / 2,600 | 3,439 / 4,316 / 801 | - / - / - |
+| Pause | 421 / 300 / 222 | 610 / 423 / 320 | 533 / 505 / 475 | 19,236 / 32,115 / 1,040 | 5,359 / 4,026 / 955 | 13,769 / 16,801 / 1,468 |
+| ... after it | 314 / 276 / 249 | 460 / 489 / 542 | 322 / 294 / 324 | 25,068 / 48,432 / 12,549 | 4,099 / 3,728 / 1,654 | - / - / - |
+| Slow disk | 318 / 299 / 249 | 429 / 473 / 348 | 286 / 296 / 317 | 26,558 / 52,521 / 25,512 | 2,463 / 4,768 / 3,215 | 26,030 / 19,312 / 7,284 |
+| ... after it | 304 / 308 / 206 | 711 / 403 / 351 | 367 / 264 / 248 | 27,175 / 42,289 / 40,461 | 2,464 / 5,453 / 3,089 | - / - / - |
+| 10% packet loss | 393 / 321 / 373 | 695 / 483 / 597 | 611 / 439 / 339 | 19,312 / 47,276 / 41,303 | 3,464 / 4,400 / 2,095 | - / - / - |
+| ... after it | 358 / 295 / 301 | 667 / 436 / 390 | 348 / 356 / 320 | 27,850 / 35,821 / 42,860 | 3,786 / 7,323 / 2,625 | 1,738 / 24,767 / 14,762 |
+| Power loss | 1,355 / 1,811 / 485 | 1,507 / 1,938 / 582 | 582 / 590 / 365 | 50,016 / 57,216 / 36,814 | 4,187 / 6,817 / 4,795 | - / - / - |
+| ... after it | 2,428 / 3,777 / 486 | 2,623 / 4,208 / 566 | 418 / 472 / 436 | 41,662 / 41,965 / 35,471 | 6,215 / 7,770 / 5,980 | 22,421 / 24,279 / 17,658 |
+| Empty disk | 4,216 / 8,094 / 499 | 4,566 / 9,024 / 589 | 529 / 557 / 623 | 26,202 / 38,503 / 29,381 | 4,555 / 8,230 / 6,438 | 11,062 / 20,913 / 14,910 |
+
+The same code ran once more on each cluster, a quarter of an hour earlier, with the pauses of the benchmark's garbage collector. Before the power loss, its p99 was 321 to 633 / 265 to 673 / 133 to 295 ms,
+and its slowest read 15 / 48 / 14 s. So the reducers' backlog still outlasts a fault at this rate. What has changed is that acknowledgements no longer follow it until
+the power loss, and that small seals stay within 9 s.
 
 At 7,500, with the pauses of the benchmark's garbage collector that are described below:
 
@@ -154,7 +158,7 @@ With two of three disks wiped, and no load, every submission, read and seal at e
 
 ## What limits it
 
-- **CPU.** During the pause at 15,000, the remaining nodes of A and B had 0.4 to 0.6 of their four cores idle, and those of C 0.8. In percent of a core: ingress 60 to 86, replica 30 to 34,
+- **CPU.** During the pause at 15,000, the remaining nodes of A and B had 0.4 to 0.6 of their four cores idle, and those of C 0.8, in the earlier trial. In percent of a core: ingress 60 to 86, replica 30 to 34,
   reducer 39 to 50, tunnel 46 to 50, etcd 12 to 19, stolen 6 to 27, and the rest in the kernel's threads. Both replicas must now answer, and an append passes through a run queue at every hop. Its median
   doubles, from 30 to 45 ms to 60 to 100. A seal is about ten such hops in sequence, with three commits in etcd.
 - **The reducer's share.** Its threads waited in run queues for 1.5 to 3 times as long as they ran, so a reducer got 0.4 to 0.6 of a core however much work it had. Its event loop took a quarter of that.
@@ -163,6 +167,6 @@ With two of three disks wiped, and no load, every submission, read and seal at e
 - **The client's 200 connections.** At 1,000 records a second it queues once the mean latency exceeds 200 ms, which turns a slow cluster into acknowledgements of seconds. "New client" shows the nodes' own latency in those rows.
 - **A new client** still needs 0.3 s before it hedges, if its node accepts the connection and is paused, or has been cut off for less than 1 s. A shorter wait would double the requests of all new clients under overload.
 - **Drift without a fault.** In a control of 150 s at 7,500, the Python client's p99 rose from 68 to 82 ms to 205 to 293 ms. A generator's rose from 57 to 66 ms to 89 to 155 ms.
-  The difference was probably the benchmark's own garbage collection, whose pauses grew with its samples; it no longer tracks them. The rest is in the nodes: a replica's CPU rose from 38 to 47% of a core, and its
+  The difference was probably the benchmark's own garbage collection, whose pauses grew with its samples. It no longer tracks them, but we did not repeat the control. The rest is in the nodes: a replica's CPU rose from 38 to 47% of a core, and its
   commits had become too slow to run on the event loop. We did not find out why. So the later rows of each table are worse for their position too.
 - **Not explained:** a power loss is worse than a pause in every trial. Profiles of the remaining ingress and replica processes in both showed no function that was heavier.

@@ -123,7 +123,8 @@ above did not help, since operations of one class never paused for each other.
 | A job gets a thread only at its turn, a finishing thread takes the next job, and one timer replaces blocked jobs. Queues of 8 for small runs | 3 s, and 9 s later |
 | Indexing ahead and progress counts get late deadlines, which a request for the same run advances. A short operation keeps its deadline between jobs | 0.35 s, and 0.9 s later |
 
-The last three rows also include other changes, which the other entry lists, so only the first table isolates this one.
+The last three rows also include other changes, which the other entry lists, so only the first table isolates this one. Each row is one trial, and the last was a
+good one: later trials of the final design on the same cluster gave 1 to 10 s for that partition.
 
 A fixed quantum of 20 ms then starved the rebuilds of a takeover on a reducer that short operations kept busy: reads of 40,000 workers took 10 to 60 s
 beside small ones of 1 to 5 s. A later quantum now lasts half as long as the job has waited for it. In a test with a simulated clock, a rebuild's share
