@@ -19,13 +19,13 @@ from typing import Any
 
 import numpy as np
 
-from forkline.records import archive, batch
-from forkline.records.archive_writer import write_archive
 from forkline.records.encoding import deduplicate_records, encode_record
 from forkline.records.export import render_ndjson
+from forkline.records.formats import archive, batch
+from forkline.records.formats.archive_writer import write_archive
+from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import encode_records, parse_body
-from forkline.records.partial_format import encode_partial
-from forkline.records.warmup import load_kernels
+from forkline.records.kernels.record_warmup import load_kernels
 
 SHAPES = ("shared", "tree", "zipf", "distinct")
 ID_COUNT = 200

@@ -14,19 +14,19 @@ import msgspec
 
 import forkline
 from forkline.node.linux import retain_freed_memory
-from forkline.pooling.arrays import MAPPING_POOL
+from forkline.pooling.index.arrays import MAPPING_POOL
+from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, explain_stored, pool_stored
-from forkline.pooling.run_index import RunIndex
-from forkline.records.archive_writer import write_archive
-from forkline.records.batch import pack_batch, pack_raw_batch
+from forkline.records.formats.archive_writer import write_archive
+from forkline.records.formats.batch import pack_batch, pack_raw_batch
 from forkline.records.ingest import parse_body
-from forkline.reduce.archiver import iterate_pages
+from forkline.reduce.archive_builder import iterate_pages
 from forkline.reduce.local_storage import StreamFiles
-from forkline.reduce.process import MAX_POOL_BYTES
+from forkline.reduce.reducer_process import MAX_POOL_BYTES
 from forkline.schema import PoolingOptions
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import EvidencePattern, ScoreType, Workload
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import EvidencePattern, ScoreType, Workload
 
 MAX_DICT_COUNT = 50_000  # a record as Python objects takes 25 KB
 RECORDS_PER_ADDITION = 500

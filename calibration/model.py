@@ -10,7 +10,7 @@ import numpy as np
 from scipy import optimize, sparse
 
 from forkline.pooling.queries import Floats, Integers
-from forkline.records.scores import summarize_scores
+from forkline.records.score_summary import summarize_scores
 
 Scores = Literal["known_variance", "gaussian", "exponential", "lognormal", "pass_fail", "graded"]
 _item_counter = itertools.count()

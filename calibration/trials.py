@@ -9,8 +9,8 @@ import numpy as np
 from scipy import stats
 
 from calibration.model import Scenario
-from forkline.pooling.method.fit import fit_records
-from forkline.pooling.method.interval import compute_margins
+from forkline.pooling.means.fit import fit_records
+from forkline.pooling.means.interval import compute_margins
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.pooling.queries import Floats, RecordColumns
 from forkline.schema import PoolingOptions

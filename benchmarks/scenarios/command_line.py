@@ -19,8 +19,8 @@ import msgspec
 import forkline
 from forkline import Client
 from forkline.node.local_cluster import LocalCluster
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import Workload
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import Workload
 
 MAX_DICT_COUNT = 40_000  # A dict with 200 IDs takes 25 KB, so larger runs rename these.
 MAX_TABLE_RECORD_COUNT = 15_000  # Each has 200 rows.

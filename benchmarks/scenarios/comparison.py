@@ -20,8 +20,8 @@ from forkline import Client, compare
 from forkline.client.batches import join_lines
 from forkline.node.local_cluster import LocalCluster
 from forkline.reduce import index_cache
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import Workload
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import Workload
 
 MAX_VERIFIED_SIZE = 40_000
 # Runs the command in its arguments, and prints its peak resident memory in KiB.

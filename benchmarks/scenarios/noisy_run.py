@@ -16,7 +16,7 @@ from benchmarks.raw_client import RawConnection, create_tls_context, encode_subm
 from benchmarks.report import Report, publish_report, summarize_measurement
 from benchmarks.system import System
 from benchmarks.verification import verify_sealed_runs
-from forkline.records.limits import MAX_COMBINING_MARKS
+from forkline.records.record_limits import MAX_COMBINING_MARKS
 from forkline.tokens import create_token
 
 RUN_ID = "noisy"

@@ -30,7 +30,7 @@ from forkline.metadata import open_store
 from forkline.metadata.model import Generation, Run, encode_value, format_stream_id
 from forkline.metadata.registry import CURSORS_PREFIX, RUNS_PREFIX, Registry
 from forkline.node.local_cluster import LocalCluster
-from forkline.replication.witness_store import WITNESS_FILE_NAME
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ArchiveStore
 
 RUNS_PER_COMMIT = 120

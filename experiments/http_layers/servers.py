@@ -76,9 +76,8 @@ async def serve_bare(port, pem_file):
 
 
 async def serve_forkline(port, pem_file, variant):
-    from forkline.server.http_server import HttpServer
-
     from forkline.server import acceptor, application, limits, submission
+    from forkline.server.http_server import HttpServer
     from forkline.server.metrics import Metrics
     from forkline.server.routes import ROUTES
     from forkline.server.shared_counters import create_counter_file

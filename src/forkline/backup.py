@@ -33,13 +33,13 @@ from forkline.errors import (
     RunSealedError,
     UnavailableError,
 )
-from forkline.records import archive
-from forkline.records.archive_description import ArchiveDescription
-from forkline.records.archive_writer import write_archive
-from forkline.records.batch import pack_raw_batch
 from forkline.records.encoding import deduplicate_records, split_records
+from forkline.records.formats import archive
+from forkline.records.formats.archive_description import ArchiveDescription
+from forkline.records.formats.archive_writer import write_archive
+from forkline.records.formats.batch import pack_raw_batch
+from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.records.ingest import parse_body
-from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.results import Result
 from forkline.schema import RunConfig, RunInfo, RunOptions, RunRestoration
 

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Hashable, Iterable
 from contextlib import asynccontextmanager
 from typing import Any, Generic, NoReturn, TypeVar
 
@@ -161,3 +161,13 @@ class Jobs(Generic[K]):
             logger.info("job %r failed and will be retried: %s", key, error)
         finally:
             self._keys.remove(key)
+
+
+async def run_concurrently(steps: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Run `steps`. The first error cancels the others and is raised without an exception group."""
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for step in steps:
+                tasks.create_task(step)
+    except ExceptionGroup as errors:
+        raise errors.exceptions[0] from None

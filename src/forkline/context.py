@@ -16,8 +16,8 @@ from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.endpoints import MetadataAccessError
 from forkline.metadata.model import Generation, Node
 from forkline.metadata.registry import Registry
-from forkline.rpc.connection import WIRE_VERSION, derive_key
 from forkline.rpc.liveness import LivenessMonitor
+from forkline.rpc.peer_connection import WIRE_VERSION, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, Handlers, Transport

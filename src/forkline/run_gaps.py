@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Result
 from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo
 

@@ -14,9 +14,9 @@ from scipy import stats
 
 import forkline
 from forkline.cli import early_stopping
-from forkline.records.archive_description import ArchiveDescription
-from forkline.records.archive_writer import write_archive
-from forkline.records.batch import pack_raw_batch
+from forkline.records.formats.archive_description import ArchiveDescription
+from forkline.records.formats.archive_writer import write_archive
+from forkline.records.formats.batch import pack_raw_batch
 from forkline.schema import RunConfig
 from tests.cluster.helpers import encode_ndjson, generate_records
 from tests.importers.inspect_logs import ERROR, make_sample, make_samples, write_log

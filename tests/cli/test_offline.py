@@ -15,7 +15,7 @@ import forkline
 from forkline.cli.app import app
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.simulate import ScoreOption, WorkloadOptions
-from forkline.simulation.workload import Workload
+from forkline.synthetic.workload import Workload
 from forkline.tokens import verify_token
 from tests.client.scripted_node import ScriptedNode, reply_with_problem
 from tests.cluster.helpers import assert_pools, encode_ndjson, generate_records

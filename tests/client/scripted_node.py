@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any, Self
 
 from forkline import Record
-from forkline.records.partial_format import PARTIAL_MAGIC, split_partial
+from forkline.records.formats.partial_format import PARTIAL_MAGIC, split_partial
 
 
 @dataclass

@@ -11,7 +11,7 @@ import pytest
 
 import forkline
 from forkline import Client, Record
-from forkline.client.proxies import select_proxy
+from forkline.client.client_options import select_proxy
 from tests.client.scripted_node import acknowledge, encode_reply, reply_with
 
 RECORD = Record("worker", 0.5, 100.0, 10, ["case"])
@@ -21,7 +21,7 @@ CREDENTIALS = "Basic " + base64.b64encode(b"user:p@ss").decode()
 @pytest.fixture
 def proxy_loopback(monkeypatch):
     """Send requests for loopback through the proxy, because the test's nodes are there."""
-    monkeypatch.setattr("forkline.client.proxies._is_loopback", lambda host: False)
+    monkeypatch.setattr("forkline.client.client_options._is_loopback", lambda host: False)
 
 
 class TunnelHandler(socketserver.StreamRequestHandler):

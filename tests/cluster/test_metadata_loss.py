@@ -10,7 +10,7 @@ import pytest
 import forkline
 from forkline.errors import ConfigurationError
 from forkline.node.local_process import wait_until_ready
-from forkline.replication.witness_store import WITNESS_FILE_NAME
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.cluster.helpers import (
     assert_pools,
     count_archives,

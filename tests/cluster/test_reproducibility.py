@@ -13,8 +13,8 @@ import forkline
 from forkline.client.batches import RequestBatch
 from forkline.node.local_cluster import LocalCluster
 from forkline.results import SCORE_METHOD_VERSION, Result
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import Workload
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import Workload
 from tests.cluster.helpers import get_statistics, wait_until
 
 

@@ -13,7 +13,7 @@ import pytest
 import forkline
 from forkline.backup import restore_backup, write_backup
 from forkline.node.local_cluster import LocalCluster
-from forkline.records.archive import read_description
+from forkline.records.formats.archive import read_description
 from tests.cluster.helpers import (
     assert_pools,
     count_archives,

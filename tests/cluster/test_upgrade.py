@@ -15,8 +15,8 @@ from forkline.metadata.model import format_stream_id
 from forkline.metadata.registry import Registry
 from forkline.node.local_cluster import LocalCluster
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.records.archive import read_description
-from forkline.records.archive_description import decode_description
+from forkline.records.formats.archive import read_description
+from forkline.records.formats.archive_description import decode_description
 from tests.cluster.helpers import (
     assert_pools,
     export_raw,

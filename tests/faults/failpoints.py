@@ -18,10 +18,10 @@ MOVE_STEPS = ("added", "announced")
 def install_failpoints(directory: Path) -> None:
     """Wrap the production methods, which therefore need no hooks."""
     from forkline.reduce.tree import TreeNode
-    from forkline.replication.messages import ListBatches
     from forkline.replication.quorum import Quorums
+    from forkline.replication.replica_messages import ListBatches
     from forkline.service.lifecycle import Lifecycle
-    from forkline.service.run_mover import RunMover
+    from forkline.service.scaling.run_mover import RunMover
 
     def reach_failpoint(name: str) -> None:
         with contextlib.suppress(FileNotFoundError):

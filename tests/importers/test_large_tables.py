@@ -2,7 +2,7 @@
 
 from forkline import Record
 from forkline.importers import file_set, read_records
-from forkline.records import limits
+from forkline.records import record_limits
 
 
 def test_kernels_give_the_records_of_pure_python(tmp_path, monkeypatch):
@@ -19,7 +19,7 @@ def test_kernels_give_the_records_of_pure_python(tmp_path, monkeypatch):
 
 
 def test_table_past_the_limit_of_ids_is_halved(tmp_path, monkeypatch):
-    monkeypatch.setattr(limits, "MAX_IDS_PER_RECORD", 3)
+    monkeypatch.setattr(record_limits, "MAX_IDS_PER_RECORD", 3)
     path = tmp_path / "scores.csv"
     path.write_text("test_id,score\n" + "".join(f"t{index},1\n" for index in range(7)))
     counts = [Record.from_stored(stored).sample_count for stored in read_records(path)]

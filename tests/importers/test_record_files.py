@@ -8,9 +8,9 @@ import pytest
 
 from forkline.errors import InvalidRecordError
 from forkline.importers import read_records
-from forkline.records import files
+from forkline.records import record_files
 from forkline.records.encoding import deduplicate_records, encode_record
-from forkline.records.partial_format import encode_partial
+from forkline.records.formats.partial_format import encode_partial
 from tests.records.factories import make_fields, make_varied_fields
 
 FIELDS = make_varied_fields()
@@ -20,7 +20,7 @@ LINES = [json.dumps(fields, ensure_ascii=False) for fields in FIELDS]
 
 @pytest.fixture
 def path(tmp_path, monkeypatch):
-    monkeypatch.setattr(files, "CHUNK_SIZE", 101)
+    monkeypatch.setattr(record_files, "CHUNK_SIZE", 101)
     return tmp_path / "records.txt"
 
 

@@ -9,7 +9,7 @@ import pytest
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet, ImportOptions
-from forkline.records import Record, limits
+from forkline.records import Record, record_limits
 
 CLEAN = "task_id,trial,reward,repo\n1,0,1,x\n1,1,0.5,x\né 2,0,0,x\né 2,1,0,x\n"
 SCORES = {"1": [1, 0.5], "é 2": [0, 0]}
@@ -130,7 +130,7 @@ def test_row_without_a_score_is_null(tmp_path):
 
 
 def test_table_past_the_limits_of_a_record_is_split(open_table, monkeypatch):
-    monkeypatch.setattr(limits, "MAX_IDS_PER_RECORD", 2)
+    monkeypatch.setattr(record_limits, "MAX_IDS_PER_RECORD", 2)
     records = list_records(open_table("test,score\n" + "".join(f"t{i},1\n" for i in range(7))))
     assert sorted(record.sample_count for record in records) == [1, 2, 2, 2]
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from forkline.metadata import messages
+from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import Endpoints, MetadataQuotaError
 from forkline.settings import MetadataLogin
 
@@ -12,11 +12,13 @@ SMALL_QUOTA_ARGUMENTS = ["--quota-backend-bytes=4000000"]
 async def exceed_quota(urls: list[str], login: MetadataLogin | None = None) -> None:
     """Overwrite one key until etcd raises its alarm. Unlike the store, never compact."""
     endpoints = Endpoints(urls, None, None, timeout_seconds=30, login=login)
-    put = messages.Operation(request_put=messages.KeyValue(b"filler", bytes(200_000)))
+    put = etcd_messages.Operation(request_put=etcd_messages.KeyValue(b"filler", bytes(200_000)))
 
     async def overwrite_repeatedly() -> None:
         for _ in range(1000):
-            await endpoints.send_once(urls[0], messages.TXN_PATH, messages.TxnRequest([], [put]))
+            await endpoints.send_once(
+                urls[0], etcd_messages.TXN_PATH, etcd_messages.TxnRequest([], [put])
+            )
 
     with pytest.raises(MetadataQuotaError):
         await overwrite_repeatedly()

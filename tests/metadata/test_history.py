@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from forkline.metadata import history
+from forkline.metadata.group_layout import HomeGroup, Layout
 from forkline.metadata.history import includes_run, merge_nodes
-from forkline.metadata.layout import HomeGroup, Layout
 from forkline.metadata.model import Node, Run, Stream
 from forkline.schema import RunConfig
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from forkline.metadata.layout import (
+from forkline.metadata.group_layout import (
     SLOT_COUNT,
     HomeGroup,
     Layout,

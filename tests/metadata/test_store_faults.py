@@ -14,7 +14,7 @@ import pytest
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata import open_store
 from forkline.metadata.endpoints import MetadataQuotaError
-from forkline.metadata.messages import KeyValue, RangeRequest
+from forkline.metadata.etcd_messages import KeyValue, RangeRequest
 from forkline.metadata.sqlite import SqliteDatabase
 from forkline.metadata.store import KeyValueStore
 from forkline.node.local_metadata import run_metadata

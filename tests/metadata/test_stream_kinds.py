@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.metadata.model import Run, Stream, decode_value, encode_value
-from forkline.replication.forced_recovery import merge_returning_copy
+from forkline.replication.witness.forced_recovery import merge_returning_copy
 from forkline.schema import RunConfig
 
 STREAMS = [

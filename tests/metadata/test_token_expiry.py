@@ -5,7 +5,7 @@ import asyncio
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
-from forkline.metadata import messages, open_store
+from forkline.metadata import etcd_messages, open_store
 from forkline.metadata.authentication import AUTHENTICATE_PATH
 from forkline.settings import MetadataLogin
 
@@ -23,7 +23,7 @@ class ClosingGateway:
         if request.headers["Authorization"] != self.token:
             request.transport.close()
         else:
-            self.transaction_count += request.path == messages.TXN_PATH
+            self.transaction_count += request.path == etcd_messages.TXN_PATH
         return web.json_response({"header": {"revision": "7"}, "succeeded": True})
 
 

@@ -6,10 +6,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-from forkline import kernel_cache
+from forkline.compiled import kernel_cache
 
 KERNEL_SOURCE = """
-from forkline.kernel_cache import compile_cached
+from forkline.compiled.kernel_cache import compile_cached
 from forkline.nested import (
     derived,
 )
@@ -25,7 +25,8 @@ print(kernel(), sum(kernel.stats.cache_hits.values()))
 def create_package(tmp_path: Path) -> Path:
     package = tmp_path / "forkline"
     (package / "nested").mkdir(parents=True)
-    shutil.copy(kernel_cache.__file__, package)
+    (package / "compiled").mkdir()
+    shutil.copy(kernel_cache.__file__, package / "compiled")
     (package / "__init__.py").touch()
     (package / "kernel.py").write_text(KERNEL_SOURCE)
     (package / "nested" / "derived.py").write_text("from forkline.constants import VALUE")

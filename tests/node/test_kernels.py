@@ -9,11 +9,11 @@ import sys
 from numba.core.dispatcher import Dispatcher
 import forkline.node.roles
 from forkline.node.kernels import load_kernels
-from forkline.records.batch import pack_batch, unpack_batches
+from forkline.records.formats.batch import pack_batch, unpack_batches
 from forkline.records.export import render_ndjson
 from forkline.records.ingest import parse_body
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import Workload
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import Workload
 
 def list_signatures():
     return {

@@ -3,7 +3,7 @@
 from hypothesis import HealthCheck, settings
 from hypothesis import strategies as st
 
-from forkline.records.layout import KIND_MASKS
+from forkline.records.record_layout import KIND_MASKS
 
 PROPERTY_SETTINGS = settings(
     max_examples=60, derandomize=True, deadline=None, suppress_health_check=list(HealthCheck)

@@ -10,18 +10,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
-from forkline.pooling import evidence_snapshot, holder_lists
-from forkline.pooling.arrays import MappingPool
-from forkline.pooling.fork_tree import NodeNames
-from forkline.pooling.kernel_threads import KernelThreads
-from forkline.pooling.key_table import KeyTable
+from forkline.pooling.index import evidence_snapshot, holder_lists
+from forkline.pooling.index.arrays import MappingPool
+from forkline.pooling.index.fork_tree import NodeNames
+from forkline.pooling.index.kernel_threads import KernelThreads
+from forkline.pooling.index.key_table import KeyTable
+from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
-from forkline.pooling.run_index import RunIndex
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records.canonical import decode_ids, decode_path, join_sections, split_sections
 from forkline.records.encoding import deduplicate_records, encode_record
-from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
 from tests.pooling import record_strategies as strategies
 
 

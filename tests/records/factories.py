@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from forkline.records.encoding import encode_record
 from forkline.records.identifiers import resolve_id
-from forkline.records.layout import KIND_MASKS
+from forkline.records.record_layout import KIND_MASKS
 
 PROPERTY_SETTINGS = settings(derandomize=True, deadline=None, database=None, max_examples=150)
 FULL_SIZE_SHAPES = [

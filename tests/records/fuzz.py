@@ -18,21 +18,21 @@ from pathlib import Path
 import numba
 import numpy as np
 
+from forkline.compiled.intrinsics import copy_key
 from forkline.errors import CorruptDataError, InvalidRecordError
-from forkline.pooling.run_index import RunIndex
+from forkline.pooling.index.run_index import RunIndex
 from forkline.records import canonical
-from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
-from forkline.records.batch_outline import outline_batches
-from forkline.records.compiled.record_writer import convert_records
-from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
 from forkline.records.export import render_ndjson
-from forkline.records.intrinsics import copy_key
+from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch, unpack_batches
+from forkline.records.formats.batch_outline import outline_batches
+from forkline.records.formats.span_dictionary import SpanDecoder, SpanEncoder
 from forkline.records.json_parser import extract_declined_record
 from forkline.records.json_record import encode_json_record
-from forkline.records.layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
-from forkline.records.shortcuts import count_ordinary_records
-from forkline.records.span_dictionary import SpanDecoder, SpanEncoder
+from forkline.records.kernels.record_writer import convert_records
+from forkline.records.kernels.shortcuts import count_ordinary_records
+from forkline.records.kernels.workspace import thread_memory
+from forkline.records.record_layout import CANONICAL_OFFSET, KEYS_OFFSET, RECORD_ID_SIZE
 from forkline.records.verification import verify_record
 from tests.records.factories import (
     FULL_SIZE_SHAPES,

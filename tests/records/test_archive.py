@@ -9,10 +9,10 @@ import pytest
 
 import forkline.importers
 from forkline.errors import CorruptDataError, InvalidRecordError
-from forkline.records import archive, archive_writer, span_dictionary
-from forkline.records.archive_format import ArchiveInfo
-from forkline.records.batch import pack_coded_batch, pack_raw_batch
 from forkline.records.encoding import deduplicate_records, encode_record, split_records
+from forkline.records.formats import archive, archive_writer, span_dictionary
+from forkline.records.formats.archive_format import ArchiveInfo
+from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
     make_fields,

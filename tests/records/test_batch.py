@@ -8,10 +8,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.record_chunk import iterate_chunks
-from forkline.records.batch import pack_batch, pack_coded_batch, pack_raw_batch, unpack_batches
+from forkline.pooling.index.record_chunk import iterate_chunks
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import encode_record
+from forkline.records.formats.batch import (
+    pack_batch,
+    pack_coded_batch,
+    pack_raw_batch,
+    unpack_batches,
+)
 from forkline.records.identifiers import compute_name_key
 from tests.records.factories import (
     FULL_SIZE_SHAPES,

@@ -10,15 +10,15 @@ import unicodedata
 import msgspec
 import pytest
 
+from forkline.compiled.intrinsics import view_bytes
 from forkline.errors import InvalidRecordError
-from forkline.records import canonical, limits
-from forkline.records.compiled.json_tokens import NORMALIZED_RANGES
-from forkline.records.compiled.workspace import thread_memory
+from forkline.records import canonical, record_limits
 from forkline.records.encoding import encode_record
 from forkline.records.export import render_ordinary_records
 from forkline.records.ingest import encode_records, parse_body
-from forkline.records.intrinsics import view_bytes
 from forkline.records.json_parser import parse_ordinary_records
+from forkline.records.kernels.json_tokens import NORMALIZED_RANGES
+from forkline.records.kernels.workspace import thread_memory
 from tests.records.factories import (
     FULL_SIZE_SHAPES,
     make_fields,
@@ -100,11 +100,11 @@ def test_full_name_cache_is_emptied(name_size):
 
 
 def test_largest_ordinary_records_are_accepted():
-    ids = [f"test-{index}" for index in range(limits.MAX_IDS_PER_RECORD)]
-    metrics = {f"m{index}": [1, 0] for index in range(limits.MAX_METRICS_PER_RECORD)}
-    tags = {f"t{index}": "v" for index in range(limits.MAX_TAG_NAMES_PER_RECORD)}
-    scores = {"a": metrics, "b": {"m0": [0.5] * limits.MAX_REPEATS}}
-    lineage = ["x" * limits.MAX_ID_LENGTH] * limits.MAX_LINEAGE_DEPTH
+    ids = [f"test-{index}" for index in range(record_limits.MAX_IDS_PER_RECORD)]
+    metrics = {f"m{index}": [1, 0] for index in range(record_limits.MAX_METRICS_PER_RECORD)}
+    tags = {f"t{index}": "v" for index in range(record_limits.MAX_TAG_NAMES_PER_RECORD)}
+    scores = {"a": metrics, "b": {"m0": [0.5] * record_limits.MAX_REPEATS}}
+    lineage = ["x" * record_limits.MAX_ID_LENGTH] * record_limits.MAX_LINEAGE_DEPTH
     assert_kernels_accept([{"worker_id": "w", "scores": dict.fromkeys(ids, 1)}])
     assert_kernels_accept([make_fields(scores=scores, tags={"b": tags}, lineage=lineage)])
 
@@ -139,7 +139,7 @@ def test_hashlib_can_replace_a_hidden_openssl():
 import ctypes, _hashlib
 _hashlib.__file__ = "libm.so.6"
 import numba, numpy
-from forkline.records import sha256_kernels
+from forkline.records.kernels import sha256_kernels
 assert sha256_kernels._functions == sha256_kernels.HASHLIB_FUNCTIONS
 digest = numpy.zeros(32, numpy.uint8)
 numba.njit(lambda a, b: sha256_kernels.hash_message(a, b), nogil=True)(digest[:5].copy(), digest)

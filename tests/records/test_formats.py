@@ -9,12 +9,12 @@ import pytest
 
 from forkline.errors import CorruptDataError
 from forkline.records import Record
-from forkline.records.archive import iterate_archive, read_description, verify_archive
-from forkline.records.batch import pack_coded_batch, pack_raw_batch, unpack_batches
-from forkline.records.block_decoder import BlockDecoder
 from forkline.records.encoding import deduplicate_records, encode_record
+from forkline.records.formats.archive import iterate_archive, read_description, verify_archive
+from forkline.records.formats.batch import pack_coded_batch, pack_raw_batch, unpack_batches
+from forkline.records.formats.block_decoder import BlockDecoder
+from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import decode_partial
-from forkline.records.partial_format import encode_partial
 from tests.records.factories import make_scored_fields, make_varied_fields
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"

@@ -9,12 +9,12 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import canonical, json_parser, limits
+from forkline.records import canonical, json_parser, record_limits
 from forkline.records.encoding import decode_record, deduplicate_records, encode_record
 from forkline.records.export import render_ndjson
+from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import decode_partial, encode_records, iterate_body, parse_body
 from forkline.records.json_record import encode_json_record
-from forkline.records.partial_format import encode_partial
 from tests.records.factories import (
     PROPERTY_SETTINGS,
     make_digest,
@@ -144,7 +144,7 @@ def test_oversized_input_is_refused_within_bounded_memory(prefix, unit, message)
     ],
 )
 def test_body_limits(limit, value, message, monkeypatch):
-    monkeypatch.setattr(limits, limit, value)
+    monkeypatch.setattr(record_limits, limit, value)
     with pytest.raises(LimitExceededError, match=message):
         parse_body(json.dumps([make_fields(evidence=list("abcdefghijklmnopqrst"))] * 2).encode())
 

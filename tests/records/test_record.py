@@ -11,7 +11,7 @@ import pytest
 from hypothesis import given
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import Record, limits
+from forkline.records import Record, record_limits
 from forkline.records.encoding import decode_record, deduplicate_records, encode_record
 from forkline.records.identifiers import normalize_id
 from forkline.records.ingest import encode_records, parse_body
@@ -91,13 +91,17 @@ def test_missing_field_is_named(encode, field):
 @pytest.mark.parametrize(
     ("field", "make_value", "limit"),
     [
-        ("worker_id", lambda size: "é" * size, limits.MAX_ID_LENGTH),
-        ("evidence", lambda size: ["x" * size], limits.MAX_ID_LENGTH),
-        ("evidence", lambda size: [DIGEST] * size, limits.MAX_IDS_PER_RECORD),
-        ("evidence", lambda size: [DIGEST] * 9 + ["x"] * (size - 9), limits.MAX_IDS_PER_RECORD),
-        ("lineage", lambda size: ["fork"] * size, limits.MAX_LINEAGE_DEPTH),
-        ("metadata", lambda size: {"k": "x" * (size - 8)}, limits.MAX_METADATA_SIZE),
-        ("metadata", make_nested_object, limits.MAX_METADATA_DEPTH),
+        ("worker_id", lambda size: "é" * size, record_limits.MAX_ID_LENGTH),
+        ("evidence", lambda size: ["x" * size], record_limits.MAX_ID_LENGTH),
+        ("evidence", lambda size: [DIGEST] * size, record_limits.MAX_IDS_PER_RECORD),
+        (
+            "evidence",
+            lambda size: [DIGEST] * 9 + ["x"] * (size - 9),
+            record_limits.MAX_IDS_PER_RECORD,
+        ),
+        ("lineage", lambda size: ["fork"] * size, record_limits.MAX_LINEAGE_DEPTH),
+        ("metadata", lambda size: {"k": "x" * (size - 8)}, record_limits.MAX_METADATA_SIZE),
+        ("metadata", make_nested_object, record_limits.MAX_METADATA_DEPTH),
     ],
 )
 def test_limit_is_accepted_and_one_more_is_refused(encode, field, make_value, limit):
@@ -199,7 +203,7 @@ def test_deduplication_keeps_the_smallest_metadata_in_any_order():
 
 def test_import_loads_neither_numpy_nor_numba():
     code = (
-        "import sys, forkline.importers, forkline.records.partial_format;"
+        "import sys, forkline.importers, forkline.records.formats.partial_format;"
         "print(sys.modules.keys() & {'numpy', 'numba', 'inspect_ai'})"
     )
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"

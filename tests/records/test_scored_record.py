@@ -10,10 +10,10 @@ import pandas as pd
 import pytest
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import Record, canonical, limits
+from forkline.records import Record, canonical, record_limits
 from forkline.records.encoding import encode_record
+from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import encode_records, parse_body
-from forkline.records.partial_format import encode_partial
 from tests.records.factories import make_digest, make_fields, make_scored_fields
 
 DIGEST = make_digest(0)
@@ -160,7 +160,7 @@ def test_partial_counts_an_id_once_for_each_kind():
     ids=["escapes", "repeated-ids", "repeated-metrics"],
 )
 def test_record_whose_export_would_be_refused_is_refused(overrides):
-    message = f"exported JSON; the limit is {limits.MAX_RECORD_SIZE}"
+    message = f"exported JSON; the limit is {record_limits.MAX_RECORD_SIZE}"
     with pytest.raises(LimitExceededError, match=message):
         encode_records([make_fields(**overrides)])
 
@@ -170,9 +170,9 @@ def test_records_and_small_files_need_no_compiled_package(tmp_path):
 import json, sys
 sys.modules.update(dict.fromkeys(["numpy", "numba", "zstandard", "xxhash"]))
 from forkline import Partial
-from forkline.records import files, ingest
+from forkline.records import ingest, record_files
 text = sys.stdin.buffer.read()
-records = list(files.parse_record_chunks([text]))
+records = list(record_files.parse_record_chunks([text]))
 assert ingest.encode_records(json.loads(text)) == ingest.encode_records(records) == records
 assert len(Partial.from_bytes(Partial.from_records(records).to_bytes())) == len(records)
 sys.stdout.buffer.write(b"".join(records))

@@ -20,24 +20,24 @@ from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node, Stream
 from forkline.metadata.registry import Registry
 from forkline.pooling.pool import encode_records
-from forkline.records.batch import pack_batch
 from forkline.records.encoding import decode_record
+from forkline.records.formats.batch import pack_batch
 from forkline.reduce.client import ReducerClient
-from forkline.reduce.placement import list_candidate_nodes
-from forkline.reduce.process import run_archiver, run_reducer
-from forkline.reduce.warmup import load_kernels
-from forkline.replication import messages
+from forkline.reduce.partition_placement import list_candidate_nodes
+from forkline.reduce.reduce_warmup import load_kernels
+from forkline.reduce.reducer_process import run_archiver, run_reducer
+from forkline.replication import replica_messages
 from forkline.replication.reducers import Selection
-from forkline.rpc.connection import derive_key
 from forkline.rpc.liveness import Ping
+from forkline.rpc.peer_connection import derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
 from forkline.settings import NodeSettings
-from forkline.simulation.generator import RecordGenerator
-from forkline.simulation.workload import Workload
-from forkline.storage.extents import EXTENT, Extents
+from forkline.storage.positions import EXTENT, Extents
 from forkline.storage.segment import compute_checksum
+from forkline.synthetic.generator import RecordGenerator
+from forkline.synthetic.workload import Workload
 
 NODES = ("a", "b", "c")
 STREAM = Stream(stream_id="run#0", replicas=NODES, epochs={}, opened_at=0)
@@ -60,7 +60,7 @@ class FixedReplica:
     def __init__(self, path: Path, batches: dict) -> None:
         self.path = path
         self.archive_path: str | None = None
-        self.open_streams: list[messages.OpenStream] = []
+        self.open_streams: list[replica_messages.OpenStream] = []
         self.located_batch_count = 0
         self.corruption_reports: list[str] = []
         self._record_count = sum(map(len, batches.values()))
@@ -72,12 +72,12 @@ class FixedReplica:
                 self._extents[batch_id] = EXTENT.pack(*extent)
                 file.write(data)
         self.handlers = {
-            messages.Locate: self._locate,
-            messages.CountRecords: self._count_records,
-            Ping: lambda _: self._count_records(messages.CountRecords([])),
-            messages.ListOpenStreamIds: self._list_open_stream_ids,
-            messages.ListOpenStreams: self._list_open_streams,
-            messages.ReportCorruption: self._report_corruption,
+            replica_messages.Locate: self._locate,
+            replica_messages.CountRecords: self._count_records,
+            Ping: lambda _: self._count_records(replica_messages.CountRecords([])),
+            replica_messages.ListOpenStreamIds: self._list_open_stream_ids,
+            replica_messages.ListOpenStreams: self._list_open_streams,
+            replica_messages.ReportCorruption: self._report_corruption,
         }
 
     def flip_bit(self, fraction: float) -> None:
@@ -87,10 +87,10 @@ class FixedReplica:
 
     async def _locate(self, request):
         if request.stream.is_final and self.archive_path:
-            return messages.Location(archive_path=self.archive_path)
+            return replica_messages.Location(archive_path=self.archive_path)
         extents = [self._extents[batch_id] for batch_id in iterate_batches(request.batches)]
         self.located_batch_count += len(extents)
-        return messages.Location(extents=Extents(b"".join(extents), {0: str(self.path)}))
+        return replica_messages.Location(extents=Extents(b"".join(extents), {0: str(self.path)}))
 
     async def _count_records(self, request):
         return [self._record_count for _ in request.stream_ids]

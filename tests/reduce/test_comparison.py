@@ -9,10 +9,10 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.records.archive_writer import write_archive
-from forkline.records.batch import pack_raw_batch
+from forkline.records.formats.archive_writer import write_archive
+from forkline.records.formats.batch import pack_raw_batch
 from forkline.reduce import stream_reader
-from forkline.reduce.placement import list_candidate_nodes
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.schema import PoolingOptions
 from tests.reduce.harness import ORIGINS, STREAM, ReduceCluster, generate_records, wait_until
 

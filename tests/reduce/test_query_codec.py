@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 
 from forkline.pooling.queries import DistinctQuery, SideQuery
-from forkline.reduce.messages import EncodedValue
 from forkline.reduce.query_codec import decode_value, encode_value
+from forkline.reduce.reducer_messages import EncodedValue
 
 
 def transmit(value):

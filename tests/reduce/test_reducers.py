@@ -12,10 +12,10 @@ import pytest
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.reduce import dispatch, index_cache, tailer
-from forkline.reduce.messages import PartitionAnswer, PartitionSums, RoundTag
 from forkline.reduce.query_codec import encode_value
+from forkline.reduce.reducer_messages import PartitionAnswer, PartitionSums, RoundTag
 from forkline.reduce.tree import TreeNode, merge_sums
-from forkline.replication.messages import OpenStream
+from forkline.replication.replica_messages import OpenStream
 from forkline.rpc.transport import Endpoint
 from tests.reduce.harness import (
     NODES,

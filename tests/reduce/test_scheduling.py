@@ -19,7 +19,7 @@ from forkline.reduce import dispatch, index_cache, scheduling
 from forkline.reduce.root import Root
 from forkline.reduce.scheduling import PollMerger, ReduceQueues
 from forkline.reduce.stream_index import StreamIndex
-from forkline.replication.messages import Locate
+from forkline.replication.replica_messages import Locate
 from tests.reduce.harness import (
     NODES,
     ORIGINS,

@@ -8,10 +8,10 @@ import numpy as np
 import pytest
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.arrays import GrowingArray
+from forkline.pooling.index.arrays import GrowingArray
 from forkline.reduce import dispatch, index_cache, spill_file, stream_index
 from forkline.reduce.spill_file import BLOCK_BYTES, SpillFile
-from forkline.replication.messages import OpenStream
+from forkline.replication.replica_messages import OpenStream
 from tests.reduce.harness import (
     ORIGINS,
     ROOT_NODE,

@@ -7,7 +7,7 @@ from numba.core.dispatcher import Dispatcher
 
 from forkline import pooling
 from forkline.pooling.pool import explain_stored
-from forkline.reduce.warmup import load_kernels
+from forkline.reduce.reduce_warmup import load_kernels
 from tests.reduce.harness import generate_records
 
 

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream
-from forkline.replication.archiver import Archiver
+from forkline.replication.archive_manager import Archiver
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.disk import LocalDisk
 

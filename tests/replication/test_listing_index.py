@@ -5,8 +5,12 @@ import random
 import pytest
 
 from forkline.metadata.model import Run, Stream
-from forkline.replication import listing_index
-from forkline.replication.listing_index import decode_position, list_index_keys, search_index
+from forkline.replication.witness import listing_index
+from forkline.replication.witness.listing_index import (
+    decode_position,
+    list_index_keys,
+    search_index,
+)
 from forkline.schema import RunConfig, RunFilter
 from forkline.storage.sorted_table import SqliteTable
 

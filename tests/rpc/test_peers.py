@@ -6,7 +6,7 @@ import socket
 import pytest
 
 from forkline.errors import RunSealedError, UnavailableError
-from forkline.rpc.connection import FRAME_HEADER, Connection, derive_key
+from forkline.rpc.peer_connection import FRAME_HEADER, Connection, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
 from forkline.rpc.transport import Endpoint, Request

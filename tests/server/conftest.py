@@ -1,7 +1,7 @@
 import pytest
 
-from forkline.records import warmup as record_warmup
-from forkline.server.http.compiled import warmup as server_warmup
+from forkline.records.kernels import record_warmup
+from forkline.server.http.kernels import socket_warmup as server_warmup
 from tests.server.harness import run_server
 
 

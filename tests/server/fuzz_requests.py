@@ -15,7 +15,7 @@ import time
 import zstandard
 
 from forkline.records.score_policy import ScorePolicy
-from forkline.server.http.compiled.warmup import load_kernels
+from forkline.server.http.kernels.socket_warmup import load_kernels
 from forkline.tokens import create_token
 from tests.records.fuzz import FULL_SIZE_JSON_SEEDS, JSON_SEEDS, are_bounds_checked, mutate
 from tests.server.harness import run_server

@@ -17,8 +17,8 @@ from forkline.records.encoding import encode_record, split_records
 from forkline.records.score_policy import ScorePolicy
 from forkline.schema import ClusterStatus
 from forkline.server.application import Application
+from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.http_server import HttpServer
-from forkline.server.http.limits import ConnectionLimits
 from forkline.server.metrics import Metrics
 from forkline.server.routes import ROUTES
 from forkline.server.shared_counters import create_counter_file

@@ -15,7 +15,7 @@ import requests
 import trustme
 
 from forkline.errors import UnavailableError
-from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.settings import MIB
 from tests.server.harness import compute_record_id, make_record, run_server
 

@@ -7,7 +7,7 @@ import httpx
 import pytest
 import zstandard
 
-from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.server import submission
 from forkline.server.http.decompression import MAX_MEMBER_COUNT
 from tests.server.harness import compute_record_id, make_record

@@ -6,7 +6,7 @@ import pytest
 from forkline import documents
 from forkline.errors import OverloadedError, UnavailableError
 from forkline.records import Record, canonical
-from forkline.records.partial_format import encode_partial
+from forkline.records.formats.partial_format import encode_partial
 from tests.server.harness import compute_record_id, make_record
 
 RECORDS = [make_record(index, id_count=200) for index in range(800)]

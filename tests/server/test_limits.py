@@ -10,8 +10,8 @@ import time
 
 import pytest
 
-from forkline.records.limits import MAX_BODY_SIZE
-from forkline.server.http import limits
+from forkline.records.record_limits import MAX_BODY_SIZE
+from forkline.server.http import http_limits
 from forkline.settings import MIB
 from tests.cluster.helpers import wait_until
 from tests.server.harness import (
@@ -33,7 +33,7 @@ def get_status(server, request_bytes):
 
 
 def test_head_limit_is_exact(server):
-    padding = limits.MAX_HEAD_BYTES - len(encode_get(b"/healthz", b"A: \r\n"))
+    padding = http_limits.MAX_HEAD_BYTES - len(encode_get(b"/healthz", b"A: \r\n"))
     assert get_status(server, encode_get(b"/healthz", b"A: %b\r\n" % (b"a" * padding))) == 200
     assert get_status(server, encode_get(b"/healthz", b"A: a%b\r\n" % (b"a" * padding))) == 431
 
@@ -51,7 +51,7 @@ def test_client_that_sends_a_whole_oversized_body_can_read_the_refusal(server):
     "body",
     [
         b"%x\r\n%b" % (MIB, bytes(MIB)),
-        b"0\r\nTrailer: " + b"a" * (limits.MAX_CHUNK_FRAMING_BYTES + 1),
+        b"0\r\nTrailer: " + b"a" * (http_limits.MAX_CHUNK_FRAMING_BYTES + 1),
     ],
     ids=["content", "trailer"],
 )
@@ -157,9 +157,9 @@ def test_export_waits_for_its_reader_and_ends_when_the_reader_stalls():
 def test_concurrent_exports_are_limited(server):
     server.services.export_chunks = [bytes(MIB)] * 1000
     request_bytes = encode_get(b"/v1/runs/r1/records")
-    for _ in range(limits.MAX_CONCURRENT_EXPORTS):
+    for _ in range(http_limits.MAX_CONCURRENT_EXPORTS):
         server.connect().send(request_bytes)
-    wait_until(lambda: server.services.open_export_count == limits.MAX_CONCURRENT_EXPORTS)
+    wait_until(lambda: server.services.open_export_count == http_limits.MAX_CONCURRENT_EXPORTS)
     assert get_status(server, request_bytes) == 429
 
 

@@ -5,12 +5,12 @@ from collections import Counter
 
 import pytest
 
-from forkline.service.balancing_plan import (
+from forkline.service.scaling.balancing_plan import (
     MAX_OPEN_STREAM_COUNT,
     BusyRun,
     plan_routes,
 )
-from forkline.service.load_forecast import FORECAST_SECONDS, ReservedLoads, build_forecast
+from forkline.service.scaling.load_forecast import FORECAST_SECONDS, ReservedLoads, build_forecast
 
 SKEWED_SHARES = (0.5, 0.3, *[0.2 / 6] * 6)
 

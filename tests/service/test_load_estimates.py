@@ -5,13 +5,13 @@ import math
 import pytest
 
 from forkline.metadata.model import Stream
-from forkline.service.load_estimates import (
+from forkline.service.scaling.load_estimates import (
     MAX_WEIGHT,
     RunEstimate,
     average_utilizations,
     compute_weights,
 )
-from forkline.service.load_meter import StreamRate
+from forkline.service.scaling.load_meter import StreamRate
 
 INTERVAL_SECONDS = 0.2
 STREAM = Stream(stream_id="run#0", replicas=("a", "b", "c"), epochs={}, opened_at=0)

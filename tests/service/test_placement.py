@@ -4,9 +4,9 @@ from collections import Counter
 import pytest
 
 from forkline.errors import UnavailableError
-from forkline.metadata.layout import Layout
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node
-from forkline.service.placement import choose_replicas, list_replica_groups
+from forkline.service.scaling.placement import choose_replicas, list_replica_groups
 from forkline.settings import NodeSettings
 
 SETTINGS = NodeSettings(name="n00", data_directory="", metadata_urls=(), replication_factor=3)

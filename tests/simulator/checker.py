@@ -20,7 +20,7 @@ from forkline.metadata.history import Fact, list_facts
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.metadata.store import Entry
-from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.schema import RunInfo, RunState
 from tests.simulator.reducers import Document, count_records, list_record_ids
 

@@ -6,10 +6,10 @@ import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import ConflictError, ForklineError, LimitExceededError, RunSealedError
-from forkline.metadata.layout import Names
+from forkline.metadata.group_layout import Names
 from forkline.schema import LossAcceptance, RunConfig
-from forkline.service.run_mover import RunMover
-from forkline.service.runs import RunService
+from forkline.service.run_service import RunService
+from forkline.service.scaling.run_mover import RunMover
 from tests.simulator.checker import Knowledge, attribute_violations, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future

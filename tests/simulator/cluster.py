@@ -15,20 +15,20 @@ from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext, format_peer_namespace
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
-from forkline.metadata.layout import HomeGroup, Layout, build_initial_layout
+from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
 from forkline.metadata.model import Node, NodeRestartError, decode_value
 from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, RUNS_PREFIX, Registry
 from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
-from forkline.replication.messages import GetStatus
-from forkline.replication.startup import SUPERSEDED_MARKER_PATH
-from forkline.rpc.connection import WIRE_VERSION
+from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
+from forkline.replication.replica_messages import GetStatus
 from forkline.rpc.liveness import Ping
+from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
-from forkline.service.cluster import ClusterService
-from forkline.service.replica_node import run_replica_node
-from forkline.service.runs import RunService
+from forkline.service.background.replica_node import run_replica_node
+from forkline.service.cluster_service import ClusterService
+from forkline.service.run_service import RunService
 from forkline.settings import MIB, NodeSettings
 from forkline.storage.log import Log
 from tests.simulator.checker import Checker

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from forkline.errors import ForklineError, RunDeletedError
 from forkline.schema import RunFilter, RunInfo
-from forkline.service.runs import RunService
+from forkline.service.run_service import RunService
 from tests.simulator.checker import Knowledge, attribute_violations, require, require_refusal
 from tests.simulator.client import get_knowledge, read_export, start_request
 from tests.simulator.cluster import Cluster, Ingress, Machine

@@ -5,8 +5,8 @@ from collections.abc import Collection
 from forkline.batch_sets import BatchSet, add_batch, subtract_batches
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream, decode_value
-from forkline.replication.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
-from forkline.replication.disk_history import Checkpoint, DiskHistory, hash_stream_id
+from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory, hash_stream_id
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.segment import TableEntry, scan_segment
 from tests.simulator.cluster import Cluster, Machine

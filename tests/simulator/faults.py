@@ -7,7 +7,7 @@ import itertools
 from collections.abc import Awaitable, Callable, Iterable
 
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from tests.simulator.cluster import MAX_NODE_COUNT, RESERVED_DISK_BYTES, Cluster, Machine
 from tests.simulator.damage import DamageBudget
 from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume

@@ -1,6 +1,6 @@
 """A machine's kernel and supervisor, as a starting replica sees them."""
 
-from forkline.replication.hosts import CpuTimes, ProcessIdentity
+from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 from tests.simulator.disk import FileSystem
 

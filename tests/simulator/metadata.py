@@ -11,7 +11,7 @@ import msgspec
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.registry import CLUSTER_ID_KEY, GENERATION_KEY, decode_generation
 from forkline.metadata.store import Entry, Snapshot
-from forkline.replication.witness_store import WITNESS_FILE_NAME
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.simulator.disk import SimulatedDisk, resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 from tests.simulator.network import Network

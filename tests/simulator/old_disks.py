@@ -15,10 +15,10 @@ from forkline.metadata.registry import (
     decode_generation,
 )
 from forkline.metadata.store import Entry
-from forkline.replication import local_checkpoint
-from forkline.replication.checkpoints import CHECKPOINTS_PREFIX
-from forkline.replication.disk_history import Checkpoint
-from forkline.replication.witness_store import (
+from forkline.replication.recovery import local_checkpoint
+from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
+from forkline.replication.recovery.disk_history import Checkpoint
+from forkline.replication.witness.witness_store import (
     COPIES_PREFIX,
     HEADER_KEY,
     NODES_KEY,

@@ -10,39 +10,34 @@ from msgspec.structs import replace
 
 from forkline.batch_sets import unite_batches
 from forkline.errors import UnavailableError
-from forkline.metadata.layout import Layout
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.reduce.local_storage import LocalStorage
-from forkline.replication import (
-    checkpoints,
-    disk_history,
-    metadata_recovery,
-    reader,
-    repair,
-    startup,
-    witness,
-)
-from forkline.replication.archiver import Archiver
-from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.disk_history import Trust
-from forkline.replication.handoff import Handoffs
-from forkline.replication.homes import HomeGroups
-from forkline.replication.local_checkpoint import LocalCheckpoint
-from forkline.replication.messages import ListBatches, Listing, QuorumReply
+from forkline.replication import quorum_reader
+from forkline.replication.archive_manager import Archiver
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
 from forkline.replication.reconciler import Reconciler
+from forkline.replication.recovery import checkpoints, disk_history, repair, startup
+from forkline.replication.recovery.disk_history import Trust
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.reducers import Selection
 from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import ListBatches, Listing, QuorumReply
 from forkline.replication.streams import StreamTable
-from forkline.replication.witness_service import WitnessService
-from forkline.replication.witness_store import ClockReading, WitnessStore
-from forkline.service import lifecycle, replica_node, run_listing, submissions
-from forkline.service.maintenance import Maintenance
-from forkline.service.retention import Retention
-from forkline.service.run_mover import RunMover
-from forkline.service.runs import RunService
+from forkline.replication.witness import metadata_recovery, store_witness
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.handoff import Handoffs
+from forkline.replication.witness.homes import HomeGroups
+from forkline.replication.witness.witness_service import WitnessService
+from forkline.replication.witness.witness_store import ClockReading, WitnessStore
+from forkline.service import lifecycle, run_listing, submissions
+from forkline.service.background import replica_node
+from forkline.service.background.maintenance import Maintenance
+from forkline.service.background.retention import Retention
+from forkline.service.run_service import RunService
+from forkline.service.scaling.run_mover import RunMover
 from forkline.service.submissions import Submissions
 from forkline.storage import batch_store, segment
 from forkline.storage.log import Log
@@ -113,7 +108,7 @@ def skip_write_back(state: str) -> Patch:
         if stream.state != state:
             return await original(quorums, run, stream, timeout_seconds)
         listings = await quorums.gather(stream, ListBatches(stream), Listing, timeout_seconds)
-        union = unite_batches(reader._get_batch_sets(stream, listings).values())
+        union = unite_batches(quorum_reader._get_batch_sets(stream, listings).values())
         # Reducers pull what they lack. From the largest listing, they write back the least.
         holder = max(listings, key=lambda node: listings[node].batches == union)
         return Selection(run.run_id, run.config, stream, union, (holder,))
@@ -131,7 +126,7 @@ def read_through_fence() -> Patch:
     def get_batch_sets(original, stream, listings):
         return original(replace(stream, state="fenced"), listings)
 
-    return wrap_method(reader, "_get_batch_sets", get_batch_sets)
+    return wrap_method(quorum_reader, "_get_batch_sets", get_batch_sets)
 
 
 @register_bug
@@ -303,7 +298,7 @@ def recover_without_loss_notice() -> Iterator[None]:
 
 @register_bug
 def place_runs_on_unrecovered_disks() -> Patch:
-    return mock.patch("forkline.service.placement._require_lasting_disks")
+    return mock.patch("forkline.service.scaling.placement._require_lasting_disks")
 
 
 @register_bug
@@ -393,13 +388,13 @@ def archive_on_one_replica() -> Patch:
 
 @register_bug
 def ignore_anchor() -> Patch:
-    return mock.patch.object(witness, "_includes_anchor", return_value=True)
+    return mock.patch.object(store_witness, "_includes_anchor", return_value=True)
 
 
 @register_bug
 @contextmanager
 def witness_any_value() -> Iterator[None]:
-    with ignore_anchor(), mock.patch.object(witness, "includes_run", return_value=True):
+    with ignore_anchor(), mock.patch.object(store_witness, "includes_run", return_value=True):
         yield
 
 
@@ -449,7 +444,7 @@ def vote_with_old_disk() -> Patch:
     async def mark_incomplete(owner):
         owner.copies.header = replace(owner.copies.header, completeness="complete")
 
-    return mock.patch.object(witness.Witness, "mark_incomplete", mark_incomplete)
+    return mock.patch.object(store_witness.Witness, "mark_incomplete", mark_incomplete)
 
 
 @register_bug
@@ -524,7 +519,7 @@ def expire_by_wall_clock() -> Patch:
         unix_time = original(replica_witness).unix_time
         return ClockReading(unix_time, unix_time)
 
-    return wrap_method(witness.Witness, "read_clocks", read_clocks)
+    return wrap_method(store_witness.Witness, "read_clocks", read_clocks)
 
 
 @register_bug
@@ -549,7 +544,7 @@ def list_without_audit() -> Patch:
         runs = [run async for run in registry.iterate_runs()]
         return [run for run in runs if run_listing._is_match(run, run_filter)], None
 
-    return mock.patch("forkline.service.runs.find_runs", find_runs)
+    return mock.patch("forkline.service.run_service.find_runs", find_runs)
 
 
 @register_bug
@@ -618,7 +613,10 @@ def hide_removed_nodes() -> Patch:
 @register_bug
 @contextmanager
 def remove_any_node() -> Iterator[None]:
-    with hide_removed_nodes(), mock.patch("forkline.service.cluster._require_remaining_majorities"):
+    with (
+        hide_removed_nodes(),
+        mock.patch("forkline.service.cluster_service._require_remaining_majorities"),
+    ):
         yield
 
 
@@ -632,7 +630,7 @@ def ignore_placement_version() -> Patch:
     def get_batch_sets(original, stream, listings):
         return original(replace(stream, placement_version=2**62), listings)
 
-    return wrap_method(reader, "_get_batch_sets", get_batch_sets)
+    return wrap_method(quorum_reader, "_get_batch_sets", get_batch_sets)
 
 
 @register_bug

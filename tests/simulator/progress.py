@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Collection
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.model import Node, Stream, decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient, start_request

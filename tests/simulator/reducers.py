@@ -12,15 +12,15 @@ import msgspec
 
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.records.layout import RECORD_ID_SIZE
-from forkline.reduce import messages
+from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.reduce import reducer_messages
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import LocalStorage, StreamFiles
 from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
-from forkline.storage.extents import EXTENT
+from forkline.storage.positions import EXTENT
 from forkline.storage.segment import compute_checksum
 from tests.simulator.disk import File, FileSystem
 
@@ -82,44 +82,46 @@ class SimulatedReducer:
         self._disk = disk
         self._file_system = file_system
         self._storage = LocalStorage(context, self._read_archive_digest)
-        self._exports: dict[messages.ReadExport, list[bytes]] = {}  # the records that remain
+        self._exports: dict[
+            reducer_messages.ReadExport, list[bytes]
+        ] = {}  # the records that remain
 
     def get_handlers(self) -> Handlers:
         return {
             Ping: self._storage.answer_ping,
-            messages.CountSelection: self.count_selection,
-            messages.CountParts: self.count_parts,
-            messages.ReadStreamPart: self.read_part,
-            messages.PrepareSeal: self._storage.answer_ping,
-            messages.CheckIdle: self.check_idle,
-            messages.CountProgress: self.count_progress,
-            messages.ComputeDocument: self.compute_document,
-            messages.ListRecordIds: self.list_record_ids,
-            messages.FindMissing: self.find_missing,
-            messages.BuildArchive: self.build_archive,
-            messages.VerifyArchive: self.verify_archive,
-            messages.OpenExport: self.open_export,
-            messages.ReadExport: self.read_export,
+            reducer_messages.CountSelection: self.count_selection,
+            reducer_messages.CountParts: self.count_parts,
+            reducer_messages.ReadStreamPart: self.read_part,
+            reducer_messages.PrepareSeal: self._storage.answer_ping,
+            reducer_messages.CheckIdle: self.check_idle,
+            reducer_messages.CountProgress: self.count_progress,
+            reducer_messages.ComputeDocument: self.compute_document,
+            reducer_messages.ListRecordIds: self.list_record_ids,
+            reducer_messages.FindMissing: self.find_missing,
+            reducer_messages.BuildArchive: self.build_archive,
+            reducer_messages.VerifyArchive: self.verify_archive,
+            reducer_messages.OpenExport: self.open_export,
+            reducer_messages.ReadExport: self.read_export,
         }
 
-    async def count_selection(self, request: messages.CountSelection) -> RecordCounts:
+    async def count_selection(self, request: reducer_messages.CountSelection) -> RecordCounts:
         return count_records(await self._read_records(request.selection))
 
-    async def count_parts(self, request: messages.CountParts) -> list[RecordCounts]:
+    async def count_parts(self, request: reducer_messages.CountParts) -> list[RecordCounts]:
         return [count_records(await self._read_records(part)) for part in request.selection.parts]
 
-    async def read_part(self, request: messages.ReadStreamPart) -> list[bytes]:
+    async def read_part(self, request: reducer_messages.ReadStreamPart) -> list[bytes]:
         part = request.selection
         return await self._storage.read_stream(part, part.batches, self._read_files)
 
-    async def check_idle(self, request: messages.CheckIdle) -> bool:
+    async def check_idle(self, request: reducer_messages.CheckIdle) -> bool:
         return self._rng.random() < 0.5
 
-    async def count_progress(self, request: messages.CountProgress) -> list[Progress]:
+    async def count_progress(self, request: reducer_messages.CountProgress) -> list[Progress]:
         counts = [count_records(await self._read_records(item)) for item in request.selections]
         return [Progress(item.record_count, item.worker_count) for item in counts]
 
-    async def compute_document(self, request: messages.ComputeDocument) -> bytes:
+    async def compute_document(self, request: reducer_messages.ComputeDocument) -> bytes:
         records = await self._read_records(request.selection)
         counts = msgspec.structs.asdict(count_records(records))
         lost_disks = request.selection.lost_disks
@@ -127,14 +129,14 @@ class SimulatedReducer:
             {"state": request.state, **counts, "records": records, "lost_disks": lost_disks}
         )
 
-    async def list_record_ids(self, request: messages.ListRecordIds) -> bytes:
+    async def list_record_ids(self, request: reducer_messages.ListRecordIds) -> bytes:
         return b"".join(list_record_ids(await self._read_records(request.selection)))
 
-    async def find_missing(self, request: messages.FindMissing) -> list[bytes]:
+    async def find_missing(self, request: reducer_messages.FindMissing) -> list[bytes]:
         present_ids = set(list_record_ids(await self._read_records(request.selection)))
         return [record_id for record_id in request.record_ids if record_id not in present_ids]
 
-    async def build_archive(self, request: messages.BuildArchive) -> str:
+    async def build_archive(self, request: reducer_messages.BuildArchive) -> str:
         content = encode_archive(b"".join(await self._read_records(request.selection)))
         path = request.path.partition("/")[2]
 
@@ -146,35 +148,37 @@ class SimulatedReducer:
             await self._disk.run(write_archive)
         except OSError as error:
             raise UnavailableError(f"the archiver cannot write {path}: {error}") from error
-        return await self.verify_archive(messages.VerifyArchive(request.path))
+        return await self.verify_archive(reducer_messages.VerifyArchive(request.path))
 
-    async def verify_archive(self, request: messages.VerifyArchive) -> str:
+    async def verify_archive(self, request: reducer_messages.VerifyArchive) -> str:
         return await asyncio.to_thread(self._read_archive_digest, request.path)
 
-    async def open_export(self, request: messages.OpenExport) -> bytes:
+    async def open_export(self, request: reducer_messages.OpenExport) -> bytes:
         exported_ids = set(split_records(request.exported_ids, RECORD_ID_SIZE))
         records = await self._read_records(request.selection)
         self._rng.shuffle(records)  # each replica stores the records in an order of its own
         export_id = self._rng.randbytes(16)
         records = [record for record in records if record[:RECORD_ID_SIZE] not in exported_ids]
-        self._exports[messages.ReadExport(export_id, 0)] = records
+        self._exports[reducer_messages.ReadExport(export_id, 0)] = records
         return export_id
 
-    async def read_export(self, request: messages.ReadExport) -> messages.ExportPage | None:
+    async def read_export(
+        self, request: reducer_messages.ReadExport
+    ) -> reducer_messages.ExportPage | None:
         if request not in self._exports:
             raise UnavailableError("the export has expired")
         records = self._exports.pop(request)
         if not records:
             return None
         page_size = self._rng.randint(1, len(records))
-        next_request = messages.ReadExport(request.export_id, request.page_index + 1)
+        next_request = reducer_messages.ReadExport(request.export_id, request.page_index + 1)
         page, self._exports[next_request] = records[:page_size], records[page_size:]
-        return messages.ExportPage(b"".join(page), b"".join(list_record_ids(page)))
+        return reducer_messages.ExportPage(b"".join(page), b"".join(list_record_ids(page)))
 
     async def _read_records(self, selection: Selection) -> list[bytes]:
         records: set[bytes] = set()
         for part in selection.parts:
-            request = messages.ReadStreamPart(part, 0)
+            request = reducer_messages.ReadStreamPart(part, 0)
             if self._name in part.stream.replicas:
                 records.update(await self.read_part(request))
             else:

@@ -12,22 +12,12 @@ from unittest import mock
 
 from forkline.metadata import registry
 from forkline.reduce import client, local_storage
-from forkline.replication import (
-    archiver,
-    checkpoints,
-    confirmation,
-    handoff,
-    metadata_poller,
-    metadata_recovery,
-    reconciler,
-    repair,
-    replica,
-    startup,
-    witness_service,
-)
+from forkline.replication import archive_manager, metadata_poller, reconciler, replica
+from forkline.replication.recovery import checkpoints, repair, startup
+from forkline.replication.witness import confirmation, handoff, metadata_recovery, witness_service
 from forkline.rpc import liveness
-from forkline.service import cluster as cluster_service
-from forkline.service import maintenance, replica_node, runs
+from forkline.service import cluster_service, run_service
+from forkline.service.background import maintenance, replica_node
 from forkline.storage import batch_store, log
 from tests.simulator import progress
 from tests.simulator.checker import PromiseViolationError, require
@@ -42,7 +32,7 @@ Scenario = Callable[[Cluster], Awaitable[None]]
 
 # Sizes and delays of background work, reduced so that a run's whole life fits into seconds.
 REDUCED_CONSTANTS = {
-    (archiver, "BUILD_TURN_SECONDS"): 0.3,
+    (archive_manager, "BUILD_TURN_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
     (client, "ARCHIVE_TIMEOUT_SECONDS"): 1.0,
@@ -55,12 +45,12 @@ REDUCED_CONSTANTS = {
 }
 # Simulated records and documents have formats of their own.
 CODEC_STUBS = {
-    (runs, "pack_batch"): b"".join,
-    (runs, "complete_explanation"): lambda body, *_: body,
+    (run_service, "pack_batch"): b"".join,
+    (run_service, "complete_explanation"): lambda body, *_: body,
 }
 # The protocol's timeouts and intervals. A share of the seeds keeps production's values.
 SHORT_DELAYS = {
-    (archiver, "CHECK_TIMEOUT_SECONDS"): 0.3,
+    (archive_manager, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
     (handoff, "STEP_TIMEOUT_SECONDS"): 0.3,
     (handoff, "TURN_SECONDS"): 0.05,
@@ -113,7 +103,7 @@ def run_seed(
     # Small sizes make transfers take several requests, as large runs do.
     page_size = rng.choice((2, 1000))
     constants = {
-        (archiver, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
+        (archive_manager, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
         (registry, "NOTICE_PAGE_SIZE"): page_size,
         (metadata_poller, "NOTICE_PAGE_SIZE"): page_size,
         (log, "PAGE_SIZE"): 64,

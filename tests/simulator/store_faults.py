@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from msgspec.structs import replace
 
-from forkline.replication import metadata_recovery
+from forkline.replication.witness import metadata_recovery
 from tests.simulator import progress
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine

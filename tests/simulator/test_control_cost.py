@@ -12,7 +12,7 @@ from forkline.errors import LimitExceededError
 from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX, RUNS_PREFIX
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
-from forkline.service.load_forecast import LoadForecast
+from forkline.service.scaling.load_forecast import LoadForecast
 from tests.simulator import progress
 from tests.simulator.client import RunClient, start_request
 from tests.simulator.cluster import Cluster, Ingress

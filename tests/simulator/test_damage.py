@@ -9,10 +9,10 @@ from unittest import mock
 
 import pytest
 
-from forkline.replication.local_checkpoint import LocalCheckpoint
-from forkline.replication.startup import SUPERSEDED_MARKER_PATH
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
 from tests.simulator.checker import require

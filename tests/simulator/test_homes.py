@@ -7,11 +7,11 @@ from unittest import mock
 
 import pytest
 
-from forkline.metadata.layout import Layout
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX, _decode_run
 from forkline.schema import RunConfig, RunFilter
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient

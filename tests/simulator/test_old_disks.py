@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.metadata.model import NoticeCursor, decode_value, encode_value
 from forkline.metadata.registry import CURSORS_PREFIX
-from forkline.replication.handoff import Handoffs
+from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
 from tests.simulator import progress
 from tests.simulator.checker import PromiseViolationError, require

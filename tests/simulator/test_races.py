@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.script import (

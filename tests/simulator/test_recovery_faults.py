@@ -13,13 +13,13 @@ from forkline.errors import ConflictError, RunSealedError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
-from forkline.replication.checkpoints import HISTORIES_PREFIX
-from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.handoff import Handoffs
-from forkline.replication.local_checkpoint import SLOT_PATHS
-from forkline.replication.witness_store import WITNESS_FILE_NAME
+from forkline.replication.recovery.checkpoints import HISTORIES_PREFIX
+from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.handoff import Handoffs
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.schema import LossAcceptance, RunConfig, RunFilter
-from forkline.service import cluster as cluster_service
+from forkline.service import cluster_service
 from tests.simulator.cluster import ClusterOptions
 from tests.simulator.metadata import METADATA_NAME, StoreImage
 from tests.simulator.network import Blockage

@@ -9,12 +9,12 @@ import itertools
 
 import pytest
 
-from forkline.metadata.layout import Layout
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import decode_value
 from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, _decode_run
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient, start_request

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.schema import RunConfig
-from forkline.service.cluster import ClusterService
+from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.checker import require

@@ -11,7 +11,7 @@ import typer
 
 from forkline.cli.options import AllowIncompleteFlag, Connection, JsonFlag, RunId, parse_assignments
 from forkline.cli.output import print_result
-from forkline.cli.runs import Labels
+from forkline.cli.run_commands import Labels
 from forkline.cli.text import format_count, print_notice
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 

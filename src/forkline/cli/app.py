@@ -8,16 +8,16 @@ import typer
 
 from forkline.cli import (
     amend,
-    backup,
-    cluster,
+    backup_commands,
+    cluster_commands,
     cluster_up,
     decisions,
-    node,
-    plan,
-    pool,
-    runs,
+    node_command,
+    plan_command,
+    pool_command,
+    run_commands,
     simulate,
-    tokens,
+    token_command,
     transfer,
 )
 from forkline.cli.exit_codes import ExitCode
@@ -41,30 +41,30 @@ def _build_group(help_text: str, **commands: Callable[..., None]) -> typer.Typer
 app = _build_group(
     "Pool estimates from forked eval sandboxes into one honest confidence interval.",
     demo=simulate.run_demo,
-    pool=pool.pool_files,
+    pool=pool_command.pool_files,
     check=decisions.check_run,
     compare=decisions.compare_runs,
-    plan=plan.plan_runs,
+    plan=plan_command.plan_runs,
     simulate=simulate.simulate_run,
-    node=node.run_node_command,
+    node=node_command.run_node_command,
 )
 app.add_typer(
     _build_group(
         "Create, fill, seal and inspect runs.",
-        create=runs.create_run,
-        list=runs.list_runs,
-        show=runs.show_run,
-        watch=runs.watch_run,
-        missing=runs.list_missing_workers,
+        create=run_commands.create_run,
+        list=run_commands.list_runs,
+        show=run_commands.show_run,
+        watch=run_commands.watch_run,
+        missing=run_commands.list_missing_workers,
         submit=transfer.submit_files,
-        seal=runs.seal_run,
-        explain=runs.explain_run,
+        seal=run_commands.seal_run,
+        explain=run_commands.explain_run,
         export=transfer.export_run,
         amend=amend.amend_run,
-        label=runs.edit_labels,
-        pin=runs.pin_run,
-        unpin=runs.unpin_run,
-        delete=runs.delete_run,
+        label=run_commands.edit_labels,
+        pin=run_commands.pin_run,
+        unpin=run_commands.unpin_run,
+        delete=run_commands.delete_run,
     ),
     name="runs",
 )
@@ -72,18 +72,18 @@ app.add_typer(
     _build_group(
         "Start a local cluster, or inspect and maintain one.",
         up=cluster_up.start_cluster,
-        status=cluster.show_status,
-        drain=cluster.drain_node,
-        undrain=cluster.undrain_node,
-        remove=cluster.remove_node,
-        scrub=cluster.start_scrub,
-        backup=backup.back_up_cluster,
-        restore=backup.restore_cluster,
-        accept_loss=cluster.accept_losses,
+        status=cluster_commands.show_status,
+        drain=cluster_commands.drain_node,
+        undrain=cluster_commands.undrain_node,
+        remove=cluster_commands.remove_node,
+        scrub=cluster_commands.start_scrub,
+        backup=backup_commands.back_up_cluster,
+        restore=backup_commands.restore_cluster,
+        accept_loss=cluster_commands.accept_losses,
     ),
     name="cluster",
 )
-app.add_typer(_build_group("Create access tokens.", create=tokens.print_token), name="token")
+app.add_typer(_build_group("Create access tokens.", create=token_command.print_token), name="token")
 
 
 def _print_version(is_requested: bool) -> None:

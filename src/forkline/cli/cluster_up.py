@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, NoReturn
 
 import typer
 
-from forkline.cli import node
+from forkline.cli import node_command
 from forkline.cli.options import MetadataOption
 from forkline.errors import ConfigurationError
 from forkline.settings import GIB
@@ -25,7 +25,7 @@ def start_cluster(
     nodes: Annotated[int, typer.Option(min=1, max=100, help="Number of nodes.")] = 3,
     base_port: Annotated[
         int, typer.Option(min=0, max=65535, help="Node i serves HTTP on this + i; 0: free ports.")
-    ] = node.DEFAULTS.port,
+    ] = node_command.DEFAULTS.port,
     processes: Annotated[
         int | None,
         typer.Option(min=1, help="Cores of each node. Default: an equal share, up to 8."),
@@ -37,13 +37,14 @@ def start_cluster(
         MetadataOption, typer.Option(help="Embedded SQLite, or etcd from PATH.")
     ] = MetadataOption.SQLITE,
     etcd_members: Annotated[int, typer.Option(help="Members of the etcd cluster: 1 or 3.")] = 1,
-    replication_factor: node.ReplicationFactor = None,
-    memory_budget_gib: node.MemoryBudgetGib = node.DEFAULTS.memory_budget_bytes / GIB,
-    secret_file: node.SecretFile = None,
-    tls_certificate_file: node.TlsCertificateFile = None,
-    tls_key_file: node.TlsKeyFile = None,
-    tls_ca_file: node.TlsCaFile = None,
-    recover_metadata: node.RecoverMetadata = False,
+    replication_factor: node_command.ReplicationFactor = None,
+    memory_budget_gib: node_command.MemoryBudgetGib = node_command.DEFAULTS.memory_budget_bytes
+    / GIB,
+    secret_file: node_command.SecretFile = None,
+    tls_certificate_file: node_command.TlsCertificateFile = None,
+    tls_key_file: node_command.TlsKeyFile = None,
+    tls_ca_file: node_command.TlsCaFile = None,
+    recover_metadata: node_command.RecoverMetadata = False,
     node_arguments: Annotated[
         list[str] | None,
         typer.Argument(metavar="[-- NODE_OPTIONS]", help="Further options of `forkline node`."),
@@ -69,8 +70,8 @@ def start_cluster(
         processes=processes,
         pin_cpus=pin_cpus,
         etcd_member_count=etcd_members,
-        secret=node.load_secret(secret_file),
-        tls=node.build_tls_settings(tls_certificate_file, tls_key_file, tls_ca_file),
+        secret=node_command.load_secret(secret_file),
+        tls=node_command.build_tls_settings(tls_certificate_file, tls_key_file, tls_ca_file),
         node_arguments=arguments,
         recover_metadata=recover_metadata,
     )

@@ -13,7 +13,7 @@ from typing import Any, Literal
 from forkline.cli.text import format_count
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 from forkline.pooling.repeated_looks import compute_sequential_interval
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Comparison, Interval, Result
 from forkline.run_gaps import count_missing_workers
 

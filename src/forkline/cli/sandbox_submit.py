@@ -12,7 +12,7 @@ from forkline.cli.text import format_count, print_json
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE
 
 
 def main(arguments: list[str] | None = None) -> None:

@@ -16,8 +16,8 @@ from forkline.cli.text import format_count, print_json, print_notice
 from forkline.schema import DEFAULT_CONFIDENCE
 
 if TYPE_CHECKING:
-    from forkline.simulation.scenario import SimulationReport
-    from forkline.simulation.workload import Workload
+    from forkline.synthetic.scenario import SimulationReport
+    from forkline.synthetic.workload import Workload
 
 DEMO_NODE_COUNT = 3
 MAX_DEFAULT_PROCESS_COUNT = 8
@@ -73,7 +73,7 @@ class WorkloadOptions:
 
     def build_workload(self, default_score_type: ScoreOption) -> "Workload":
         """Return the validated workload."""
-        from forkline.simulation.workload import Workload
+        from forkline.synthetic.workload import Workload
 
         options = dataclasses.replace(self, score_type=self.score_type or default_score_type)
         return Workload(**msgspec.to_builtins(options))
@@ -103,9 +103,9 @@ def simulate_run(
 
     from forkline.cli.progress_bar import show_progress
     from forkline.client import AsyncClient
-    from forkline.simulation.sandbox import SandboxJob
-    from forkline.simulation.scenario import Scenario
-    from forkline.simulation.workload import Traffic
+    from forkline.synthetic.sandbox import SandboxJob
+    from forkline.synthetic.scenario import Scenario
+    from forkline.synthetic.workload import Traffic
 
     _interrupt_on_termination()
     client = AsyncClient(connection.url, **connection.build_client_arguments())
@@ -148,10 +148,10 @@ def run_demo(
     from forkline.cli.progress_bar import show_progress
     from forkline.client import AsyncClient
     from forkline.node.local_cluster import LocalCluster
-    from forkline.simulation import demo
-    from forkline.simulation.sandbox import SandboxJob
-    from forkline.simulation.scenario import Scenario
-    from forkline.simulation.workload import Traffic
+    from forkline.synthetic import demo
+    from forkline.synthetic.sandbox import SandboxJob
+    from forkline.synthetic.scenario import Scenario
+    from forkline.synthetic.workload import Traffic
 
     _interrupt_on_termination()
     # The settings of another cluster must not reach the temporary one.

@@ -37,7 +37,7 @@ from forkline.records.export_mark import (
     OPTIONS_EXPORT_FIELD,
     read_export_marks,
 )
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
 from forkline.run_gaps import describe_gap, get_run_arguments, list_unbounded_gaps
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
@@ -204,8 +204,11 @@ class FileSource:
 
     def _add_archive_descriptions(self) -> None:
         """Adopt the options and the gaps of each run whose records an archive holds."""
-        from forkline.records.archive import read_description  # loads Numba
-        from forkline.records.archive_description import ArchiveDescription, decode_description
+        from forkline.records.formats.archive import read_description  # loads Numba
+        from forkline.records.formats.archive_description import (
+            ArchiveDescription,
+            decode_description,
+        )
 
         parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
         for path in self.files.archive_paths:

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 
 from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
 from forkline.records.encoding import deduplicate_records
-from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
+from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 
 MAX_MEMORY_BYTES = 2**29
 

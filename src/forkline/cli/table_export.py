@@ -14,7 +14,7 @@ from forkline.errors import InvalidRequestError
 from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.importers.table_columns import EXPORT_COLUMNS
 from forkline.records.export_mark import EXPORT_FIELDS, INCOMPLETE_EXPORT_FIELD
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 ROWS_PER_BATCH = 2**16

@@ -31,7 +31,7 @@ from forkline.errors import (
     RunNotFoundError,
     UnavailableError,
 )
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 if TYPE_CHECKING:
     from forkline.cli.sources import FileSource

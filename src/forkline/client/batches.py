@@ -14,8 +14,8 @@ import msgspec
 from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
 from forkline.records import Record
 from forkline.records.encoding import deduplicate_records
-from forkline.records.layout import RECORD_ID_SIZE
-from forkline.records.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
+from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.validation import prefix_error
 from forkline.schema import NDJSON_TYPE
 

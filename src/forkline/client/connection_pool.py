@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from urllib.parse import SplitResult, urlsplit
 
-from forkline.client.client_options import ClientOptions, normalize_url
+from forkline.client.client_options import ClientOptions, normalize_url, select_proxy
 from forkline.client.exchange import (
     ApiRequest,
     AttemptFailure,
@@ -17,7 +17,6 @@ from forkline.client.exchange import (
     classify_reply,
 )
 from forkline.client.http_connection import NodeConnection
-from forkline.client.proxies import select_proxy
 from forkline.errors import InvalidRequestError
 
 CONNECT_TIMEOUT_SECONDS = 5.0

@@ -6,7 +6,7 @@ from forkline.errors import ConflictError
 from forkline.importers.import_options import ImportOptions, format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.table_repeats import TableRows, check_aliases, check_repeats
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 
 def _list_tables(logs: Sequence[ImportedLog]) -> list[TableRows]:

@@ -12,6 +12,13 @@ from typing import Any, Self
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
 from forkline.importers.consistency import check_consistency, check_replicates
 from forkline.importers.directories import expand_directory
+from forkline.importers.file_reader import (
+    ArchiveRecords,
+    ResultsFileError,
+    get_file_name,
+    name_file_in_errors,
+    open_file,
+)
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.imported_log import (
     ImportedLog,
@@ -21,17 +28,10 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
-from forkline.importers.reader import (
-    ArchiveRecords,
-    ResultsFileError,
-    get_file_name,
-    name_file_in_errors,
-    open_file,
-)
-from forkline.records import limits
+from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.ingest import encode_mapping
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 _MIN_COMPILED_SCORE_COUNT = 50_000
@@ -287,7 +287,7 @@ def _build_file_labels(paths: list[str | Path]) -> list[str]:
 def _build_fields(log: ImportedLog, test_ids: list[str]) -> dict[str, Any]:
     metrics = sorted(log.scores, key=lambda name: name != log.metric)
     scores: dict[str, dict[str, Any]] = {}
-    for name in metrics[: limits.MAX_METRICS_PER_RECORD]:
+    for name in metrics[: record_limits.MAX_METRICS_PER_RECORD]:
         column = log.scores[name]
         for test_id in filter(column.__contains__, test_ids):
             scores.setdefault(test_id, {})[name] = column[test_id]
@@ -306,8 +306,8 @@ def _encode_log(
     """Return the record of `test_ids`, or several if one would be past a limit."""
     # A test that has only omitted metrics does not count toward the limit.
     if (
-        len(test_ids) <= limits.MAX_IDS_PER_RECORD
-        or len(log.scores) > limits.MAX_METRICS_PER_RECORD
+        len(test_ids) <= record_limits.MAX_IDS_PER_RECORD
+        or len(log.scores) > record_limits.MAX_METRICS_PER_RECORD
     ):
         try:
             return [encode(_build_fields(log, test_ids))]

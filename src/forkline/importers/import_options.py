@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from typing import Literal, TypeAlias
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 MAX_LISTED_NAMES = 10
 

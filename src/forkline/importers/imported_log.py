@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
-from forkline.records import limits
+from forkline.records import record_limits
 
 if TYPE_CHECKING:
     from forkline.importers.table_repeats import TableRows
@@ -209,7 +209,7 @@ def format_tag_value(value: object) -> str | None:
 
 def shorten_name(name: str) -> str:
     """Return `name`, or if a record cannot hold it, its start and a hash."""
-    if len(name) <= limits.MAX_ID_LENGTH:
+    if len(name) <= record_limits.MAX_ID_LENGTH:
         return name
     return f"{name[:MAX_AUTOMATIC_TAG_LENGTH]}#{hash_content(name)[:16]}"
 
@@ -240,7 +240,7 @@ def select_tags(
         if is_short and len(values) <= max_value_count:
             candidates.append((len(values), name))
     names = sorted(required & texts_by_name.keys())
-    free_count = min(MAX_AUTOMATIC_TAG_COUNT, limits.MAX_TAG_NAMES_PER_RECORD - len(names))
+    free_count = min(MAX_AUTOMATIC_TAG_COUNT, record_limits.MAX_TAG_NAMES_PER_RECORD - len(names))
     tags: dict[str, dict[str, str]] = {}
     for name in names + [name for _, name in sorted(candidates)[: max(0, free_count)]]:
         for test_id, text in texts_by_name[name].items():

@@ -26,7 +26,7 @@ from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_colu
 from forkline.importers.table_repeats import TableRows
 from forkline.importers.table_scores import SUMMARY_LABEL, find_summary_row, is_score, parse_score
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.validation import build_field_error, prefix_error
 
 _ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d\d")  # how a spreadsheet saves a long integer

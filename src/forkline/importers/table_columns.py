@@ -12,7 +12,7 @@ from forkline.importers.import_options import ImportOptions, format_names, forma
 from forkline.importers.table_cells import Table, normalize_cell, normalize_column_name
 from forkline.importers.table_scores import is_score
 from forkline.records.export_mark import EXPORT_FIELDS
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 
 EXPORT_COLUMNS = ("worker_id", "lineage", "execution", "test_id", "metric", "repeat", "score")
 FILE_COLUMN = ":file"  # the name by which options refer to the file of a row

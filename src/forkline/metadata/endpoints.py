@@ -10,8 +10,8 @@ import msgspec
 
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError
-from forkline.metadata import authentication, messages
-from forkline.metadata.messages import Response
+from forkline.metadata import authentication, etcd_messages
+from forkline.metadata.etcd_messages import Response
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
 
@@ -79,7 +79,7 @@ class Endpoints:
             headers={
                 # A member without a leader then fails at once instead of holding the request.
                 "Grpc-Metadata-hasleader": "true",
-                messages.CREDENTIAL_HEADER: messages.derive_credential(self._secret),
+                etcd_messages.CREDENTIAL_HEADER: etcd_messages.derive_credential(self._secret),
             },
         )
 
@@ -172,7 +172,7 @@ class Endpoints:
             self._discard_token(url, token)
             status, body = await post(await self._get_token(url))
         response = _decode_response(url, status, body)
-        if path in (messages.RANGE_PATH, messages.TXN_PATH):
+        if path in (etcd_messages.RANGE_PATH, etcd_messages.TXN_PATH):
             self._check_header(url, response.header, minimum_revision)
         return response
 
@@ -222,7 +222,7 @@ class Endpoints:
             return ""  # The nodes can receive their login before authentication is enabled.
         return _decode_response(url, status, body).token
 
-    def _check_header(self, url: str, header: messages.Header, minimum_revision: int) -> None:
+    def _check_header(self, url: str, header: etcd_messages.Header, minimum_revision: int) -> None:
         """Reject a reply from another cluster, or one older than a reply before its request."""
         if self._cluster_id not in ("", header.cluster_id):
             raise EndpointHistoryError(
@@ -249,7 +249,7 @@ def _is_token_rejection(body: bytes) -> bool:
 def _decode_response(url: str, status: int, body: bytes) -> Response:
     if status == 200:
         try:
-            return messages.decode_message(body, Response)
+            return etcd_messages.decode_message(body, Response)
         except msgspec.DecodeError as error:
             raise EndpointError(f"{url}: not an etcd v3 reply: {error}") from error
     text = body[:300].decode(errors="replace").strip()

@@ -11,14 +11,14 @@ from msgspec.structs import replace
 
 from forkline.call_batching import CallBatcher
 from forkline.concurrency import retry_while_unavailable
-from forkline.metadata import messages
+from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import (
     EndpointError,
     Endpoints,
     MetadataQuotaError,
     MetadataRequestError,
 )
-from forkline.metadata.messages import (
+from forkline.metadata.etcd_messages import (
     Alarm,
     Comparison,
     KeyValue,
@@ -36,7 +36,7 @@ QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused w
 KEY_PAGE_SIZE = 5000
 KEY_NUMBER_BYTES = 256  # more than any key has
 SCAN_RETRY_SECONDS = 10.0  # an election must not end a scan that takes minutes
-MAX_BATCH_COMMITS = messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
+MAX_BATCH_COMMITS = etcd_messages.MAX_TXN_OPERATIONS // 2  # leaves as many to each nested txn
 MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 # No UTF-8 sequence contains this byte, so `prefix + it` sorts after every key with `prefix`.
 PREFIX_END = b"\xff"
@@ -104,7 +104,7 @@ class EtcdStore:
 
     async def count_prefix(self, prefix: str) -> int:
         request = RangeRequest(prefix.encode(), prefix.encode() + PREFIX_END, count_only=True)
-        return (await self._endpoints.send_hedged(messages.RANGE_PATH, request)).count
+        return (await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, request)).count
 
     async def commit(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -119,7 +119,7 @@ class EtcdStore:
             # A second attempt could overwrite a later write. The read selects a live member.
             await self._read_revision()
             url = self._endpoints.preferred_url
-            response = await self._endpoints.send_once(url, messages.TXN_PATH, request)
+            response = await self._endpoints.send_once(url, etcd_messages.TXN_PATH, request)
         except MetadataQuotaError:
             # A node cannot start without a write, so periodic compaction alone may never come.
             if time.monotonic() >= self._next_quota_compaction_time:
@@ -130,7 +130,7 @@ class EtcdStore:
 
     async def compact(self) -> None:
         revision = await self._read_revision()
-        response = await self._endpoints.send_hedged(messages.ALARM_PATH, Alarm())
+        response = await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, Alarm())
         alarms = [alarm for alarm in response.alarms if alarm.alarm == "NOSPACE"]
         if alarms:
             await self._clear_quota_alarms(alarms, revision)
@@ -147,7 +147,7 @@ class EtcdStore:
         await self._read_revision()  # selects a live member
         url = self._endpoints.preferred_url
         response = await self._endpoints.send_once(
-            url, messages.RANGE_PATH, request, MAINTENANCE_TIMEOUT_SECONDS
+            url, etcd_messages.RANGE_PATH, request, MAINTENANCE_TIMEOUT_SECONDS
         )
         return [pair.key for pair in response.kvs]
 
@@ -156,7 +156,7 @@ class EtcdStore:
         if len(distinct := dict.fromkeys(requests)) == 1:
             return [await self._read_range(requests[0])] * len(requests)
         txn = TxnRequest([], [Operation(request_range=request) for request in distinct])
-        response = await self._endpoints.send_hedged(messages.TXN_PATH, txn)
+        response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, txn)
         snapshots = {
             request: Snapshot(
                 _list_entries(item.response_range or Response()), response.header.revision
@@ -168,7 +168,7 @@ class EtcdStore:
     async def _send_txns(self, requests: Sequence[TxnRequest]) -> list[int | None]:
         """Each of `requests` succeeds or fails by itself, and is safe to repeat."""
         if len(requests) == 1:
-            response = await self._endpoints.send_hedged(messages.TXN_PATH, requests[0])
+            response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, requests[0])
             return [response.header.revision if response.succeeded else None]
         # The gateway's JSON decoder is a fifth of etcd's CPU time, so guards are sent only once.
         shared = [c for c in requests[0].compare if all(c in item.compare for item in requests)]
@@ -178,7 +178,9 @@ class EtcdStore:
             )
             for item in requests
         ]
-        response = await self._endpoints.send_hedged(messages.TXN_PATH, TxnRequest(shared, nested))
+        response = await self._endpoints.send_hedged(
+            etcd_messages.TXN_PATH, TxnRequest(shared, nested)
+        )
         if not response.succeeded:
             return [None] * len(requests)
         outcomes = [item.response_txn for item in response.responses]
@@ -190,18 +192,18 @@ class EtcdStore:
         for url in self._endpoints.urls:  # one at a time: a member blocks while it defragments
             try:
                 await self._compact_history(url, revision)
-                await self._send_maintenance(url, messages.DEFRAGMENT_PATH, msgspec.Struct())
+                await self._send_maintenance(url, etcd_messages.DEFRAGMENT_PATH, msgspec.Struct())
             except EndpointError as error:
                 logger.warning("cannot defragment an etcd member: %s", error)
         for alarm in alarms:
             request = replace(alarm, action="DEACTIVATE")
-            await self._endpoints.send_hedged(messages.ALARM_PATH, request)
+            await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, request)
 
     async def _compact_history(self, url: str, revision: int) -> None:
         """Compact up to `revision`, and wait until the member at `url` has freed the pages."""
-        request = messages.CompactionRequest(revision - 1, physical=True)
+        request = etcd_messages.CompactionRequest(revision - 1, physical=True)
         try:
-            await self._send_maintenance(url, messages.COMPACTION_PATH, request)
+            await self._send_maintenance(url, etcd_messages.COMPACTION_PATH, request)
         except MetadataRequestError as error:
             if "has been compacted" not in str(error):
                 raise
@@ -213,7 +215,7 @@ class EtcdStore:
         return (await self._read_range(RangeRequest(REVISION_PROBE_KEY))).revision
 
     async def _read_range(self, request: RangeRequest) -> Snapshot:
-        response = await self._endpoints.send_hedged(messages.RANGE_PATH, request)
+        response = await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, request)
         return Snapshot(_list_entries(response), response.header.revision)
 
 
@@ -227,8 +229,8 @@ def _list_entries(response: Response) -> list[Entry]:
 
 
 def _split_ranges(requests: Sequence[RangeRequest]) -> Iterator[range]:
-    for start in range(0, len(requests), messages.MAX_TXN_OPERATIONS):
-        yield range(start, min(start + messages.MAX_TXN_OPERATIONS, len(requests)))
+    for start in range(0, len(requests), etcd_messages.MAX_TXN_OPERATIONS):
+        yield range(start, min(start + etcd_messages.MAX_TXN_OPERATIONS, len(requests)))
 
 
 def _split_txns(requests: Sequence[TxnRequest]) -> Iterator[list[int]]:

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from forkline.metadata.layout import HomeGroup, Layout
+from forkline.metadata.group_layout import HomeGroup, Layout
 from forkline.metadata.model import Node, Run
 
 Fact: TypeAlias = tuple[object, ...]

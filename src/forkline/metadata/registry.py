@@ -9,7 +9,7 @@ Keys, under one prefix:
     membership            empty; its revision changes whenever a node is drained or removed
     nodes/NAME
     last_node             a copy of the entry under nodes/ that was written last
-    checkpoints/NAME      and disks/NAME: see `forkline.replication.checkpoints`
+    checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs
     notices/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
@@ -23,8 +23,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from forkline.errors import RunNotFoundError, UnavailableError
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import merge_nodes
-from forkline.metadata.layout import Layout
 from forkline.metadata.model import Generation, Node, NoticeCursor, Run, decode_value, encode_value
 from forkline.metadata.store import Entry, KeyValueStore
 
@@ -172,7 +172,7 @@ class Registry:
         return self._layout[1], get_revision(entry)
 
     async def commit_layout(self, layout: Layout, revision: int) -> bool:
-        """Store `layout` if its entry has `revision`."""
+        """Store `group_layout` if its entry has `revision`."""
         return bool(await self.commit({LAYOUT_KEY: revision}, {LAYOUT_KEY: encode_value(layout)}))
 
     async def find_run(self, run_id: str) -> Run | None:

@@ -5,7 +5,7 @@ import sqlite3
 from pathlib import Path
 
 from forkline.errors import CorruptDataError
-from forkline.metadata.messages import (
+from forkline.metadata.etcd_messages import (
     Header,
     KeyValue,
     OperationResponse,

@@ -15,7 +15,7 @@ from aiohttp import web
 
 from forkline.browser_guard import refuse_foreign_page
 from forkline.errors import ForbiddenError
-from forkline.metadata import messages
+from forkline.metadata import etcd_messages
 from forkline.metadata.sqlite import SqliteDatabase
 
 MAX_REQUEST_BYTES = 2 * 2**20  # etcd's default limit, 1.5 MiB, once encoded in base64
@@ -30,7 +30,7 @@ class SqliteServer:
     def __init__(self, path: Path, listener: socket.socket, secret: str | None = None) -> None:
         host, port = listener.getsockname()
         self.url = f"http://{host}:{port}"
-        self._credential = messages.derive_credential(secret) if secret else None
+        self._credential = etcd_messages.derive_credential(secret) if secret else None
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, name="sqlite", daemon=True)
         self._thread.start()
@@ -63,7 +63,7 @@ class SqliteServer:
         self._loop.close()
 
     async def _handle_request(self, request: web.BaseRequest) -> web.Response:
-        credential = request.headers.get(messages.CREDENTIAL_HEADER, "")
+        credential = request.headers.get(etcd_messages.CREDENTIAL_HEADER, "")
         if self._credential and not (
             credential.isascii() and hmac.compare_digest(credential, self._credential)
         ):
@@ -84,19 +84,21 @@ class SqliteServer:
             return web.Response(status=503, text=f"SQLite failed: {error}")
         return web.Response(body=msgspec.json.encode(response), content_type="application/json")
 
-    def _execute(self, path: str, body: bytes) -> messages.Response:
-        if path == messages.RANGE_PATH:
-            return self._database.read_range(messages.decode_message(body, messages.RangeRequest))
-        if path == messages.TXN_PATH:
-            txn = messages.decode_message(body, messages.TxnRequest)
-            if _count_operations(txn) > messages.MAX_TXN_OPERATIONS:
+    def _execute(self, path: str, body: bytes) -> etcd_messages.Response:
+        if path == etcd_messages.RANGE_PATH:
+            return self._database.read_range(
+                etcd_messages.decode_message(body, etcd_messages.RangeRequest)
+            )
+        if path == etcd_messages.TXN_PATH:
+            txn = etcd_messages.decode_message(body, etcd_messages.TxnRequest)
+            if _count_operations(txn) > etcd_messages.MAX_TXN_OPERATIONS:
                 raise ValueError("too many operations in txn request")
             return self._database.apply_txn(txn)
-        if path in (messages.COMPACTION_PATH, messages.ALARM_PATH):
-            return messages.Response()  # SQLite keeps no history and has no quota
+        if path in (etcd_messages.COMPACTION_PATH, etcd_messages.ALARM_PATH):
+            return etcd_messages.Response()  # SQLite keeps no history and has no quota
         raise ValueError(f"unsupported path {path!r}")
 
 
-def _count_operations(txn: messages.TxnRequest) -> int:
+def _count_operations(txn: etcd_messages.TxnRequest) -> int:
     nested = [_count_operations(item.request_txn) for item in txn.success if item.request_txn]
     return max(len(txn.compare), len(txn.success)) + max(nested, default=0)

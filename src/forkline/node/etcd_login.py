@@ -17,7 +17,7 @@ from forkline.metadata.endpoints import (
     MetadataAccessError,
     MetadataRequestError,
 )
-from forkline.node.files import write_file_atomically
+from forkline.node.atomic_files import write_file_atomically
 from forkline.settings import MetadataLogin, TlsSettings
 
 ROOT_NAME = "root"  # the user and the role that etcd requires before it enables authentication

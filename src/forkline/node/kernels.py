@@ -7,9 +7,9 @@ from pathlib import Path
 from numba.core import event
 
 from forkline.node.directory_lock import DirectoryLockedError, lock_directory
-from forkline.records import warmup as record_warmup
-from forkline.reduce import warmup as reduce_warmup
-from forkline.server.http.compiled import warmup as server_warmup
+from forkline.records.kernels import record_warmup
+from forkline.reduce import reduce_warmup
+from forkline.server.http.kernels import socket_warmup as server_warmup
 
 # After this long the holder of the lock is presumed paused, and this process compiles too.
 COMPILE_LOCK_TIMEOUT_SECONDS = 120.0

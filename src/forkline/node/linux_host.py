@@ -7,7 +7,7 @@ import os
 import secrets
 from pathlib import Path
 
-from forkline.replication.hosts import CpuTimes, ProcessIdentity
+from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
 from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 

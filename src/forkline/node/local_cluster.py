@@ -14,8 +14,8 @@ import msgspec
 
 from forkline.errors import ConfigurationError
 from forkline.node import configuration
+from forkline.node.atomic_files import write_file_atomically
 from forkline.node.directory_lock import lock_directory
-from forkline.node.files import write_file_atomically
 from forkline.node.listeners import reserve_port
 from forkline.node.local_metadata import LocalMetadata, MetadataKind, run_metadata
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready

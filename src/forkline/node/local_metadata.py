@@ -12,8 +12,8 @@ import msgspec
 
 from forkline.errors import ConfigurationError
 from forkline.metadata.sqlite_server import SqliteServer
+from forkline.node.atomic_files import write_file_atomically
 from forkline.node.etcd_login import enable_authentication, load_or_create_login
-from forkline.node.files import write_file_atomically
 from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings

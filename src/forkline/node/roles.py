@@ -20,12 +20,12 @@ from forkline.node.children import STOP_SIGNAL, Child
 from forkline.node.linux import share_heap_among_threads
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
-from forkline.reduce.process import run_archiver, run_reducer
-from forkline.replication.witness_store import WitnessFormatError
+from forkline.reduce.reducer_process import run_archiver, run_reducer
+from forkline.replication.witness.witness_store import WitnessFormatError
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
-from forkline.server.process import run_ingress
+from forkline.server.ingress_process import run_ingress
 from forkline.server.shared_counters import create_counter_file
-from forkline.service.replica_process import run_replica
+from forkline.service.background.replica_process import run_replica
 from forkline.settings import NodeSettings
 from forkline.storage.identity import IdentityError
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from forkline.pooling.method.arithmetic import compute_critical_value, compute_mean, sum_ordered
+from forkline.pooling.means.arithmetic import compute_critical_value, compute_mean, sum_ordered
 from forkline.pooling.queries import Floats
 
 _SLOPE_CONFIDENCE = 0.98

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from typing import Unpack
 
 from forkline.documents import build_pooling_options
+from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
-from forkline.pooling.pair_snapshot import PairSnapshot
 from forkline.pooling.pool import LocalReduction, ScoreArguments, encode_records, run_rounds
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike

@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from forkline.compiled.intrinsics import compile_subroutine
 from forkline.errors import InvalidRequestError
-from forkline.pooling.intrinsics import compile_inline
-from forkline.records.layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
 
 # Selects the same partition and evidence set hash in every process. Digits of pi.
 SHARED_SEED = tuple(
@@ -26,7 +26,7 @@ def build_fixed_mask(fixed_kinds: Iterable[str]) -> int:
     return mask
 
 
-@compile_inline
+@compile_subroutine
 def get_counted_kinds(present_masks: int, fixed_mask: int) -> int:
     """Return the mask that an ID must intersect to count, in a record with `present_masks`."""
     union = 0

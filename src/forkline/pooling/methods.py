@@ -8,17 +8,17 @@ from dataclasses import replace
 import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError
-from forkline.pooling.method.explanation import explain_means
-from forkline.pooling.method.mean_comparison import compute_mean_comparison
-from forkline.pooling.method.statistics import build_empty_result, pool_means
-from forkline.pooling.per_test.missing_scores import measure_missing_scores
-from forkline.pooling.per_test.score_comparison import compare_scores
-from forkline.pooling.per_test.score_explanation import explain_scores
-from forkline.pooling.per_test.scored_run import PooledRun, pool_scores
+from forkline.pooling.means.explanation import explain_means
+from forkline.pooling.means.mean_comparison import compute_mean_comparison
+from forkline.pooling.means.statistics import build_empty_result, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.records.layout import DEFAULT_METRIC
-from forkline.records.scores import select_default_metric
+from forkline.pooling.scores.missing_scores import measure_missing_scores
+from forkline.pooling.scores.score_comparison import compare_scores
+from forkline.pooling.scores.score_explanation import explain_scores
+from forkline.pooling.scores.scored_run import PooledRun, pool_scores
+from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.score_summary import select_default_metric
 from forkline.results import (
     METHOD_VERSION,
     SCORE_METHOD_VERSION,

@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Self, Unpack
 
 from forkline.records import Record
 from forkline.records.encoding import Buffer, deduplicate_records
+from forkline.records.formats.partial_format import encode_partial
 from forkline.records.ingest import RecordLike, decode_partial, iterate_encoded_records
-from forkline.records.partial_format import encode_partial
 from forkline.results import Explanation, Result
 from forkline.schema import DEFAULT_CONFIDENCE
 

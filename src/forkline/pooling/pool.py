@@ -8,12 +8,12 @@ from typing import Any, Protocol, TypedDict, TypeVar, Unpack
 import msgspec
 
 from forkline.documents import build_pooling_options
-from forkline.pooling.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.record_chunk import CHUNK_BYTES
+from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
 from forkline.pooling.queries import Query, RecordColumns, Rounds, SideQuery, merge_answers
-from forkline.pooling.record_chunk import CHUNK_BYTES
-from forkline.pooling.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records import ingest
 from forkline.records.encoding import Buffer

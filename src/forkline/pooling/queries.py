@@ -18,9 +18,9 @@ from typing import Any, TypeAlias, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.fork_tree import NodeNames
-from forkline.pooling.per_test.metric_columns import MetricColumns
-from forkline.records.layout import ALL_KINDS_MASK
+from forkline.pooling.index.fork_tree import NodeNames
+from forkline.pooling.scores.metric_columns import MetricColumns
+from forkline.records.record_layout import ALL_KINDS_MASK
 
 Floats: TypeAlias = NDArray[np.float64]
 Integers: TypeAlias = NDArray[np.int64]

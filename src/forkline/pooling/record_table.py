@@ -4,22 +4,21 @@ from typing import Any
 
 import numpy as np
 
-from forkline.pooling.arrays import Array, GrowingArray
-from forkline.pooling.fork_tree import ForkTree
-from forkline.pooling.intrinsics import compile_kernel
-from forkline.pooling.key_table import KEY_WORDS, KeyTable
-from forkline.pooling.kinds import get_counted_kinds
-from forkline.pooling.per_test.metric_columns import MetricColumns
-from forkline.pooling.queries import RecordColumns
-from forkline.pooling.record_chunk import (
+from forkline.compiled.intrinsics import compile_kernel, load_word, prefetch
+from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.pooling.index.fork_tree import ForkTree
+from forkline.pooling.index.key_table import KEY_WORDS, KeyTable
+from forkline.pooling.index.record_chunk import (
     HEADER_OFFSET,
     PRESENT_MASKS,
     REFERENCES_END,
     REFERENCES_START,
     RecordChunk,
 )
-from forkline.records.intrinsics import load_word, prefetch
-from forkline.records.layout import (
+from forkline.pooling.kinds import get_counted_kinds
+from forkline.pooling.queries import RecordColumns
+from forkline.pooling.scores.metric_columns import MetricColumns
+from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     ESTIMATE_OFFSET,
     KIND_MASKS,

@@ -5,10 +5,10 @@ from collections.abc import Iterable
 import msgspec
 import numpy as np
 
-from forkline.pooling.run_index import RecordOrder, RunIndex
+from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.records.canonical import decode_ids, split_sections
 from forkline.records.encoding import Buffer, split_records
-from forkline.records.layout import KEY_SIZE, KIND_MASKS
+from forkline.records.record_layout import KEY_SIZE, KIND_MASKS
 from forkline.results import SharedEvidence
 
 MAX_SHARED_EVIDENCE_COUNT = 20

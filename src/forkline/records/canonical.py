@@ -1,4 +1,4 @@
-"""Conversion between a record's fields and its stored bytes. `layout` describes the bytes."""
+"""Conversion between a record's fields and its stored bytes. `record_layout` describes the bytes."""
 
 import binascii
 import hashlib
@@ -7,9 +7,9 @@ from typing import Annotated, Any, NamedTuple
 
 import msgspec
 
-from forkline.records import limits, score_columns, score_validation, validation
+from forkline.records import record_limits, score_columns, score_validation, validation
 from forkline.records.identifiers import SHA256_HEX_LENGTH, compute_name_key, resolve_ids
-from forkline.records.layout import (
+from forkline.records.record_layout import (
     ALIGNMENT,
     CANONICAL_HEADER,
     CANONICAL_OFFSET,
@@ -25,10 +25,10 @@ from forkline.records.layout import (
     UNSCORED_VERSION,
     UNSPECIFIED_KIND_MASK,
 )
-from forkline.records.scores import summarize_columns
+from forkline.records.score_summary import summarize_columns
 
 # The lengths bound the memory that an untrusted stored record can take.
-_BY_KEY = msgspec.Meta(max_length=limits.MAX_IDS_PER_RECORD)
+_BY_KEY = msgspec.Meta(max_length=record_limits.MAX_IDS_PER_RECORD)
 _STRINGS_DECODER = msgspec.msgpack.Decoder(Annotated[list[str], _BY_KEY])
 _NAMES_DECODER = msgspec.msgpack.Decoder(Annotated[list[str | None], _BY_KEY])
 _TAGS_DECODER = msgspec.msgpack.Decoder(Annotated[list[dict[str, str] | None], _BY_KEY])
@@ -115,7 +115,7 @@ def join_sections(
     canonical = b"".join((header, keys, masks, path, tail))
     size = CANONICAL_OFFSET + len(canonical) + len(metadata)
     padding = bytes(-size % ALIGNMENT)
-    validation.check_limit("record", size, limits.MAX_RECORD_SIZE, "bytes")
+    validation.check_limit("record", size, record_limits.MAX_RECORD_SIZE, "bytes")
     envelope = ENVELOPE.pack(hashlib.sha256(canonical).digest(), size + len(padding), len(metadata))
     return b"".join((envelope, canonical, metadata, padding))
 
@@ -173,7 +173,7 @@ def _encode_scored_fields(
                 masks_by_key[key] = masks_by_key.get(key, 0) | mask
     keys = sorted(masks_by_key)
     masks = bytes(map(masks_by_key.__getitem__, keys))
-    validation.check_limit("evidence", count_ids(masks), limits.MAX_IDS_PER_RECORD, "IDs")
+    validation.check_limit("evidence", count_ids(masks), record_limits.MAX_IDS_PER_RECORD, "IDs")
     columns = score_columns.build_columns(table.scores_by_metric, keys)
     if score_range is not None:
         ids = [names[key] or key.hex() for key in keys]
@@ -205,11 +205,13 @@ def _encode_scored_fields(
 
 def _check_export_size(stored: bytes, scores_size: int = 0) -> None:
     """Refuse a record whose export would be refused. `scores_size` is a lower bound on that."""
-    if _MAX_EXPORT_GROWTH * (len(stored) + scores_size) > limits.MAX_RECORD_SIZE:
+    if _MAX_EXPORT_GROWTH * (len(stored) + scores_size) > record_limits.MAX_RECORD_SIZE:
         size = scores_size
-        if size <= limits.MAX_RECORD_SIZE:
+        if size <= record_limits.MAX_RECORD_SIZE:
             size = len(escape_line_breaks(msgspec.json.encode(decode_fields(stored))))
-        validation.check_limit("record", size, limits.MAX_RECORD_SIZE, "bytes of exported JSON")
+        validation.check_limit(
+            "record", size, record_limits.MAX_RECORD_SIZE, "bytes of exported JSON"
+        )
 
 
 def escape_line_breaks(text: bytes) -> bytes:

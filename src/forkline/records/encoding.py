@@ -1,12 +1,12 @@
-"""Stored records and record buffers. `layout` describes the bytes."""
+"""Stored records and record buffers. `record_layout` describes the bytes."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypeAlias
 
 from forkline.errors import CorruptDataError
 from forkline.records import canonical
-from forkline.records.layout import ALIGNMENT, ENVELOPE, KEYS_OFFSET, RECORD_ID_SIZE
 from forkline.records.record import Record
+from forkline.records.record_layout import ALIGNMENT, ENVELOPE, KEYS_OFFSET, RECORD_ID_SIZE
 
 Buffer: TypeAlias = bytes | bytearray | memoryview
 

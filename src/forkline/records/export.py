@@ -2,13 +2,13 @@
 
 import msgspec
 
+from forkline.compiled.intrinsics import Bytes, view_bytes
 from forkline.errors import CorruptDataError
 from forkline.records import canonical
-from forkline.records.compiled.record_renderer import insert_floats, render_records
-from forkline.records.compiled.workspace import thread_memory
 from forkline.records.encoding import Buffer, split_records
-from forkline.records.intrinsics import Bytes, view_bytes
-from forkline.records.structure import is_record_buffer
+from forkline.records.kernels.record_renderer import insert_floats, render_records
+from forkline.records.kernels.structure import is_record_buffer
+from forkline.records.kernels.workspace import thread_memory
 
 
 def render_ordinary_records(buffer: Bytes, start: int) -> tuple[bytes, int]:

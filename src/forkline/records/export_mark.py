@@ -7,7 +7,7 @@ filtered, split or concatenated. Every line of the export remains a record.
 import msgspec
 
 from forkline.records import canonical
-from forkline.records.layout import ENVELOPE
+from forkline.records.record_layout import ENVELOPE
 
 # Metadata keys, or columns of a table.
 INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks

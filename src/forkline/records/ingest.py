@@ -10,12 +10,12 @@ from itertools import islice
 from typing import Any, TypeAlias
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import limits
+from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.encoding import Buffer
-from forkline.records.layout import RECORD_ID_SIZE
-from forkline.records.partial_format import PARTIAL_MAGIC, split_partial
+from forkline.records.formats.partial_format import PARTIAL_MAGIC, split_partial
 from forkline.records.record import Record
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.slow_calls import SlowCall, make_call
 from forkline.records.validation import check_limit, prefix_error
 from forkline.records.verification import verify_record
@@ -33,7 +33,7 @@ _HAS_NUMBA = importlib.util.find_spec("numba") is not None
 
 @functools.cache
 def _load_shortcuts() -> Any:
-    return importlib.import_module("forkline.records.shortcuts")
+    return importlib.import_module("forkline.records.kernels.shortcuts")
 
 
 def parse_body(body: bytes) -> list[bytes]:
@@ -62,7 +62,7 @@ def iterate_body(body: bytes) -> Iterator[list[bytes] | SlowCall]:
 
     A step that would block the loop for long is yielded first, as a `SlowCall`.
     """
-    check_limit("body", len(body), limits.MAX_BODY_SIZE, "bytes")
+    check_limit("body", len(body), record_limits.MAX_BODY_SIZE, "bytes")
     records: list[bytes] = []
     record_count = stored_size = slice_start = 0
     parser = _load_shortcuts().RecordParser([body])
@@ -72,13 +72,13 @@ def iterate_body(body: bytes) -> Iterator[list[bytes] | SlowCall]:
         if isinstance(stored, SlowCall):
             yield stored
             continue
-        if record_count == limits.MAX_RECORDS_PER_BODY:
+        if record_count == record_limits.MAX_RECORDS_PER_BODY:
             raise LimitExceededError(f"body has more than {record_count} records", field="body")
         record_count += 1
         records.append(stored)
         # A short ID grows when it is stored, because it also gets a 32-byte key.
         stored_size += len(stored)
-        check_limit("body", stored_size, limits.MAX_BODY_SIZE, "bytes of stored records")
+        check_limit("body", stored_size, record_limits.MAX_BODY_SIZE, "bytes of stored records")
         position = max(parser.offset, stored_size)
         if len(records) == _SLICE_RECORD_COUNT or position - slice_start >= _SLICE_SIZE:
             yield records

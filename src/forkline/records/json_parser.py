@@ -5,12 +5,13 @@ from collections.abc import Iterable, Iterator
 from enum import StrEnum
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import json_scan, limits
-from forkline.records.compiled.record_writer import convert_records
-from forkline.records.compiled.workspace import thread_memory
+from forkline.records import record_limits
 from forkline.records.encoding import split_records
 from forkline.records.json_record import encode_json_record
-from forkline.records.layout import ENVELOPE
+from forkline.records.kernels import json_scan
+from forkline.records.kernels.record_writer import convert_records
+from forkline.records.kernels.workspace import thread_memory
+from forkline.records.record_layout import ENVELOPE
 from forkline.records.slow_calls import SlowCall, make_call
 from forkline.records.validation import check_limit, format_value, prefix_error
 
@@ -45,13 +46,13 @@ def _build_limit_error(text: bytes, status: int, field_offset: int) -> LimitExce
     match = _FIELD_NAME.match(text, field_offset)
     field = match[1].decode() if match else "record"
     message = {
-        json_scan.TRUNCATED: f"makes the record larger than {limits.MAX_RECORD_SIZE} bytes",
-        json_scan.TOO_DEEP: f"has more than {limits.MAX_METADATA_DEPTH} levels of nesting",
+        json_scan.TRUNCATED: f"makes the record larger than {record_limits.MAX_RECORD_SIZE} bytes",
+        json_scan.TOO_DEEP: f"has more than {record_limits.MAX_METADATA_DEPTH} levels of nesting",
         json_scan.TOO_MANY_SCORES: (
-            f"has too many values; the limits are {limits.MAX_SCORES_PER_RECORD} scores and "
-            f"{limits.MAX_TAGS_PER_RECORD} tags"
+            f"has too many values; the limits are {record_limits.MAX_SCORES_PER_RECORD} scores and "
+            f"{record_limits.MAX_TAGS_PER_RECORD} tags"
         ),
-        json_scan.TOO_MANY_VALUES: f"has more than {limits.MAX_IDS_PER_RECORD} values",
+        json_scan.TOO_MANY_VALUES: f"has more than {record_limits.MAX_IDS_PER_RECORD} values",
     }[status]
     return LimitExceededError(f"{field} {message}", field=field)
 
@@ -63,7 +64,7 @@ def extract_declined_record(text: bytes, start: int, is_final: bool = True) -> b
     """
     status, end, field_offset = json_scan.find_record_end(text, start)
     if status > json_scan.TRUNCATED or (
-        status == json_scan.TRUNCATED and end - start == limits.MAX_RECORD_SIZE
+        status == json_scan.TRUNCATED and end - start == record_limits.MAX_RECORD_SIZE
     ):
         raise _build_limit_error(text, status, field_offset)
     return b"" if status == json_scan.TRUNCATED and not is_final else text[start:end]
@@ -128,7 +129,7 @@ class RecordParser:
                 )
             if state is _State.ARRAY_START and character == _CLOSE_ARRAY:
                 empty_count += 1
-                check_limit("input", empty_count, limits.MAX_EMPTY_ARRAYS, "empty arrays")
+                check_limit("input", empty_count, record_limits.MAX_EMPTY_ARRAYS, "empty arrays")
             state = next_state
             if character == _OPEN_OBJECT:
                 yield from self._parse_records(is_in_array=state is not _State.TOP_LEVEL)
@@ -156,13 +157,13 @@ class RecordParser:
         if self._offset < len(self._text) and self._text[self._offset] in b"{,":
             return self._text[self._offset]
         while True:
-            end = self._offset + limits.MAX_WHITESPACE_SIZE + len(_BYTE_ORDER_MARK)
+            end = self._offset + record_limits.MAX_WHITESPACE_SIZE + len(_BYTE_ORDER_MARK)
             match = _WHITESPACE.match(self._text, self._offset, end)
             assert match is not None
             self._whitespace_size += match.end() - self._offset
-            if self._whitespace_size > limits.MAX_WHITESPACE_SIZE:
+            if self._whitespace_size > record_limits.MAX_WHITESPACE_SIZE:
                 raise LimitExceededError(
-                    f"more than {limits.MAX_WHITESPACE_SIZE} bytes of whitespace between records"
+                    f"more than {record_limits.MAX_WHITESPACE_SIZE} bytes of whitespace between records"
                 )
             self._offset = match.end()
             remaining_size = len(self._text) - self._offset

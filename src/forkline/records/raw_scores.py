@@ -6,14 +6,14 @@ from typing import Any, TypeAlias
 
 from forkline.records import validation
 from forkline.records.identifiers import resolve_id
-from forkline.records.layout import DEFAULT_METRIC, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
+from forkline.records.record_layout import DEFAULT_METRIC, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
+from forkline.records.score_summary import summarize_scores
 from forkline.records.score_validation import (
     build_range_error,
     get_metric_range,
     resolve_test_cases,
     validate_score,
 )
-from forkline.records.scores import summarize_scores
 from forkline.records.validation import build_field_error
 
 RawScores: TypeAlias = Mapping[str, Any] | Iterable[float]

@@ -6,8 +6,8 @@ from typing import Any, Self, TypeAlias
 import msgspec
 
 from forkline.records import canonical
-from forkline.records.layout import RECORD_ID_SIZE
 from forkline.records.raw_scores import RawScores, ScoreRange, convert_raw_scores
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_columns import decode_columns
 
 Evidence: TypeAlias = Collection[str] | Mapping[str, Collection[str]]

@@ -1,4 +1,4 @@
-"""The scores section of a stored record: one column for each metric. See `layout`."""
+"""The scores section of a stored record: one column for each metric. See `record_layout`."""
 
 import math
 import struct
@@ -6,8 +6,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from itertools import chain, filterfalse, repeat
 from typing import Any, NamedTuple
 
-from forkline.records import limits, validation
-from forkline.records.layout import COLUMN_HEADER, FLOAT_BITS, PASS_FAIL_BITS, TEST_CASE_MASK
+from forkline.records import record_limits, validation
+from forkline.records.record_layout import COLUMN_HEADER, FLOAT_BITS, PASS_FAIL_BITS, TEST_CASE_MASK
 
 _TEST_CASE_FLAGS = bytes(bool(mask & TEST_CASE_MASK) for mask in range(256))
 _TO_DIGITS, _FROM_DIGITS = bytes.maketrans(b"\0\1", b"01"), bytes.maketrans(b"01", b"\0\1")
@@ -98,8 +98,10 @@ def decode_columns(section: bytes, masks: bytes) -> list[ScoreColumn]:
     while offset < len(section):
         value_count, repeat_count, name_size, bits = COLUMN_HEADER.unpack_from(section, offset)
         total_count += value_count
-        validation.check_limit("scores", total_count, limits.MAX_SCORES_PER_RECORD, "scores")
-        validation.check_limit("scores", len(columns) + 1, limits.MAX_METRICS_PER_RECORD, "metrics")
+        validation.check_limit("scores", total_count, record_limits.MAX_SCORES_PER_RECORD, "scores")
+        validation.check_limit(
+            "scores", len(columns) + 1, record_limits.MAX_METRICS_PER_RECORD, "metrics"
+        )
         offset += COLUMN_HEADER.size + name_size
         metric = section[offset - name_size : offset].decode()
         counts: Sequence[int] = masks.translate(_TEST_CASE_FLAGS)

@@ -4,17 +4,17 @@ import math
 import struct
 from collections.abc import Iterable, Mapping
 
+from forkline.compiled.intrinsics import Bytes, compile_kernel, load_float, load_uint32, view_bytes
 from forkline.errors import InvalidRecordError
 from forkline.records import canonical, validation
 from forkline.records.encoding import Buffer, split_records
-from forkline.records.intrinsics import Bytes, compile_kernel, load_float, load_uint32, view_bytes
-from forkline.records.layout import (
+from forkline.records.kernels.score_access import locate_tail, read_column
+from forkline.records.record_layout import (
     DEFAULT_METRIC,
     ESTIMATE_OFFSET,
     EVIDENCE_COUNT_OFFSET,
     STORED_SIZE_OFFSET,
 )
-from forkline.records.score_access import locate_tail, read_column
 from forkline.records.score_columns import decode_columns
 from forkline.records.score_validation import (
     build_range_error,

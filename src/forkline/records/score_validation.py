@@ -6,9 +6,9 @@ from itertools import chain
 from typing import Any, NamedTuple
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import limits, validation
+from forkline.records import record_limits, validation
 from forkline.records.identifiers import resolve_ids
-from forkline.records.layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.score_columns import ScoreColumn
 from forkline.records.validation import build_field_error, check_limit, format_value
 
@@ -36,7 +36,7 @@ def _resolve_tests(field: str, values: object) -> dict[bytes, str | None]:
     """Return the name of each test case of `scores` or `tags` by key, in the order of `values`."""
     if not isinstance(values, dict | Mapping):
         raise build_field_error(field, "an object by test case ID", values)
-    check_limit(field, len(values), limits.MAX_IDS_PER_RECORD, "test cases")
+    check_limit(field, len(values), record_limits.MAX_IDS_PER_RECORD, "test cases")
     validation.check_distinct_names(values, field + "['{}']")
     pairs = resolve_test_cases(field, list(values))
     names = dict(pairs)
@@ -66,7 +66,9 @@ def _convert_plain_scores(values: Collection[Any]) -> list[float] | None:
     if not {bool, int, float}.issuperset(map(type, values)):
         return None
     try:
-        is_valid = sum(map(abs, values)) <= limits.MAX_ESTIMATE_MAGNITUDE / 2  # False for NaN
+        is_valid = (
+            sum(map(abs, values)) <= record_limits.MAX_ESTIMATE_MAGNITUDE / 2
+        )  # False for NaN
     except OverflowError:
         return None
     return [value + 0.0 for value in values] if is_valid else None
@@ -90,7 +92,7 @@ def _validate_repeats(field: str, value: Any) -> Sequence[float]:
         return (_validate_attempt(field, value),)
     if not len(value):
         raise build_field_error(field, "non-empty", value)
-    check_limit(field, len(value), limits.MAX_REPEATS, "repeats")
+    check_limit(field, len(value), record_limits.MAX_REPEATS, "repeats")
     return _convert_plain_scores(value) or [
         _validate_attempt(f"{field}[{index}]", score) for index, score in enumerate(value)
     ]
@@ -116,8 +118,10 @@ def validate_scores(scores: Any) -> ValidScores:
             result.scores_by_metric.setdefault(metric, {})[key] = repeats
             score_count += len(repeats)
             metric_count = len(result.scores_by_metric)
-            _check_total(metric_field, metric_count, limits.MAX_METRICS_PER_RECORD, "metrics")
-            _check_total(metric_field, score_count, limits.MAX_SCORES_PER_RECORD, "scores")
+            _check_total(
+                metric_field, metric_count, record_limits.MAX_METRICS_PER_RECORD, "metrics"
+            )
+            _check_total(metric_field, score_count, record_limits.MAX_SCORES_PER_RECORD, "scores")
     if not result.names:
         raise build_field_error("scores", "non-empty", scores)
     return result
@@ -132,7 +136,7 @@ def _check_total(field: str, count: int, limit: int, unit: str) -> None:
 def _validate_test_tags(field: str, members: object) -> dict[str, str]:
     if not isinstance(members, dict | Mapping):
         raise build_field_error(field, "an object of strings by tag name", members)
-    check_limit(field, len(members), limits.MAX_TAG_NAMES_PER_RECORD, "tags")
+    check_limit(field, len(members), record_limits.MAX_TAG_NAMES_PER_RECORD, "tags")
     return {
         name: validation.validate_tag_value(tag_field, value)
         for tag_field, name, value in _iterate_members(field, members)
@@ -161,12 +165,12 @@ def validate_tags(tags: Any, scored_keys: Container[bytes]) -> dict[bytes, dict[
         tag_names.update(members)
         tag_count += len(members)
         if (
-            len(tag_names) > limits.MAX_TAG_NAMES_PER_RECORD
-            or tag_count > limits.MAX_TAGS_PER_RECORD
+            len(tag_names) > record_limits.MAX_TAG_NAMES_PER_RECORD
+            or tag_count > record_limits.MAX_TAGS_PER_RECORD
         ):
             field = _name_test("tags", test_case)
-            _check_total(field, len(tag_names), limits.MAX_TAG_NAMES_PER_RECORD, "tag names")
-            _check_total(field, tag_count, limits.MAX_TAGS_PER_RECORD, "tags")
+            _check_total(field, len(tag_names), record_limits.MAX_TAG_NAMES_PER_RECORD, "tag names")
+            _check_total(field, tag_count, record_limits.MAX_TAGS_PER_RECORD, "tags")
     return tags_by_key
 
 

@@ -13,14 +13,16 @@ from typing import Any
 import msgspec
 
 from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records import limits
-from forkline.records.layout import KIND_MASKS, UNSPECIFIED_KIND_MASK
+from forkline.records import record_limits
+from forkline.records.record_layout import KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 DERIVED_FIELDS = ("estimate", "precision", "sample_count", "evidence")  # optional with `scores`
 FIELDS = ("worker_id", *DERIVED_FIELDS, "lineage", "metadata", "scores", "tags")
 _FIELD_SET = frozenset(FIELDS)
 
-_LONG_MARK_RUN = re.compile(f"(?:M.){{{limits.MAX_COMBINING_MARKS + 1},}}")  # of general categories
+_LONG_MARK_RUN = re.compile(
+    f"(?:M.){{{record_limits.MAX_COMBINING_MARKS + 1},}}"
+)  # of general categories
 _METADATA_ENCODER = msgspec.json.Encoder(order="sorted")
 _VALUE_FORMATTER = reprlib.Repr()
 _VALUE_FORMATTER.maxstring = _VALUE_FORMATTER.maxother = 100
@@ -112,8 +114,8 @@ def validate_number(field: str, value: object) -> float:
 def validate_estimate(value: object, field: str = "estimate") -> float:
     """Return the estimate, with -0.0 replaced by 0.0."""
     estimate = validate_number(field, value)
-    if not abs(estimate) <= limits.MAX_ESTIMATE_MAGNITUDE:
-        requirement = f"finite with magnitude at most {limits.MAX_ESTIMATE_MAGNITUDE:g}"
+    if not abs(estimate) <= record_limits.MAX_ESTIMATE_MAGNITUDE:
+        requirement = f"finite with magnitude at most {record_limits.MAX_ESTIMATE_MAGNITUDE:g}"
         raise build_field_error(field, requirement, value)
     return estimate + 0.0
 
@@ -121,13 +123,13 @@ def validate_estimate(value: object, field: str = "estimate") -> float:
 def validate_precision(value: object) -> float:
     """Return the precision, which is 1 / variance of the estimate."""
     precision = validate_number("precision", value)
-    if limits.MIN_PRECISION <= precision <= limits.MAX_PRECISION:
+    if record_limits.MIN_PRECISION <= precision <= record_limits.MAX_PRECISION:
         return precision
     message = (
-        f"precision must be finite and positive, between {limits.MIN_PRECISION:g} and "
-        f"{limits.MAX_PRECISION:g}, got {format_value(value)}"
+        f"precision must be finite and positive, between {record_limits.MIN_PRECISION:g} and "
+        f"{record_limits.MAX_PRECISION:g}, got {format_value(value)}"
     )
-    if precision > limits.MAX_PRECISION:
+    if precision > record_limits.MAX_PRECISION:
         message += (
             "; if all scores are equal, build the record with Record.from_scores, "
             "which gives it a finite precision"
@@ -138,8 +140,8 @@ def validate_precision(value: object) -> float:
 def validate_sample_count(value: object) -> int:
     """Return the sample count. A float with an integral value, such as 200.0, is valid."""
     count = validate_number("sample_count", value)
-    if not (1 <= count <= limits.MAX_SAMPLE_COUNT and count.is_integer()):
-        requirement = f"an integer between 1 and {limits.MAX_SAMPLE_COUNT:g}"
+    if not (1 <= count <= record_limits.MAX_SAMPLE_COUNT and count.is_integer()):
+        requirement = f"an integer between 1 and {record_limits.MAX_SAMPLE_COUNT:g}"
         raise build_field_error("sample_count", requirement, value)
     return int(count)
 
@@ -158,7 +160,7 @@ def _normalize_text(field: str, text: str) -> str:
     # Normalization takes quadratic time in the length of a run of marks.
     if run := _LONG_MARK_RUN.search("".join(map(unicodedata.category, text))):
         unit = "consecutive combining marks and is not in Unicode form NFC"
-        check_limit(field, len(run[0]) // 2, limits.MAX_COMBINING_MARKS, unit)
+        check_limit(field, len(run[0]) // 2, record_limits.MAX_COMBINING_MARKS, unit)
     return unicodedata.normalize("NFC", text)
 
 
@@ -166,10 +168,10 @@ def validate_name(field: str, value: object) -> str:
     """Return a worker ID, a lineage element or an evidence ID, in Unicode form NFC."""
     if not isinstance(value, str) or not value:
         raise build_field_error(field, "a non-empty string", value)
-    check_limit(field, len(value), limits.MAX_ID_LENGTH, "characters")
+    check_limit(field, len(value), record_limits.MAX_ID_LENGTH, "characters")
     # The same file name is composed on Linux and decomposed on macOS. NFC can be longer.
     name = _normalize_text(field, _validate_text(field, value))
-    check_limit(field, len(name), limits.MAX_ID_LENGTH, "characters")
+    check_limit(field, len(name), record_limits.MAX_ID_LENGTH, "characters")
     return name
 
 
@@ -185,7 +187,7 @@ def are_plain_names(values: Collection[Any]) -> bool:
     return (
         set(map(type, values)) == {str}
         and all(values)
-        and max(map(len, values)) <= limits.MAX_ID_LENGTH
+        and max(map(len, values)) <= record_limits.MAX_ID_LENGTH
         and "".join(values).isascii()
     )
 
@@ -201,7 +203,7 @@ def validate_path(lineage: object, worker_id: object) -> list[str]:
     """Return the lineage followed by the worker ID."""
     if not isinstance(lineage, list | Sequence) or isinstance(lineage, str | bytes):
         raise build_field_error("lineage", "a list of strings", lineage)
-    check_limit("lineage", len(lineage), limits.MAX_LINEAGE_DEPTH, "elements")
+    check_limit("lineage", len(lineage), record_limits.MAX_LINEAGE_DEPTH, "elements")
     path = validate_names("lineage", lineage)
     path.append(validate_name("worker_id", worker_id))
     return path
@@ -233,7 +235,7 @@ def split_evidence(
     id_count = sum(len(ids) for _, _, ids in id_lists)
     if id_count == 0 and not can_be_empty:
         raise build_field_error("evidence", "non-empty", evidence)
-    check_limit("evidence", id_count, limits.MAX_IDS_PER_RECORD, "IDs")
+    check_limit("evidence", id_count, record_limits.MAX_IDS_PER_RECORD, "IDs")
     return [id_list for id_list in id_lists if len(id_list[2])]
 
 
@@ -247,7 +249,7 @@ def _convert_json_value(field: str, value: object, depth: int) -> object:
         if not math.isfinite(number):
             raise build_field_error(field, "finite", value)
         return int(value) if isinstance(value, int | numbers.Integral) else number
-    check_limit("metadata", depth, limits.MAX_METADATA_DEPTH, "levels of nesting")
+    check_limit("metadata", depth, record_limits.MAX_METADATA_DEPTH, "levels of nesting")
     if isinstance(value, list | tuple):
         return [
             _convert_json_value(f"{field}[{index}]", item, depth + 1)
@@ -268,5 +270,5 @@ def encode_metadata(metadata: object) -> bytes:
     if not isinstance(metadata, dict | Mapping):
         raise build_field_error("metadata", "an object", metadata)
     encoded = _METADATA_ENCODER.encode(_convert_json_value("metadata", metadata, depth=1))
-    check_limit("metadata", len(encoded), limits.MAX_METADATA_SIZE, "bytes")
+    check_limit("metadata", len(encoded), record_limits.MAX_METADATA_SIZE, "bytes")
     return encoded

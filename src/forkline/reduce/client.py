@@ -10,7 +10,7 @@ from forkline.concurrency import retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.messages import (
+from forkline.reduce.reducer_messages import (
     BuildArchive,
     CompareSelections,
     ComputeDocument,

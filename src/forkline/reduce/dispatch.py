@@ -8,9 +8,9 @@ from collections.abc import Callable, Iterable
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
 from forkline.metadata.model import Node, Stream
-from forkline.reduce.messages import CheckIdle
-from forkline.reduce.placement import choose_slot, list_candidate_nodes
-from forkline.replication.messages import CountRecords, CountReducedRecords
+from forkline.reduce.partition_placement import choose_slot, list_candidate_nodes
+from forkline.reduce.reducer_messages import CheckIdle
+from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, R, Request
 

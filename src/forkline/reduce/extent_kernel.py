@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numba import types
 
-from forkline.pooling.intrinsics import compile_kernel
+from forkline.compiled.intrinsics import compile_kernel
 
 _function_type: Any = types.ExternalFunction
 _pread = _function_type("pread", types.intp(types.int32, types.uintp, types.intp, types.int64))

@@ -13,8 +13,8 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
-from forkline.pooling.run_index import RecordOrder, RunIndex
-from forkline.reduce.messages import Reduction
+from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection

@@ -12,21 +12,21 @@ from forkline.batch_sets import BatchSet, iterate_ranges
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.metadata.model import Stream
-from forkline.records.archive import iterate_archive, read_archive_info
-from forkline.records.batch import pack_raw_batch, unpack_batches
 from forkline.records.encoding import Buffer
+from forkline.records.formats.archive import iterate_archive, read_archive_info
+from forkline.records.formats.batch import pack_raw_batch, unpack_batches
 from forkline.reduce.extent_kernel import read_ranges
-from forkline.replication.archiver import check_archive_digest
-from forkline.replication.messages import (
+from forkline.replication.archive_manager import check_archive_digest
+from forkline.replication.reducers import Selection
+from forkline.replication.replica_messages import (
     CountRecords,
     Locate,
     Location,
     ReportCorruption,
 )
-from forkline.replication.reducers import Selection
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
 from forkline.rpc.transport import Endpoint, R, Request
-from forkline.storage.extents import EXTENT
+from forkline.storage.positions import EXTENT
 from forkline.storage.segment import compute_checksum
 
 T = TypeVar("T")

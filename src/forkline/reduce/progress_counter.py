@@ -15,8 +15,8 @@ import numpy as np
 
 from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
 from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
-from forkline.pooling.arrays import Array
-from forkline.pooling.record_chunk import (
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.record_chunk import (
     PATH_DEPTH,
     PATH_END,
     PATH_OFFSET,
@@ -26,7 +26,7 @@ from forkline.pooling.record_chunk import (
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
-from forkline.reduce.messages import CountProgress
+from forkline.reduce.reducer_messages import CountProgress
 from forkline.reduce.scheduling import ReduceQueues, pause_for_urgent_work
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection

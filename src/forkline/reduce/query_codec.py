@@ -11,9 +11,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from forkline.pooling.arrays import Array
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import MERGED_QUERY_TYPES, Query
-from forkline.reduce.messages import EncodedArray, EncodedValue
+from forkline.reduce.reducer_messages import EncodedArray, EncodedValue
 
 _ARRAY, _DATACLASS, _LARGE_INTEGER = range(3)  # extension type codes
 

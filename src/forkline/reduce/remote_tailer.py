@@ -4,9 +4,9 @@ import asyncio
 
 from forkline.metadata.model import Stream
 from forkline.reduce.dispatch import Dispatcher
-from forkline.reduce.placement import list_candidate_nodes
-from forkline.replication.messages import OpenStream, PeekStream, StreamContent
+from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.replication.reducers import Selection
+from forkline.replication.replica_messages import OpenStream, PeekStream, StreamContent
 from forkline.rpc.transport import Endpoint
 
 MAX_SOURCE_SILENCE_SECONDS = 2

@@ -14,19 +14,21 @@ from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError
 from forkline.pooling import methods
+from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.repeated_looks import add_sequential_interval
-from forkline.pooling.run_index import RecordOrder, RunIndex
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
-from forkline.records.layout import RECORD_ID_SIZE
-from forkline.records.roster import iterate_paths
+from forkline.records.formats.roster_format import iterate_paths
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
-from forkline.reduce.messages import (
+from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, choose_partition_count
+from forkline.reduce.query_codec import encode_value
+from forkline.reduce.reducer_messages import (
     AnswerRound,
     CompareSelections,
     ComputeDocument,
@@ -40,8 +42,6 @@ from forkline.reduce.messages import (
     ReadRoster,
     Reduction,
 )
-from forkline.reduce.placement import MIN_PARTITIONED_RECORD_COUNT, choose_partition_count
-from forkline.reduce.query_codec import encode_value
 from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions

@@ -14,7 +14,7 @@ import numpy as np
 from xxhash import xxh3_128_digest
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.arrays import Array, GrowingArray
+from forkline.pooling.index.arrays import Array, GrowingArray
 
 BLOCK_BYTES = 2**17
 

@@ -12,18 +12,18 @@ import numpy as np
 
 from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
 from forkline.errors import CorruptDataError, LimitExceededError
-from forkline.pooling.arrays import Array, GrowingArray
-from forkline.pooling.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.pooling.index.kernel_threads import KERNEL_THREADS
+from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
+from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.kinds import build_fixed_mask
-from forkline.pooling.record_chunk import RecordChunk, iterate_chunks
-from forkline.pooling.run_index import RecordOrder, RunIndex
-from forkline.records.archive import iterate_archive_batches
+from forkline.records.formats.archive import iterate_archive_batches
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.spill_file import SpillFile
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
-from forkline.storage.extents import EXTENT
+from forkline.storage.positions import EXTENT
 
 _SEQUENCE_BITS = 40  # a batch number is the index of its origin, followed by its sequence number
 _ORDER_BYTES = 40  # for each record: its ID and its row

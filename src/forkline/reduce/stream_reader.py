@@ -13,8 +13,8 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.records.archive import read_record_ids
-from forkline.records.roster import decode_roster
+from forkline.records.formats.archive import read_record_ids
+from forkline.records.formats.roster_format import decode_roster
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
     MAX_LOCATED_BATCHES,
@@ -23,11 +23,11 @@ from forkline.reduce.local_storage import (
     StreamFiles,
     split_batches,
 )
-from forkline.reduce.messages import CountStored, ListRecordIds, ReadStreamPart, StreamPart
-from forkline.replication.messages import ReportCorruption
+from forkline.reduce.reducer_messages import CountStored, ListRecordIds, ReadStreamPart, StreamPart
 from forkline.replication.reducers import Selection
+from forkline.replication.replica_messages import ReportCorruption
 from forkline.rpc.transport import Endpoint
-from forkline.storage.extents import EXTENT
+from forkline.storage.positions import EXTENT
 
 T = TypeVar("T")
 

@@ -13,12 +13,12 @@ from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.messages import Reduction
-from forkline.reduce.placement import choose_partition_count
+from forkline.reduce.partition_placement import choose_partition_count
+from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.remote_tailer import peek_parts
 from forkline.reduce.scheduling import ReduceQueues
-from forkline.replication.messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.replication.reducers import Selection
+from forkline.replication.replica_messages import ListOpenStreamIds, ListOpenStreams, OpenStream
 from forkline.rpc.transport import Endpoint
 
 # The interval follows the ingest rate: it halves after a poll that finds work, and otherwise grows.

@@ -11,14 +11,15 @@ from typing import Any
 import msgspec
 
 from forkline.errors import CorruptDataError
-from forkline.pooling.pair_snapshot import PairSnapshot
+from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.memo import Memo
-from forkline.reduce.messages import (
+from forkline.reduce.query_codec import decode_value, encode_value
+from forkline.reduce.reducer_messages import (
     AnswerRound,
     EncodedValue,
     PartitionAnswer,
@@ -27,7 +28,6 @@ from forkline.reduce.messages import (
     ReleaseSnapshot,
     RoundTag,
 )
-from forkline.reduce.query_codec import decode_value, encode_value
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
 from forkline.rpc.transport import Transport
 from forkline.schema import MAX_PARTITION_COUNT

@@ -14,8 +14,8 @@ from forkline.context import NodeContext
 from forkline.errors import ForklineError
 from forkline.metadata.model import Stream
 from forkline.replication.append_pacer import AppendPacer
-from forkline.replication.messages import Append, AppendItem, AppendReply, Refusal
 from forkline.replication.quorum import Quorums
+from forkline.replication.replica_messages import Append, AppendItem, AppendReply, Refusal
 from forkline.storage.segment import Batch, compute_checksum
 
 ORIGIN_SIZE = 16

@@ -7,7 +7,7 @@ from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.model import NodeRestartError, NoticeCursor, Run, Stream
 from forkline.metadata.registry import NOTICE_PAGE_SIZE, Notice
 from forkline.replication.replica import Replica
-from forkline.replication.witness import Witness
+from forkline.replication.witness.store_witness import Witness
 
 
 class MetadataPoller:

@@ -12,8 +12,8 @@ from typing import Generic, Protocol, TypeVar
 
 from forkline.concurrency import RETRY_DELAY_SECONDS
 from forkline.errors import ForklineError, StorageFullError, UnavailableError
-from forkline.replication.messages import QuorumReply, Refusal
-from forkline.replication.obstacles import advise_start
+from forkline.replication.recovery.blockers import advise_start
+from forkline.replication.replica_messages import QuorumReply, Refusal
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
 from forkline.rpc.transport import Endpoint, Request, Transport
 

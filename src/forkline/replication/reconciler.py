@@ -14,8 +14,12 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
-from forkline.replication.archiver import Archiver
-from forkline.replication.messages import (
+from forkline.replication.archive_manager import Archiver
+from forkline.replication.metadata_poller import MetadataPoller
+from forkline.replication.recovery.blockers import find_removed_quorum
+from forkline.replication.recovery.repair import Repairer
+from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.replica_messages import (
     ApplyRun,
     GetLoad,
     GetStatus,
@@ -34,11 +38,7 @@ from forkline.replication.messages import (
     StreamChanges,
     StreamContent,
 )
-from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.obstacles import find_removed_quorum
-from forkline.replication.repair import Repairer
-from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
-from forkline.replication.witness import Witness
+from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
 

@@ -21,7 +21,9 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Stream
 from forkline.replication.append_pacer import GATHER_SECONDS
-from forkline.replication.messages import (
+from forkline.replication.quorum import Epochs, build_recovery_error
+from forkline.replication.recovery.blockers import describe_obstacle
+from forkline.replication.replica_messages import (
     Append,
     AppendReply,
     CheckArchive,
@@ -42,8 +44,6 @@ from forkline.replication.messages import (
     SurveyItem,
     SurveyReply,
 )
-from forkline.replication.obstacles import describe_obstacle
-from forkline.replication.quorum import Epochs, build_recovery_error
 from forkline.replication.streams import StreamTable
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
 from forkline.rpc.transport import Endpoint, Handlers

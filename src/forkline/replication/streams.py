@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Stream
-from forkline.replication.disk_history import DiskHistory, Trust, hash_stream_id
+from forkline.replication.recovery.disk_history import DiskHistory, Trust, hash_stream_id
 from forkline.storage.batch_store import BatchStore
 
 

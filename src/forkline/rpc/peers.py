@@ -12,8 +12,8 @@ import msgspec
 
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
-from forkline.rpc.connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
 from forkline.rpc.dialing import dial_repeatedly
+from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
 from forkline.rpc.transport import REPLICA_ROLE, Endpoint, R, RefusedConnectionError, Request
 
 # A replica that is this far behind is skipped, and repaired later.

@@ -12,7 +12,7 @@ import msgspec
 
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
-from forkline.rpc.connection import Connection
+from forkline.rpc.peer_connection import Connection
 from forkline.rpc.transport import Handlers, Request
 
 logger = logging.getLogger(__name__)

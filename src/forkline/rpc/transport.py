@@ -46,3 +46,18 @@ class Transport(Protocol):
         The future fails with `UnavailableError` if the outcome is unknown. Cancelling it does not
         stop the handler.
         """
+
+
+async def call_replicas(
+    transport: Transport,
+    requests: Mapping[str, Request],
+    reply_type: type[R],
+    timeout_seconds: float,
+) -> dict[str, R]:
+    """Send each node its request. Return the replies by node, without those that failed."""
+    calls = {
+        node: transport.call(Endpoint(node), request, reply_type, timeout_seconds)
+        for node, request in requests.items()
+    }
+    await asyncio.gather(*calls.values(), return_exceptions=True)
+    return {node: call.result() for node, call in calls.items() if not call.exception()}

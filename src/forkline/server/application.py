@@ -20,9 +20,9 @@ from forkline.errors import (
 from forkline.schema import RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
-from forkline.server.http.context import ConvertedRequests, Request
 from forkline.server.http.decompression import CONTENT_ENCODINGS
-from forkline.server.http.limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
+from forkline.server.http.http_context import ConvertedRequests, Request
+from forkline.server.http.http_limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
 from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
@@ -30,8 +30,8 @@ from forkline.server.openapi import build_openapi_document
 from forkline.server.routes import ROUTES, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
 from forkline.server.submission import Submitter, build_acknowledgement
-from forkline.service.cluster import ClusterService
-from forkline.service.runs import RunService
+from forkline.service.cluster_service import ClusterService
+from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings
 from forkline.tokens import derive_signing_key
 

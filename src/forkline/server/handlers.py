@@ -19,8 +19,8 @@ from forkline.schema import (
     RunEdit,
     RunRestoration,
 )
-from forkline.server.http.context import Request
-from forkline.server.http.limits import MAX_CONCURRENT_EXPORTS
+from forkline.server.http.http_context import Request
+from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
 from forkline.server.http.responses import (
     NO_CONTENT,
     Response,
@@ -30,8 +30,8 @@ from forkline.server.http.responses import (
 from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.request_documents import DocumentDecoder
 from forkline.server.submission import Submitter
-from forkline.service.cluster import ClusterService
-from forkline.service.runs import RunService
+from forkline.service.cluster_service import ClusterService
+from forkline.service.run_service import RunService
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
 _SCRAPE_STATUS_TIMEOUT_SECONDS = 5.0

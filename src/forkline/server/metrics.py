@@ -14,7 +14,7 @@ from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
 from forkline.schema import ClusterStatus
-from forkline.server.http.context import Request
+from forkline.server.http.http_context import Request
 from forkline.server.routing import UNMATCHED_ROUTE_NAME
 from forkline.server.shared_counters import SharedCounters
 

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from forkline import errors
-from forkline.records.partial_format import PARTIAL_MEDIA_TYPE
+from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE
 from forkline.schema import NDJSON_TYPE, RUN_ID_PATTERN
 from forkline.server.http.responses import JSON_TYPE, PROBLEM_TYPE, Problem
 from forkline.server.routing import Route

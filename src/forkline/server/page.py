@@ -5,7 +5,7 @@ from importlib.resources import files
 from pathlib import PurePath
 
 from forkline.errors import NotFoundError
-from forkline.server.http.context import Request
+from forkline.server.http.http_context import Request
 from forkline.server.http.responses import Response, format_content_headers
 
 _CONTENT_TYPES = {

@@ -9,7 +9,7 @@ import msgspec
 
 from forkline.documents import DocumentT, decode_document
 from forkline.errors import InvalidRequestError
-from forkline.records.roster import encode_roster
+from forkline.records.formats.roster_format import encode_roster
 from forkline.records.slow_calls import SlowCall
 from forkline.schema import RunConfig, RunRequest
 

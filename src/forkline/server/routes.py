@@ -1,7 +1,7 @@
 """The route table."""
 
 from forkline import errors
-from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.results import Comparison, Explanation, Result
 from forkline.schema import (
     NDJSON_TYPE,

@@ -9,8 +9,8 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from forkline.errors import ForklineError, InvalidRequestError, MethodNotAllowedError, NotFoundError
-from forkline.server.http.context import Request
-from forkline.server.http.limits import MAX_DOCUMENT_BYTES
+from forkline.server.http.http_context import Request
+from forkline.server.http.http_limits import MAX_DOCUMENT_BYTES
 from forkline.server.http.parsing import RequestHead
 from forkline.server.http.responses import JSON_TYPE, Response
 from forkline.tokens import Permission

@@ -10,16 +10,16 @@ import msgspec
 from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.records.encoding import split_records
 from forkline.records.ingest import iterate_body, parse_body
-from forkline.records.layout import RECORD_ID_SIZE
-from forkline.records.limits import MAX_BODY_SIZE
+from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
-from forkline.server.http.context import ConvertedRequests, Request
 from forkline.server.http.decompression import iterate_decompressed
-from forkline.server.http.limits import SMALL_BODY_BYTES
+from forkline.server.http.http_context import ConvertedRequests, Request
+from forkline.server.http.http_limits import SMALL_BODY_BYTES
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
-from forkline.service.runs import RunService
+from forkline.service.run_service import RunService
 from forkline.settings import MIB
 
 # Packing and sending one part delays the other requests of the process by a few milliseconds.

@@ -20,14 +20,14 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.metadata.model import Node, Run, Stream, format_stream_id
-from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.messages import ApplyRun
 from forkline.replication.quorum import Quorums
-from forkline.replication.reader import select_by_quorum, select_final, unite_parts
+from forkline.replication.quorum_reader import select_by_quorum, select_final, unite_parts
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
+from forkline.replication.replica_messages import ApplyRun
+from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import MissingWorkers, RunConfig
-from forkline.service.cluster import broadcast
-from forkline.service.placer import request_replicas
+from forkline.service.cluster_service import broadcast
+from forkline.service.scaling.placer import request_replicas
 
 MAX_NAMED_WORKER_COUNT = 5
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from forkline.context import NodeContext
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Run, get_run_id
-from forkline.replication.obstacles import describe_obstacle, find_removed_quorum
+from forkline.replication.recovery.blockers import describe_obstacle, find_removed_quorum
 from forkline.schema import AcceptedLosses, LossAcceptance
-from forkline.service.cluster import collect_obstacles
+from forkline.service.cluster_service import collect_obstacles
 from forkline.service.lifecycle import Lifecycle
 
 # The replicas learn of an acceptance at their next poll, and refuse requests at once until then.

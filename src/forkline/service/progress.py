@@ -7,13 +7,13 @@ import msgspec
 from forkline.batch_sets import unite_batches
 from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream
-from forkline.replication.messages import Survey, SurveyItem, SurveyReply
-from forkline.replication.reader import unite_parts
+from forkline.replication.quorum_reader import unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
+from forkline.replication.replica_messages import Survey, SurveyItem, SurveyReply
 from forkline.results import Interval, MissingScores
 from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
-from forkline.service.cluster import STATUS_TIMEOUT_SECONDS
+from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 
 
 class _SealedSummary(msgspec.Struct):

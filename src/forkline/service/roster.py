@@ -1,11 +1,11 @@
-"""Storing a run's roster. `forkline.records.roster` has its format."""
+"""Storing a run's roster. `forkline.records.formats.roster_format` has its format."""
 
 import asyncio
 from collections.abc import Sequence
 
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
-from forkline.records.batch import pack_raw_batch
+from forkline.records.formats.batch import pack_raw_batch
 from forkline.replication.appender import FULL_BYTES, Appender, Submission
 from forkline.service.lifecycle import Lifecycle
 

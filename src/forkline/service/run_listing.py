@@ -12,14 +12,19 @@ from forkline.errors import InvalidRequestError, UnavailableError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
-from forkline.replication.confirmation import ConfirmedRuns
-from forkline.replication.listing_index import (
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.replication.witness.listing_index import (
     decode_position,
     encode_position,
     is_in_range,
     merge_pages,
 )
-from forkline.replication.witness_messages import CopyReply, ReadCopy, SearchCopies, SearchReply
+from forkline.replication.witness.witness_messages import (
+    CopyReply,
+    ReadCopy,
+    SearchCopies,
+    SearchReply,
+)
 from forkline.schema import RunFilter, RunOrder
 
 

@@ -20,11 +20,11 @@ from forkline.errors import (
 )
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.records.encoding import split_records
-from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.appender import Appender, StreamWriter, Submission
 from forkline.replication.quorum import DamagedMajorityError
-from forkline.replication.reader import (
+from forkline.replication.quorum_reader import (
     select_before_fence,
     select_final,
     select_sealed,

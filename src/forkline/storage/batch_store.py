@@ -17,8 +17,8 @@ from forkline.batch_sets import (
     iterate_ranges,
     subtract_batches,
 )
-from forkline.storage.extents import EXTENT, Extents
 from forkline.storage.log import Log, Segment
+from forkline.storage.positions import EXTENT, Extents
 from forkline.storage.segment import Batch, TableEntry, compute_checksum
 
 READ_BYTES = 2**20  # appends wait while a group is sent or copied

@@ -85,3 +85,12 @@ class CommitMemory:
 def _locate_slot(segment_number: int) -> slice:
     offset = _EPOCH.size + segment_number % _SLOT_COUNT * _SLOT.size
     return slice(offset, offset + _SLOT.size)
+
+
+# segment number, offset, size, record count, checksum
+EXTENT = struct.Struct("<IIIIQ")
+
+
+class Extents(msgspec.Struct, frozen=True):
+    table: bytes  # one `EXTENT` for each batch, in the order of `iterate_batches`
+    segment_paths: dict[int, str]

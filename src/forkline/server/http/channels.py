@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from itertools import islice
 from typing import Protocol
 
-from forkline.server.http.compiled.socket_kernels import HANGUP_EVENTS
-from forkline.server.http.connection import HttpConnection
-from forkline.server.http.limits import READ_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.http.http_limits import READ_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.http.kernels.socket_kernels import HANGUP_EVENTS
+from forkline.server.http.server_connection import HttpConnection
 from forkline.server.http.transports import SocketTransport, duplicate_socket
 
 _MAX_WRITTEN_BUFFERS = 64
@@ -39,7 +39,7 @@ class SocketChannel:
     """A `ByteChannel` on an edge-triggered socket of `poller`.
 
     It is among the poller's ready channels whenever it may have input and reading is not paused.
-    It reports its end to `connection` through the event loop, and once.
+    It reports its end to `server_connection` through the event loop, and once.
     """
 
     connection: HttpConnection

@@ -7,18 +7,18 @@ from functools import lru_cache, partial
 from time import monotonic_ns, perf_counter_ns
 
 from forkline.errors import ForklineError, OverloadedError
-from forkline.records.compiled.workspace import build_word_table, thread_memory
-from forkline.records.layout import RECORD_ID_SIZE
+from forkline.records.kernels.workspace import build_word_table, thread_memory
+from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.server.http.channels import SocketChannel
-from forkline.server.http.compiled.poll_state import (
+from forkline.server.http.decompression import CONTENT_ENCODINGS
+from forkline.server.http.http_context import ConvertedRequests, Request, ServerContext
+from forkline.server.http.kernels.poll_state import (
     MAX_TEMPLATE_COUNT,
     TICKET_HEADER_SIZE,
 )
-from forkline.server.http.compiled.request_scanner import SCANNED_HEADERS, add_template
-from forkline.server.http.compiled.socket_kernels import send_responses, take_groups
-from forkline.server.http.compiled.token_scanner import set_signing_key
-from forkline.server.http.context import ConvertedRequests, Request, ServerContext
-from forkline.server.http.decompression import CONTENT_ENCODINGS
+from forkline.server.http.kernels.request_scanner import SCANNED_HEADERS, add_template
+from forkline.server.http.kernels.socket_kernels import send_responses, take_groups
+from forkline.server.http.kernels.token_scanner import set_signing_key
 from forkline.server.http.parsing import HEAD_END, INTERPRETED_HEADERS, UNPARSED_HEAD
 from forkline.server.http.responses import Response, build_problem_response, encode_response
 

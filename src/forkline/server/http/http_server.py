@@ -5,8 +5,8 @@ import socket
 import ssl
 from email.utils import formatdate
 
-from forkline.server.http.context import HttpApplication, HttpMetrics, ServerContext
-from forkline.server.http.limits import ConnectionLimits
+from forkline.server.http.http_context import HttpApplication, HttpMetrics, ServerContext
+from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.poller import SocketPoller
 
 _PRESSURE_FRACTION = 0.9

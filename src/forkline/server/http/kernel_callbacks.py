@@ -5,10 +5,10 @@ import errno
 import logging
 from collections.abc import Callable
 
-from forkline.records.compiled.json_tokens import DECLINED
-from forkline.server.http.compiled.poll_state import MAX_REQUEST_SIZE, PollState
+from forkline.records.kernels.json_tokens import DECLINED
 from forkline.server.http.decompression import CONTENT_ENCODINGS, WholeBodyDecompressor
-from forkline.server.http.limits import SMALL_BODY_BYTES
+from forkline.server.http.http_limits import SMALL_BODY_BYTES
+from forkline.server.http.kernels.poll_state import MAX_REQUEST_SIZE, PollState
 from forkline.server.http.transports import SocketTransport, TlsTransport
 
 logger = logging.getLogger(__name__)

@@ -12,7 +12,7 @@ import httptools
 import msgspec
 
 from forkline.errors import BadRequestError, LimitExceededError
-from forkline.server.http.limits import MAX_CHUNK_FRAMING_BYTES
+from forkline.server.http.http_limits import MAX_CHUNK_FRAMING_BYTES
 
 HEAD_END = b"\r\n\r\n"
 # The only headers of a submission that llhttp or this server acts on. The fast path relies on that.

@@ -14,21 +14,21 @@ from collections import OrderedDict
 
 import numpy as np
 
-from forkline.records.compiled.workspace import thread_memory
+from forkline.records.kernels.workspace import thread_memory
 from forkline.server.http.channels import SocketChannel
-from forkline.server.http.compiled import socket_kernels
-from forkline.server.http.compiled.poll_state import (
+from forkline.server.http.fast_path import FastPath
+from forkline.server.http.http_context import ServerContext
+from forkline.server.http.http_limits import READ_BYTES
+from forkline.server.http.kernel_callbacks import KernelCallbacks
+from forkline.server.http.kernels import socket_kernels
+from forkline.server.http.kernels.poll_state import (
     CLOSED,
     GENERAL,
     HAS_UNKNOWN_HEAD,
     IS_PAST_LIMIT,
     RECEIVING,
 )
-from forkline.server.http.connection import HttpConnection
-from forkline.server.http.context import ServerContext
-from forkline.server.http.fast_path import FastPath
-from forkline.server.http.kernel_callbacks import KernelCallbacks
-from forkline.server.http.limits import READ_BYTES
+from forkline.server.http.server_connection import HttpConnection
 from forkline.server.http.transports import PlainTransport, SocketTransport, TlsTransport
 
 logger = logging.getLogger(__name__)

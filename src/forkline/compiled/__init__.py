@@ -1,0 +1,1 @@
+"""Support for Numba kernels: their decorators, disk cache and intrinsics."""

@@ -1,0 +1,87 @@
+"""Numba's disk cache, made safe across upgrades and usable in a read-only installation.
+
+Numba invalidates a cached kernel only when the file that defines it changes. After an upgrade that
+changes a constant or an inlined function in another file, it would load the old machine code.
+"""
+
+import contextlib
+import functools
+import hashlib
+import os
+import re
+import stat
+import tempfile
+import warnings
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar, cast
+
+import numba
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+_PACKAGE_DIRECTORY = Path(__file__).parents[1]
+_IMPORT_PATTERN = re.compile(r"^from forkline\.?([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+
+
+def compile_cached(function: F, **options: Any) -> F:
+    """Return `numba.njit(**options)(function)`, cached by all the source that it can depend on."""
+    # The qualified name is part of the cache file's name.
+    function.__qualname__ += "_" + _hash_sources(Path(function.__code__.co_filename))
+    with contextlib.suppress(RuntimeError):  # raised if none of Numba's directories is writable
+        return cast(F, numba.njit(cache=True, **options)(function))
+    if directory := _create_fallback_directory():
+        # Numba reads this setting only while it decorates a function.
+        configured = vars(numba.config)["CACHE_DIR"]
+        vars(numba.config)["CACHE_DIR"] = directory
+        try:
+            return cast(F, numba.njit(cache=True, **options)(function))
+        finally:
+            vars(numba.config)["CACHE_DIR"] = configured
+    return cast(F, numba.njit(**options)(function))
+
+
+@functools.cache
+def _create_fallback_directory() -> str | None:
+    """Return a temporary directory that only this user can write, or warn that there is none."""
+    try:
+        directory = Path(tempfile.gettempdir(), f"forkline-kernels-{os.getuid()}")
+        directory.mkdir(mode=0o700, exist_ok=True)
+        # The cache holds machine code, and any user could have created this path.
+        status = directory.lstat()
+        if status.st_uid != os.getuid() or status.st_mode & (stat.S_IWGRP | stat.S_IWOTH):
+            raise PermissionError(f"another user can write to {directory}")
+    except OSError as error:
+        warnings.warn(
+            f"every process compiles Forkline's kernels again, because they cannot be cached "
+            f"({error}); set NUMBA_CACHE_DIR to a writable directory",
+            RuntimeWarning,
+            stacklevel=1,
+        )
+        return None
+    return str(directory)
+
+
+@functools.cache
+def _read_module(path: Path) -> tuple[bytes, list[Path]]:
+    """Return the source at `path`, and the modules of this package that it imports."""
+    source, candidates = path.read_text(encoding="utf-8"), []
+    for module, names in _IMPORT_PATTERN.findall(source):
+        base = _PACKAGE_DIRECTORY.joinpath(*module.split("."))
+        if base.is_dir():
+            candidates += [base / f"{name}.py" for name in ("__init__", *re.findall(r"\w+", names))]
+        else:
+            candidates.append(base.with_suffix(".py"))
+    return source.encode(), [file for file in candidates if file.is_file()]
+
+
+@functools.cache
+def _hash_sources(path: Path) -> str:
+    """Hash the file at `path` and every module of this package that it imports, transitively."""
+    paths, seen_paths, digest = [path], {path}, hashlib.sha256()
+    for current in paths:
+        source, imported_paths = _read_module(current)
+        digest.update(source)
+        paths += [file for file in dict.fromkeys(imported_paths) if file not in seen_paths]
+        seen_paths.update(imported_paths)
+    return digest.hexdigest()[:16]

@@ -1,0 +1,182 @@
+"""Recognition of a file's format from its content."""
+
+import contextlib
+import gzip
+import io
+import re
+import sys
+import tempfile
+import zlib
+from collections.abc import Iterator
+from functools import partial
+from itertools import chain
+from pathlib import Path
+from typing import IO, BinaryIO, Literal, cast
+
+from forkline.errors import InvalidRecordError, RunIncompleteError
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import ImportedLog
+from forkline.importers.lm_eval import import_samples
+from forkline.importers.lm_eval_results import find_task_results
+from forkline.importers.score_table import import_table
+from forkline.importers.table_cells import PARQUET_MAGIC, read_parquet_table, read_text_table
+from forkline.importers.table_columns import count_known_columns
+from forkline.records import record_files
+from forkline.records.formats.partial_format import PARTIAL_MAGIC
+from forkline.records.record_layout import ARCHIVE_MAGIC
+from forkline.records.validation import FIELDS, prefix_error
+
+JSON_SUFFIXES = (".json", ".jsonl", ".ndjson")
+TEXT_TABLE_SUFFIXES = (".csv", ".tsv")
+
+_GZIP_MAGIC = b"\x1f\x8b"
+_ZIP_MAGIC = b"PK\x03\x04"
+_SPREADSHEET_MEMBER = re.compile(rb"\[Content_Types\]\.xml|xl/work|opendocument\.spreadsheet")
+_FIRST_KEY = re.compile(rb'\s*(?:\[\s*)?\{\s*"([\w-]+)"')
+_INSPECT_FIELD = re.compile(rb"version|status|eval|plan|results|stats|error|samples|reductions")
+_INSPECT_KEY = re.compile(rb'"eval"\s*:\s*\{')
+_LM_EVAL_KEY = re.compile(rb'"doc_id"\s*:')
+_LM_EVAL_RESULTS_KEY = re.compile(rb'"(?:n-shot|group_subtasks)"\s*:')
+
+
+class ResultsFileError(InvalidRecordError):
+    """The file is a results file of lm-evaluation-harness, which has no per-sample scores."""
+
+
+class ArchiveRecords(Iterator[bytes]):
+    """The stored records of an archive. `path` is a regular file that holds it uncompressed."""
+
+    def __init__(self, path: Path, chunks: Iterator[bytes]) -> None:
+        self.path, self._records = path, _defer_parsing(chunks)
+
+    def __next__(self) -> bytes:
+        return next(self._records)
+
+
+def _import_inspect_log(
+    source: Path | IO[bytes], log_format: Literal["eval", "json"], options: ImportOptions
+) -> ImportedLog:
+    options.check_score_options("Inspect AI log")
+    try:
+        from forkline.importers.inspect_log import import_log
+    except ImportError as error:
+        raise InvalidRecordError(
+            f"reading an Inspect AI log needs `pip install 'forkline[inspect]'` ({error})"
+        ) from error
+    return import_log(source, log_format, options)
+
+
+def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    remainder = b""
+    for chunk in chunks:
+        *lines, remainder = (remainder + chunk).split(b"\n")
+        yield from lines
+    yield remainder
+
+
+def _is_text_table(head: bytes, path: Path | None) -> bool:
+    name = path.name.lower().removesuffix(".gz") if path else ""
+    if _FIRST_KEY.match(head) or name.endswith(JSON_SUFFIXES) or not head.strip():
+        return False
+    return name.endswith(TEXT_TABLE_SUFFIXES) or not head.lstrip().startswith((b"{", b"["))
+
+
+def _read_text(
+    chunks: Iterator[bytes], path: Path | None, options: ImportOptions, file_label: str
+) -> list[ImportedLog] | Iterator[bytes]:
+    head = next(chunks, b"")
+    chunks = chain([head], chunks)
+    if _is_text_table(head, path):
+        options.check_score_options("table")
+        table = read_text_table(b"".join(chunks), partial(count_known_columns, options=options))
+        return import_table(table, options, file_label)
+    first_key = _FIRST_KEY.match(head)
+    if first_key is not None and first_key[1].decode() not in FIELDS:
+        if _INSPECT_FIELD.fullmatch(first_key[1]) and _INSPECT_KEY.search(head):
+            return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)]
+        if _LM_EVAL_RESULTS_KEY.search(head) and first_key[1] != b"doc_id":
+            raise ResultsFileError(
+                "an lm-evaluation-harness results file has no per-sample scores; "
+                "pass the samples_*.jsonl files that --log_samples writes"
+            )
+        if _LM_EVAL_KEY.search(head):
+            options.check_score_options("harness samples file")
+            return [import_samples(_iterate_lines(chunks), find_task_results(path), options)]
+    return record_files.parse_record_chunks(chunks)
+
+
+def _read_stream(
+    file: BinaryIO,
+    path: Path | None,
+    options: ImportOptions,
+    file_label: str,
+    stack: contextlib.ExitStack,
+) -> list[ImportedLog] | Iterator[bytes]:
+    head = file.read(record_files.CHUNK_SIZE)
+    if is_compressed := head.startswith(_GZIP_MAGIC):
+        if file.seekable():
+            file.seek(-len(head), io.SEEK_CUR)
+        else:
+            file = io.BytesIO(head + file.read())
+        file = cast(BinaryIO, gzip.GzipFile(fileobj=file))
+        head = file.read(record_files.CHUNK_SIZE)
+    chunks = chain([head], record_files.iterate_file_chunks(file))
+    if head.startswith(PARQUET_MAGIC):
+        options.check_score_options("table")
+        return import_table(read_parquet_table(b"".join(chunks)), options, file_label)
+    if head.startswith(_ZIP_MAGIC):
+        if _SPREADSHEET_MEMBER.search(head):
+            raise InvalidRecordError("the file is a spreadsheet; save the table as CSV")
+        if path and path.is_file() and not is_compressed:
+            return [_import_inspect_log(path.absolute(), "eval", options)]
+        return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "eval", options)]
+    if head.startswith(ARCHIVE_MAGIC):
+        if path and path.is_file() and not is_compressed:
+            return ArchiveRecords(path, chunks)
+        # The description of its run is found from its footer, and is needed before its records.
+        copy_path = Path(stack.enter_context(tempfile.TemporaryDirectory()), "archive")
+        copy = stack.enter_context(copy_path.open("w+b"))
+        copy.writelines(chunks)
+        copy.seek(0)
+        return ArchiveRecords(copy_path, record_files.iterate_file_chunks(copy))
+    if head.startswith(PARTIAL_MAGIC):
+        return _defer_parsing(chunks)
+    return _read_text(record_files.convert_to_utf8(chunks), path, options, file_label)
+
+
+def _defer_parsing(chunks: Iterator[bytes]) -> Iterator[bytes]:
+    yield from record_files.parse_record_chunks(chunks)
+
+
+def get_file_name(path: str | Path) -> str:
+    """Return the name by which messages refer to `path`."""
+    return "<stdin>" if str(path) == "-" else str(path)
+
+
+@contextlib.contextmanager
+def name_file_in_errors(name: str) -> Iterator[None]:
+    """Prefix the message of an import error with the file's `name`."""
+    try:
+        yield
+    except InvalidRecordError as error:
+        raise prefix_error(error, name, file=name) from None
+    except RunIncompleteError as error:
+        raise RunIncompleteError(f"{name}: {error}") from None
+    except (EOFError, zlib.error, gzip.BadGzipFile) as error:
+        raise InvalidRecordError(f"{name}: the gzip stream is damaged: {error}") from None
+
+
+@contextlib.contextmanager
+def open_file(
+    path: str | Path, options: ImportOptions, file_label: str = ""
+) -> Iterator[list[ImportedLog] | Iterator[bytes]]:
+    """Yield the logs in a log or table, or a lazy iterator of another file's stored records.
+
+    `file_label` names the file among those that are pooled with it.
+    """
+    file_path = None if str(path) == "-" else Path(path)
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(open(file_path, "rb")) if file_path else sys.stdin.buffer
+        with name_file_in_errors(get_file_name(path)):
+            content = _read_stream(file, file_path, options, file_label, stack)
+        yield content

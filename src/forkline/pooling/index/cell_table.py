@@ -1,0 +1,247 @@
+"""One partition's scores for a fixed record set, averaged by group and test."""
+
+import threading
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.index import score_kernels as kernels
+from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
+from forkline.pooling.index.score_index import (
+    CONTEXT,
+    KEY_COUNT,
+    MIN_REPEAT_COUNT,
+    REPEATS_START,
+    ROW,
+    SUBJECT,
+    TAGS,
+    VALUES_START,
+    ScoreLog,
+)
+from forkline.pooling.index.tag_table import TagTable
+from forkline.pooling.scores.score_queries import (
+    CONTEXT_GROUPS_PER_RECORD,
+    NO_HOLDER_COUNT,
+    ContextQuery,
+    Grouping,
+    NewScoresQuery,
+)
+from forkline.records.record_limits import MAX_REPEATS
+
+# A fit alternates between the table of the branches and that of one other grouping.
+_MAX_CACHED_TABLE_COUNT = 2
+
+
+@dataclass(frozen=True, eq=False)
+class Cells:
+    """The mean score of each group on each test that it holds, in no order within a group.
+
+    The cells of a group that has one segment stay in the log. Those of any other group g are from
+    `bounds[g]` to `bounds[g + 1]` in `keys` and `values`.
+    """
+
+    keys: Array
+    values: Array
+    bounds: Array
+    group_segments: Array  # -1 for the other groups
+    log_arrays: tuple[Any, ...]
+    max_segment_size: int
+
+    def get_arguments(self) -> tuple[Any, ...]:
+        """Return the cells as the kernels take them, with new buffers for one segment."""
+        buffers = np.empty(self.max_segment_size, np.uint32), np.empty(self.max_segment_size)
+        return self.keys, self.values, self.bounds, self.group_segments, self.log_arrays, *buffers
+
+    def count_by_group(self) -> Array:
+        """Return the number of cells of each group."""
+        counts, groups = np.diff(self.bounds), np.flatnonzero(self.group_segments >= 0)
+        counts[groups] = self.log_arrays[0][:, KEY_COUNT][self.group_segments[groups]]
+        return counts
+
+    def allocate_subset(self, max_count: int) -> "Cells":
+        """Return empty cells of the same groups, with room for `max_count` and one more."""
+        keys, values = _allocate_cells(max_count)
+        segments = np.full_like(self.group_segments, -1)
+        bounds = np.zeros_like(self.bounds)
+        return replace(self, keys=keys, values=values, bounds=bounds, group_segments=segments)
+
+
+def _allocate_cells(max_count: int) -> tuple[Array, Array]:
+    """Only the pages that a kernel writes become resident."""
+    return allocate_empty((max_count + 1,), np.uint32), allocate_empty((max_count + 1,), float)
+
+
+@dataclass(frozen=True, eq=False)
+class CellTable:
+    """One metric under one grouping. The arrays other than `cells` have a row for each key."""
+
+    cells: Cells
+    means: Array
+    holders: Array
+    order: tuple[Array, Array, Array]
+
+    @cached_property
+    def is_held(self) -> Array:
+        """Whether any record has a score for each key."""
+        is_held: Array = self.holders[:, kernels.GROUP_COUNT] > 0
+        return is_held
+
+    @cached_property
+    def attempts(self) -> Array:
+        """The number of scores and of passes of each key."""
+        (segments, _, workers), log = self.order, self.cells.log_arrays
+        is_plain = np.maximum(log[0][segments, VALUES_START], log[0][segments, REPEATS_START]) < 0
+        is_plain &= np.bincount(workers)[workers] == 1
+        counts = allocate_zeros(self.means.shape, np.int64)
+        dense = np.zeros(self.cells.max_segment_size, np.int64)
+        kernels.count_passes(log, np.sort(segments[is_plain]), dense, counts)
+        attempts = np.column_stack([counts >> 32, counts & (2**32 - 1)])
+        others = tuple(column[~is_plain] for column in self.order)
+        last_workers = allocate_zeros(self.means.shape, np.int32)
+        kernels.count_attempts(log, others, np.empty(len(dense)), last_workers, attempts)
+        return attempts
+
+    @cached_property
+    def sole_groups(self) -> Array:
+        """The group of each key that only one group holds, else -1."""
+        groups = np.empty(len(self.means), np.int32)
+        kernels.label_keys(self.cells.get_arguments(), groups)
+        return np.where(self.holders[:, kernels.GROUP_COUNT] == 1, groups, -1)
+
+
+class SelectedScores:
+    """The part of `log` that belongs to a set of records. Thread-safe.
+
+    `row_positions` gives each row's position in record ID order, or -1 if it is not in the set.
+    """
+
+    def __init__(self, log: ScoreLog, row_positions: Array, record_count: int) -> None:
+        self.log = log
+        self.key_count = len(log.key_words)
+        self._row_positions = row_positions
+        self._record_count = record_count
+        self._log_arrays = log.segments, log.keys, log.passes, log.values, log.repeats
+        self._tables: dict[tuple[str, bytes], CellTable] = {}
+        self._lock = threading.Lock()
+
+    @cached_property
+    def positions(self) -> Array:
+        """The record position of each segment."""
+        positions: Array = self._row_positions[self.log.segments[:, ROW]]
+        return positions
+
+    @cached_property
+    def tags(self) -> TagTable:
+        """The tags that the records give."""
+        has_first_tags = np.zeros(self.key_count, np.bool_)
+        is_tags = self.log.segments[:, SUBJECT] == TAGS
+        segments = np.flatnonzero(is_tags & (self.positions >= 0))
+        kernels.mark_keys(self._log_arrays, segments, has_first_tags)
+        return TagTable(self.log, has_first_tags, self._row_positions)
+
+    def get_table(self, metric: str, grouping: Grouping) -> CellTable:
+        """Return the cells of `metric`, from a cache if they were used lately."""
+        with self._lock:
+            key = metric, grouping.digest
+            if (table := self._tables.pop(key, None)) is None:
+                if len(self._tables) == _MAX_CACHED_TABLE_COUNT:
+                    del self._tables[next(iter(self._tables))]
+                table = self.build_table(metric, grouping)
+            self._tables[key] = table
+            return table
+
+    def rank_context(self, query: ContextQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        order = self._sort_segments(self.log.segments[:, SUBJECT] < CONTEXT, query.branches)
+        states = allocate_zeros((self.key_count, 4), np.int64)
+        labels = allocate_zeros((self.key_count,), np.int64)
+        kernels.label_context(self._log_arrays, order, query.worker_count, states, labels)
+        answer = np.zeros((self._record_count, 2 * CONTEXT_GROUPS_PER_RECORD), np.int64)
+        limits = np.array(query.test_counts, np.int64), query.max_test_worker_count
+        positions = self.positions[order[0]]
+        kernels.rank_context(self._log_arrays, order[0], positions, labels, limits, answer)
+        return answer
+
+    def count_min_holders(self, table: CellTable, has_retries: bool) -> Array:
+        """Return this partition's answer to a `MinHoldersQuery` about `table`."""
+        counts = np.full((2, self._record_count), NO_HOLDER_COUNT, np.int32)
+        segments, scratch = np.sort(table.order[0]), np.empty(table.cells.max_segment_size)
+        order = segments, self.positions[segments]
+        columns = table.means, table.holders, has_retries
+        kernels.count_min_holders(table.cells.log_arrays, order, columns, scratch, counts)
+        return counts
+
+    def count_new_scores(self, query: NewScoresQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(query.metric)
+        segments, ranks, _ = self._sort_segments(is_metric, query.order)
+        buffer = np.empty(self.log.segments[:, KEY_COUNT][segments].max(initial=0))
+        scratch = buffer, allocate_zeros((self.key_count, 3), np.int64)
+        order, counts = (
+            (segments, self.positions[segments], ranks),
+            np.zeros(self._record_count, np.int64),
+        )
+        log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
+        kernels.count_new_scores(log_arrays, order, query.order.has_retries, scratch, counts)
+        return counts
+
+    def _get_min_repeat_count(self, is_metric: Array) -> int:
+        counts = self.log.summaries[:, MIN_REPEAT_COUNT][is_metric & (self.positions >= 0)]
+        return int(counts.min(initial=MAX_REPEATS))
+
+    def _sort_segments(self, is_subject: Array, grouping: Grouping) -> tuple[Array, Array, Array]:
+        """Return the selected segments in the order of `grouping`, and their groups and workers."""
+        segments = np.flatnonzero(is_subject & (self.positions >= 0))
+        ranks = np.full(self._record_count, -1)
+        ranks[grouping.positions] = np.arange(len(grouping.positions))
+        pairs = np.sort(ranks[self.positions[segments]] << 32 | segments)
+        ranks, segments = np.divmod(pairs[np.searchsorted(pairs, 0) :], 1 << 32)
+        return segments, grouping.groups[ranks], grouping.workers[ranks]
+
+    def build_table(self, metric: str, grouping: Grouping, repeat_limit: int = 0) -> CellTable:
+        """Return the cells of `metric` over each test's first `repeat_limit` repeats.
+
+        The default is the number that every test has, which no rule for retries can bias.
+        """
+        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(metric)
+        order = self._sort_segments(is_metric, grouping)
+        key_counts = self.log.segments[:, KEY_COUNT][order[0]]
+        is_copied = np.bincount(order[1])[order[1]] > 1
+        is_known = self.log.is_known.copy()  # which an addition could change during the kernel
+        known_keys = np.flatnonzero(is_known)
+        shared_cell_count = len(known_keys) * grouping.group_count  # any other key has one cell
+        max_cell_count = min(key_counts[is_copied].sum(), self.key_count + shared_cell_count)
+        cells = (
+            *_allocate_cells(int(max_cell_count)),
+            np.empty(grouping.group_count + 1, np.int64),
+            np.empty(grouping.group_count, np.int64),
+        )
+        means = allocate_zeros((self.key_count,), float)
+        holders = allocate_zeros((self.key_count, 2), np.int32)
+        max_key_count = int(key_counts.max(initial=0))
+        scratch = (
+            allocate_empty((self.key_count, 2), float),
+            np.empty(max_key_count),
+            allocate_empty((self.key_count,), np.uint32),
+            np.empty(self.key_count + 1, np.uint32),
+            np.empty((2, max_key_count)),
+            known_keys,
+        )
+        log_arrays = *self._log_arrays, repeat_limit or self._get_min_repeat_count(is_metric)
+        columns = means, holders, is_known
+        kernels.build_cells(log_arrays, order, cells, columns, scratch)
+        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
+        return self._discard_retries(metric, table) if grouping.has_retries else table
+
+    def _discard_retries(self, metric: str, table: CellTable) -> CellTable:
+        """Give every cell the score of its test's first attempt, which failed if any did."""
+        positions = np.arange(self._record_count, dtype=np.int32)
+        all_records = Grouping(positions, 0 * positions, positions, 1, False, b"")
+        means = np.floor(self.build_table(metric, all_records).means)
+        cells = table.cells.allocate_subset(count := int(table.cells.count_by_group().sum()))
+        output = cells.keys, cells.values, cells.bounds
+        kernels.select_cells(table.cells.get_arguments(), table.is_held, output)
+        cells.values[:count] = means[cells.keys[:count]]
+        return replace(table, cells=cells, means=means)

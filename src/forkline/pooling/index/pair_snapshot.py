@@ -1,0 +1,23 @@
+"""Answers the queries of a comparison from the snapshots of its record sets."""
+
+from typing import Any
+
+from forkline.pooling.index.run_index import RunSnapshot
+from forkline.pooling.index.score_snapshot import ScoreSnapshot
+from forkline.pooling.queries import Query, SideQuery
+
+
+class PairSnapshot:
+    """The same partition of run A, of run B, and of their union if the method needs it."""
+
+    def __init__(self, a: RunSnapshot, b: RunSnapshot, union: RunSnapshot | None = None) -> None:
+        self._sides = [
+            RunSnapshot(run.evidence, ScoreSnapshot(run.scores.selection, other.scores.selection))
+            for run, other in ((a, b), (b, a))
+        ]
+        self._sides += [union] if union else []
+
+    def answer_query(self, query: Query) -> Any:
+        """Return this partition's answer to a `SideQuery`. Thread-safe."""
+        assert isinstance(query, SideQuery)
+        return self._sides[query.side].answer_query(query.query)

@@ -1,0 +1,147 @@
+"""Everything that one reducer knows about a run: record IDs, one partition of the IDs, columns."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.cell_table import SelectedScores
+from forkline.pooling.index.chunk_keys import intern_chunk_keys
+from forkline.pooling.index.evidence_index import EvidenceIndex
+from forkline.pooling.index.evidence_snapshot import EvidenceSnapshot
+from forkline.pooling.index.key_table import KeyTable
+from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
+from forkline.pooling.index.score_index import ScoreIndex
+from forkline.pooling.index.score_snapshot import ScoreSnapshot
+from forkline.pooling.queries import MergedQuery, Query, RecordColumns
+from forkline.pooling.record_table import RecordTable
+from forkline.pooling.scores.metric_columns import build_metric_columns
+from forkline.records.encoding import Buffer
+from forkline.records.set_digest import hash_sorted_ids
+
+
+@dataclass(frozen=True)
+class RecordOrder:
+    """Distinct records in record ID order."""
+
+    rows: Array
+    record_ids: Array  # (record_count, 32)
+
+    @cached_property
+    def digest(self) -> str:
+        """The `record_set_digest`."""
+        return hash_sorted_ids(self.record_ids.data)
+
+
+@dataclass(frozen=True)
+class RunSnapshot:
+    """One partition of a fixed record set. Later additions to the index are invisible."""
+
+    evidence: EvidenceSnapshot
+    scores: ScoreSnapshot
+
+    def answer_query(self, query: Query) -> Any:
+        """Return this partition's answer to `query`. Thread-safe."""
+        if isinstance(query, MergedQuery):
+            return self.scores.answer_query(query)
+        return self.evidence.answer_query(query)
+
+
+class RunIndex:
+    """An incremental index that can reduce any subset of its records. Not thread-safe.
+
+    Each distinct record gets a row. Only partition 0, the root of the reduce, has a record table.
+    """
+
+    def __init__(self, fixed_mask: int, partition: int = 0, partition_count: int = 1) -> None:
+        self.is_consistent = True  # False after an addition failed halfway
+        self._record_ids = KeyTable()
+        self.table = RecordTable(fixed_mask) if partition == 0 else None
+        self.keys = KeyTable()
+        self.evidence = EvidenceIndex(fixed_mask)
+        self._scores = ScoreIndex(self.keys, fixed_mask)
+        self._partition = partition, partition_count
+
+    @property
+    def row_count(self) -> int:
+        return len(self._record_ids)
+
+    @property
+    def size_bytes(self) -> int:
+        table_bytes = self.table.size_bytes if self.table else 0
+        partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
+        return self._record_ids.size_bytes + table_bytes + partition_bytes
+
+    def add_records(self, buffer: Buffer) -> Array:
+        """Index a record buffer and return the row of each record. Copies share a row."""
+        return self.add_chunks(iterate_chunks(buffer, has_batches=False))
+
+    def add_batches(self, buffer: Buffer) -> Array:
+        """Index a concatenation of batches as `add_records` would their records."""
+        return self.add_chunks(iterate_chunks(buffer, has_batches=True))
+
+    def add_chunks(self, chunks: Iterable[RecordChunk]) -> Array:
+        """Index `chunks` as `add_records` would their records."""
+        assert self.is_consistent
+        self.is_consistent = False
+        rows = [self._add_chunk(chunk) for chunk in chunks]
+        self.is_consistent = True
+        return np.concatenate([np.empty(0, np.uint32), *rows])
+
+    def _add_chunk(self, chunk: RecordChunk) -> Array:
+        first_row = self.row_count
+        rows = self._record_ids.intern(chunk.record_ids)
+        if self.row_count == first_row:
+            return rows
+        if self.row_count < first_row + len(rows):
+            # Rows are numbered by first appearance, so a first copy raises the running maximum.
+            maxima = np.maximum.accumulate(np.concatenate([[first_row - 1], rows]))
+            chunk = replace(chunk, records=chunk.records[maxima[1:] > maxima[:-1]])
+        keys = intern_chunk_keys(self.keys, chunk, *self._partition)
+        if self.table:
+            self.table.add_records(chunk, keys.entry_hashes)
+        self._scores.add_records(chunk, keys, first_row)
+        self.evidence.add_records(chunk, keys, first_row)
+        return rows
+
+    def sort_records(self, rows: Array | None = None) -> RecordOrder:
+        """Sort the distinct records of `rows`, or all records, by record ID."""
+        assert self.is_consistent
+        is_selected = np.full(self.row_count, rows is None)
+        if rows is not None:
+            is_selected[rows] = True
+        rows = np.flatnonzero(is_selected)
+        record_ids = self._record_ids.keys.values
+        prefixes = record_ids[rows, 0].byteswap()
+        ranks = np.argsort(prefixes)
+        if np.any(np.diff(prefixes[ranks]) == 0):
+            ranks = np.lexsort(record_ids[rows].byteswap().T[::-1])
+        rows = rows[ranks]
+        return RecordOrder(rows, np.take(record_ids, rows, axis=0).view(np.uint8))
+
+    def build_columns(self, order: RecordOrder) -> RecordColumns:
+        """Return the method's input for `order`."""
+        assert self.table, "only partition 0 has a record table"
+        positions = self._find_positions(order)
+        metrics = build_metric_columns(self._scores.get_log(), positions, len(order.rows))
+        return self.table.build_columns(order.rows, order.record_ids, metrics)
+
+    def count_workers(self, order: RecordOrder) -> int:
+        """Return the number of distinct worker IDs in `order`."""
+        assert self.table, "only partition 0 has a record table"
+        return self.table.count_workers(order.rows)
+
+    def take_snapshot(self, order: RecordOrder) -> RunSnapshot:
+        """Return the object that answers queries about `order`."""
+        selection = self._find_positions(order), len(order.rows)
+        scores = SelectedScores(self._scores.get_log(), *selection)
+        return RunSnapshot(EvidenceSnapshot(self.evidence, *selection), ScoreSnapshot(scores))
+
+    def _find_positions(self, order: RecordOrder) -> Array:
+        """Return each row's position in `order`, or -1."""
+        row_positions = np.full(self.row_count, -1, np.int32)
+        row_positions[order.rows] = np.arange(len(order.rows))
+        return row_positions

@@ -1,0 +1,492 @@
+"""The scores, tags and other IDs of a run's scored records, for one hash partition of the IDs.
+
+The index is an append-only log of segments. A segment is one record's list of keys for one
+subject: a metric, the tags, or the context (the IDs of one kind that are not tests). The list has
+two parts, the known keys and then the new ones (see `ChunkKeys`), and equal parts are stored once.
+
+A metric's segment omits null scores. If no metric has a score for every test of a record, one more
+segment, of a metric with an empty name and no scores, lists the tests.
+"""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from forkline.compiled.intrinsics import (
+    are_texts_equal,
+    compile_kernel,
+    compile_subroutine,
+    copy_text,
+    load_uint32,
+)
+from forkline.compiled.kernel_helpers import compile_helper, compile_inline_helper
+from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.pooling.index.chunk_keys import NO_KEY, ChunkKeys
+from forkline.pooling.index.key_table import KeyTable, TextTable, intern_text
+from forkline.pooling.index.record_chunk import (
+    HEADER_OFFSET,
+    PRESENT_MASKS,
+    REFERENCES_END,
+    REFERENCES_START,
+    SCORES_END,
+    SCORES_OFFSET,
+    TAGS_SIZE,
+    RecordChunk,
+)
+from forkline.records.kernels.message_pack import locate_string
+from forkline.records.kernels.score_access import expand_column, read_column
+from forkline.records.record_layout import (
+    ALL_KINDS_MASK,
+    KEY_SIZE,
+    NULLABLE_VERSION,
+    TEST_CASE_MASK,
+    VERSION_OFFSET,
+)
+from forkline.records.record_limits import MAX_REPEATS
+
+# Columns of `segments`. SUBJECT is the text index of a metric's name, TAGS, or CONTEXT minus a
+# kind mask. KEY_COUNT includes KNOWN_COUNT, and TOTAL_COUNT counts the keys of all partitions.
+ROW, SUBJECT, KNOWN_START, KNOWN_COUNT, NEW_START, KEY_COUNT, TOTAL_COUNT = range(7)
+# The scores of a metric start in `passes` or in `values`, and the other start is -1.
+# REPEATS_START is -1 if every test has one score.
+PASSES_START, VALUES_START, REPEATS_START = range(7, 10)
+TAGS = CONTEXT = -1
+# Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
+# three count null scores. FINGERPRINT and the next three are of the tests' means.
+ATTEMPTED_TEST_COUNT, MIN_REPEAT_COUNT, MAX_REPEAT_COUNT, IS_PASS_FAIL, SCORE_COUNT = range(5)
+LOWEST, HIGHEST, FINGERPRINT, MEAN_SUM, SQUARED_DEVIATIONS, MEAN_SPREAD = range(5, 11)
+# The same as the last three, of each test's first score.
+FIRST_SUM, FIRST_SQUARED_DEVIATIONS, FIRST_SPREAD = range(11, 14)
+# Indexes of the arrays whose lengths the kernels advance, and of the other sizes of a chunk.
+_SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
+_LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
+# Rows of the integer scratch array. The first three have an element for each key of a record: its
+# number of scores, where they start, and the indexes of the keys that a segment lists, in order.
+_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _LIST = range(5)
+_KEY_INDEX_SIZE = 4
+_NO_TAGS, _FIRST_TAGS = -2, -1  # of an entry; any other has the index of its text
+
+
+@dataclass(frozen=True)
+class ScoreLog:
+    """The contents of a `ScoreIndex` at one time. Later additions change nothing that it uses."""
+
+    segments: Array
+    passes: Array
+    values: Array
+    repeats: Array
+    other_tags: Array  # rows of (record row, key index, text index) for tags unlike the first
+    names: Array  # MessagePack strings
+    summaries: Array
+    keys: Array  # the key indexes of all segments
+    text_bytes: Array
+    text_spans: Array
+    name_starts: Array  # of each key; 0 if it has no name
+    is_known: Array  # of each key; if not, only one record's segments list it. It can become true.
+    # Of each key, or of fewer: 0, or one more than the text index of the first tags that arrived.
+    # A TAGS segment lists the keys that have those.
+    first_tags: Array
+    key_words: Array
+    key_slots: Array
+
+    def get_text(self, index: int) -> bytes:
+        """Return a metric's name in UTF-8, or a test's tags in MessagePack."""
+        start, end = self.text_spans[index]
+        return self.text_bytes[start:end].tobytes()
+
+    def get_test_id(self, key: int) -> str:
+        """Return the text of a test's ID."""
+        if not self.name_starts[key]:
+            return str(self.key_words[key].tobytes().hex())
+        start, end = locate_string(self.names, int(self.name_starts[key]))
+        return self.names[start:end].tobytes().decode()
+
+    def find_subject(self, metric: str) -> int:
+        """Return the subject of the segments of `metric`, or a number that no segment has."""
+        name = np.frombuffer(metric.encode(), np.uint8)
+        return _find_text(self.text_bytes, self.text_spans, name)
+
+
+class ScoreIndex:
+    """The scored records of the partition whose keys `keys` numbers. Not thread-safe."""
+
+    def __init__(self, keys: KeyTable, fixed_mask: int) -> None:
+        self._keys, self._fixed_mask = keys, fixed_mask
+        self._texts, self._key_lists = TextTable(), TextTable()
+        self._summaries = GrowingArray(np.float64, FIRST_SPREAD + 1)
+        self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
+        self._arrays = (
+            GrowingArray(np.int64, REPEATS_START + 1),
+            GrowingArray(np.uint8),
+            GrowingArray(np.float64),
+            GrowingArray(np.uint16),
+            GrowingArray(np.int64, 3),
+            GrowingArray(np.uint8),
+        )
+        self._arrays[_NAMES].pad_to(1)
+
+    @property
+    def size_bytes(self) -> int:
+        parts = self._texts, self._key_lists, self._summaries, *self._key_columns, *self._arrays
+        return sum(part.size_bytes for part in parts)
+
+    def get_log(self) -> ScoreLog:
+        """Return the current contents."""
+        bounds = self._texts.bounds.values
+        arrays = (
+            *(array.values for array in (*self._arrays, self._summaries)),
+            self._key_lists.data.values.view(np.uint32),
+            self._texts.data.values,
+            np.column_stack([bounds[:-1], bounds[1:]]),
+            *(array.values for array in self._key_columns),
+            self._keys.keys.values[: self._key_columns[0].length],
+            self._keys.slots,
+        )
+        return ScoreLog(*arrays)
+
+    def add_records(self, chunk: RecordChunk, keys: ChunkKeys, first_row: int) -> None:
+        """Index the scored records of `chunk`, whose rows start at `first_row`."""
+        size_array = np.zeros(_MAX_VALUE_COUNT + 1, np.int64)
+        _measure_records(chunk.data, chunk.records, size_array)
+        sizes = size_array.tolist()
+        if not sizes[_SEGMENTS]:
+            return
+        entry_count = len(keys.entry_indexes)
+        tagged_count = entry_count if sizes[_OTHER_TAGS] else 0
+        name_starts, is_known, first_tags = self._key_columns
+        columns = (
+            name_starts.pad_to(keys.key_count),
+            first_tags.pad_to(keys.key_count if tagged_count else first_tags.length),
+        )
+        text_size = int(chunk.entry_bounds[-1])
+        sizes[_NAMES] = text_size + KEY_SIZE
+        texts = self._texts.reserve(
+            tagged_count + sizes[_SEGMENTS],
+            text_size * bool(tagged_count) + sizes[_METRIC_NAMES_SIZE],
+        )
+        lists = self._key_lists.reserve(
+            2 * sizes[_SEGMENTS], sizes[_LISTED_KEY_COUNT] * _KEY_INDEX_SIZE
+        )
+        lengths = np.array([array.length for array in self._arrays])
+        arrays = tuple(map(GrowingArray.reserve, self._arrays, sizes))
+        entries = keys.entry_indexes, chunk.entry_bounds, chunk.entry_texts
+        entry_tags = np.empty(tagged_count, np.int32)
+        _append_entries(entries, columns, arrays[_NAMES], lengths, texts, entry_tags)
+        scratch = np.empty((_LIST + 1, sizes[_MAX_KEY_COUNT] + 1), np.int32)
+        known = is_known.pad_to(keys.key_count)
+        _append_records(
+            (chunk.data, chunk.records, chunk.references, chunk.masks, entry_tags),
+            (keys.reference_indexes, keys.first_new_keys, first_row, self._fixed_mask),
+            (arrays, lengths, lists, known, scratch, scratch[_LIST].view(np.uint8)),
+            texts,
+            self._summaries.reserve(sizes[_SEGMENTS]),
+            np.empty(sizes[_MAX_VALUE_COUNT], np.float64),
+            np.sqrt(np.arange(1, sizes[_MAX_KEY_COUNT] + 1) + np.pi),
+        )
+        for array, length in zip(self._arrays, lengths.tolist(), strict=True):
+            array.length = length
+        self._summaries.length = self._arrays[_SEGMENTS].length
+        self._texts.commit()
+        self._key_lists.commit()
+
+
+@compile_inline_helper
+def get_key(keys: Any, segment: Any, i: int) -> Any:
+    """Return key `i` of the row `segment`."""
+    new_index = i - segment[KNOWN_COUNT]
+    return keys[
+        np.uint64(segment[KNOWN_START] + i if new_index < 0 else segment[NEW_START] + new_index)
+    ]
+
+
+@compile_subroutine
+def compare_texts(left: Any, right: Any) -> Any:
+    """Return a number with the sign of `left` - `right`. UTF-8 sorts like its code points."""
+    for index in range(min(len(left), len(right))):
+        if left[index] != right[index]:
+            return np.int64(left[index]) - np.int64(right[index])
+    return len(left) - len(right)
+
+
+@compile_kernel
+def _find_text(text_bytes: Any, spans: Any, text: Any) -> int:
+    for index in range(len(spans)):
+        if compare_texts(text_bytes[spans[index, 0] : spans[index, 1]], text) == 0:
+            return index
+    return len(spans)
+
+
+@compile_kernel
+def _measure_records(data: Any, records: Any, sizes: Any) -> None:
+    """Bound the growth of each array but the names, and the other `sizes`."""
+    for record in records:
+        offset, key_count = record[SCORES_OFFSET], record[REFERENCES_END] - record[REFERENCES_START]
+        if offset == record[SCORES_END]:
+            continue
+        tagged_count = key_count if record[TAGS_SIZE] else 0
+        sizes[_SEGMENTS] += 2
+        for mask in range(2, ALL_KINDS_MASK + 1, 2):
+            sizes[_SEGMENTS] += record[PRESENT_MASKS] >> mask & 1
+        sizes[_LISTED_KEY_COUNT] += key_count + tagged_count
+        sizes[_OTHER_TAGS] += tagged_count
+        sizes[_MAX_KEY_COUNT] = max(sizes[_MAX_KEY_COUNT], key_count)
+        has_null = load_uint32(data, record[HEADER_OFFSET] + VERSION_OFFSET) == NULLABLE_VERSION
+        while offset < record[SCORES_END]:
+            _, name_size, is_pass_fail, value_count, offset = read_column(data, offset, key_count)
+            sizes[_MAX_VALUE_COUNT] = max(sizes[_MAX_VALUE_COUNT], value_count)
+            sizes[_SEGMENTS] += 1
+            sizes[_METRIC_NAMES_SIZE] += name_size
+            sizes[_LISTED_KEY_COUNT] += min(key_count, value_count)
+            sizes[_REPEATS] += min(key_count, value_count)
+            sizes[_PASSES] += value_count * (is_pass_fail or has_null)
+            sizes[_VALUES] += value_count * (has_null or not is_pass_fail)
+
+
+@compile_kernel
+def _append_entries(
+    entries: Any, columns: Any, names: Any, lengths: Any, texts: Any, entry_tags: Any
+) -> None:
+    """Store the names that are new, and fill `entry_tags`, which is empty if there are no tags."""
+    keys, bounds, entry_texts = entries
+    name_starts, first_tags = columns
+    names_end, text_bytes, text_bounds = lengths[_NAMES], texts[1], texts[2]
+    for entry in range(len(keys)):
+        key, start, end = keys[entry], bounds[2 * entry], bounds[2 * entry + 1]
+        if key != NO_KEY and start < end and name_starts[key] == 0:
+            name_starts[key] = names_end
+            names_end = copy_text(entry_texts, start, names, names_end, end - start)
+    lengths[_NAMES] = names_end
+    for entry in range(len(entry_tags)):
+        key, start, end = keys[entry], bounds[2 * entry + 1], bounds[2 * entry + 2]
+        if key == NO_KEY or start == end:
+            entry_tags[entry] = _NO_TAGS
+            continue
+        entry_tags[entry], first = _FIRST_TAGS, first_tags[key]
+        if not first:
+            first_tags[key] = intern_text(texts, 0, entry_texts, start, end) + 1
+        elif text_bounds[first] - text_bounds[first - 1] != end - start or not are_texts_equal(
+            entry_texts, start, text_bytes, text_bounds[first - 1], end - start
+        ):
+            entry_tags[entry] = intern_text(texts, 0, entry_texts, start, end)
+
+
+@compile_kernel
+def _append_records(
+    source: Any, indexes: Any, log: Any, texts: Any, summaries: Any, values: Any, roots: Any
+) -> None:
+    data, records, all_references, all_masks, entry_tags = source
+    all_keys, first_new_keys, first_row, fixed_mask = indexes
+    arrays, lengths = log[0], log[1]
+    for index in range(len(records)):
+        record = records[index]
+        offset, start, end = record[SCORES_OFFSET], record[REFERENCES_START], record[REFERENCES_END]
+        if offset == record[SCORES_END]:
+            continue
+        keys, masks, counts = (
+            all_keys[start:end],
+            all_masks[start:end],
+            log[4][_COUNTS][: end - start],
+        )
+        holder = first_row + index, keys, first_new_keys[index]
+        if record[TAGS_SIZE]:
+            _append_tags(log, holder, all_references[start:end], entry_tags)
+        has_null = load_uint32(data, record[HEADER_OFFSET] + VERSION_OFFSET) == NULLABLE_VERSION
+        max_total_count = -1
+        while offset < record[SCORES_END]:
+            name_offset, name_size, is_pass_fail, _, next_offset = read_column(
+                data, offset, len(keys)
+            )
+            expand_column(data, offset, masks, counts, values)
+            subject = intern_text(texts, 0, data, name_offset, name_offset + name_size)
+            summary = summaries[lengths[_SEGMENTS]]
+            _count_attempts(counts, values, has_null, summary)
+            summary[IS_PASS_FAIL] = _drop_nulls(counts, values) if has_null else is_pass_fail
+            segment = arrays[_SEGMENTS][_append_segment(log, holder, subject)]
+            _append_scores(log, segment, counts, values, summary, roots)
+            max_total_count, offset = max(max_total_count, segment[TOTAL_COUNT]), next_offset
+        test_count = 0
+        for i in range(len(masks)):
+            counts[i] = masks[i] & TEST_CASE_MASK
+            test_count += counts[i]
+        if max_total_count != test_count:
+            summary = summaries[_append_segment(log, holder, intern_text(texts, 0, data, 0, 0))]
+            for column in range(len(summary)):
+                summary[column] = 0
+        for mask in range(2, ALL_KINDS_MASK + 1, 2):  # without TEST_CASE_MASK
+            if record[PRESENT_MASKS] >> mask & 1 and mask & ~fixed_mask:
+                for i in range(len(masks)):
+                    counts[i] = masks[i] == mask
+                _append_segment(log, holder, CONTEXT - mask)
+
+
+@compile_inline_helper
+def _count_attempts(counts: Any, values: Any, has_null: bool, summary: Any) -> None:
+    """A test whose first attempt is null does not lower MIN_REPEAT_COUNT."""
+    test_count = max_count = np.int32(0)
+    min_count = limit = np.int32(MAX_REPEATS)
+    for i in range(len(counts)):
+        test_count, max_count = np.int32(test_count + (counts[i] > 0)), max(max_count, counts[i])
+        min_count = min(min_count, counts[i] if counts[i] else limit)
+    if has_null:
+        min_count, start = limit, 0
+        for count in counts:
+            if 0 < count < min_count and not np.isnan(values[start]):
+                min_count = count
+            start += count
+    summary[ATTEMPTED_TEST_COUNT], summary[MAX_REPEAT_COUNT] = test_count, max_count
+    summary[MIN_REPEAT_COUNT] = min_count
+
+
+@compile_inline_helper
+def _drop_nulls(counts: Any, values: Any) -> bool:
+    """Remove the null scores of an expanded column. Return whether the others are all 0 or 1."""
+    start = present_count = 0
+    is_pass_fail = True
+    for i in range(len(counts)):
+        repeats, first = values[start : start + counts[i]], present_count
+        for value in repeats:
+            if not np.isnan(value):
+                values[present_count] = value
+                present_count += 1
+                is_pass_fail &= value == 0 or value == 1
+        start, counts[i] = start + counts[i], present_count - first
+    return is_pass_fail
+
+
+@compile_helper
+def _append_segment(log: Any, holder: Any, subject: int) -> Any:
+    """Add a segment for the keys whose _COUNTS are positive, fill _ORDER, and return its index."""
+    arrays, lengths, lists, is_known, scratch, list_bytes = log
+    row, keys, first_new_key = holder
+    counts, order, new_order = scratch[_COUNTS], scratch[_ORDER], scratch[_NEW_ORDER]
+    known_count = new_count = total_count = 0
+    for i in range(len(keys)):  # branch-free: new keys and partitions are unpredictable
+        key = keys[i] if counts[i] else NO_KEY
+        order[np.uint64(known_count)] = new_order[np.uint64(new_count)] = i
+        known_count += key < first_new_key
+        new_count += (key >= first_new_key) & (key != NO_KEY)
+        total_count += counts[i] != 0
+    key_count, listed = known_count + new_count, scratch[_LIST]
+    for i in range(new_count):
+        order[known_count + i] = new_order[i]
+    for i in range(key_count):
+        listed[i] = keys[np.uint32(order[i])]
+    list_count, middle = lists[5][0], known_count * _KEY_INDEX_SIZE
+    known_list = intern_text(lists, 0, list_bytes, 0, middle)
+    for i in range(known_count if known_list == list_count else 0):
+        is_known[np.uint32(listed[i])] = True
+    # With its own prefix, a list of new keys is not taken for a known list that is marked already.
+    new_list = intern_text(lists, 1, list_bytes, middle, key_count * _KEY_INDEX_SIZE)
+    index = lengths[_SEGMENTS]
+    segment, lengths[_SEGMENTS] = arrays[_SEGMENTS][index], index + 1
+    segment[ROW], segment[SUBJECT], segment[KNOWN_COUNT] = row, subject, known_count
+    segment[KNOWN_START] = lists[2][known_list] // _KEY_INDEX_SIZE
+    segment[NEW_START] = lists[2][new_list] // _KEY_INDEX_SIZE
+    segment[KEY_COUNT], segment[TOTAL_COUNT] = key_count, total_count
+    segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
+    return index
+
+
+@compile_inline_helper
+def _append_tags(log: Any, holder: Any, references: Any, entry_tags: Any) -> None:
+    arrays, lengths, counts = log[0], log[1], log[4][_COUNTS]
+    for i in range(len(references)):
+        tags = entry_tags[references[i]]
+        counts[i] = tags == _FIRST_TAGS
+        if tags >= 0:
+            other = arrays[_OTHER_TAGS][lengths[_OTHER_TAGS]]
+            other[0], other[1], other[2] = holder[0], holder[1][i], tags
+            lengths[_OTHER_TAGS] += 1
+    _append_segment(log, holder, TAGS)
+
+
+@compile_inline_helper
+def _append_scores(
+    log: Any, segment: Any, counts: Any, values: Any, summary: Any, roots: Any
+) -> None:
+    """Store the repeats of the latest segment's keys. The tests' means overwrite `values`."""
+    arrays, lengths, scratch = log[0], log[1], log[4]
+    order, starts, score_count = scratch[_ORDER][: segment[KEY_COUNT]], scratch[_STARTS], 0
+    for i in range(len(counts)):
+        starts[i], score_count = score_count, score_count + counts[i]
+    has_repeats = score_count > segment[TOTAL_COUNT]
+    if summary[IS_PASS_FAIL]:
+        segment[PASSES_START] = start = lengths[_PASSES]
+        stored = arrays[_PASSES][start:]
+        lengths[_PASSES] += _copy_scores(values, order, starts, counts, has_repeats, stored)
+    else:
+        segment[VALUES_START] = start = lengths[_VALUES]
+        lengths[_VALUES] += _copy_scores(
+            values, order, starts, counts, has_repeats, arrays[_VALUES][start:]
+        )
+    lowest = highest = values[0]
+    if has_repeats:
+        segment[REPEATS_START] = start = lengths[_REPEATS]
+        lengths[_REPEATS] += len(order)
+        for i in range(len(order)):
+            arrays[_REPEATS][start + i] = counts[order[i]]
+        _summarize_first_scores(values, starts, counts, segment[TOTAL_COUNT], summary)
+        mean_count = 0
+        for i in range(len(counts)):
+            total = 0.0
+            for value in values[starts[i] : starts[i] + counts[i]]:
+                total, lowest, highest = total + value, min(lowest, value), max(highest, value)
+            if counts[i]:
+                values[mean_count], mean_count = total / counts[i], mean_count + 1
+    lowest_mean, highest_mean = _summarize_means(values[: segment[TOTAL_COUNT]], roots, summary)
+    if not has_repeats:
+        summary[FIRST_SUM], summary[FIRST_SPREAD] = summary[MEAN_SUM], summary[MEAN_SPREAD]
+        summary[FIRST_SQUARED_DEVIATIONS] = summary[SQUARED_DEVIATIONS]
+    summary[SCORE_COUNT] = score_count
+    summary[LOWEST] = lowest if has_repeats else min(lowest, lowest_mean)
+    summary[HIGHEST] = highest if has_repeats else max(highest, highest_mean)
+
+
+@compile_inline_helper
+def _copy_scores(
+    values: Any, order: Any, starts: Any, counts: Any, has_repeats: bool, stored: Any
+) -> int:
+    """Copy the scores of the keys in `order`, and return their number."""
+    if not has_repeats:
+        for i in range(len(order)):
+            stored[i] = values[np.uint32(starts[np.uint32(order[i])])]
+        return len(order)
+    stored_count = 0
+    for index in order:
+        for value in values[starts[index] : starts[index] + counts[index]]:
+            stored[np.uint64(stored_count)], stored_count = value, stored_count + 1
+    return stored_count
+
+
+@compile_helper
+def _summarize_first_scores(
+    values: Any, starts: Any, counts: Any, test_count: int, summary: Any
+) -> None:
+    total, squares, lowest, highest = 0.0, 0.0, np.inf, -np.inf
+    for i in range(len(counts)):
+        if counts[i]:
+            value = values[starts[i]]
+            total, lowest, highest = total + value, min(lowest, value), max(highest, value)
+    for i in range(len(counts)):
+        if counts[i]:
+            deviation = values[starts[i]] - total / test_count
+            squares += deviation * deviation
+    summary[FIRST_SUM], summary[FIRST_SQUARED_DEVIATIONS] = total, squares
+    summary[FIRST_SPREAD] = highest - lowest
+
+
+@compile_inline_helper
+def _summarize_means(means: Any, roots: Any, summary: Any) -> tuple[float, float]:
+    """Fill the columns of `summary` that describe `means`, and return their range."""
+    total, squares, fingerprint, lowest, highest = 0.0, 0.0, 0.0, np.inf, -np.inf
+    for i in range(len(means)):
+        total, lowest, highest = total + means[i], min(lowest, means[i]), max(highest, means[i])
+    mean = total / max(1, len(means))
+    for i in range(len(means)):
+        squares += (means[i] - mean) * (means[i] - mean)
+        fingerprint += means[i] * roots[i]  # other orders give other sums
+    summary[FINGERPRINT] = fingerprint
+    summary[MEAN_SUM], summary[SQUARED_DEVIATIONS] = total, squares
+    summary[MEAN_SPREAD] = highest - lowest
+    return lowest, highest

@@ -1,0 +1,328 @@
+"""Answers `score_queries` for one partition."""
+
+import math
+import threading
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.index import score_kernels as kernels
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.cell_table import Cells, CellTable, SelectedScores
+from forkline.pooling.index.key_table import find_keys
+from forkline.pooling.index.tag_table import TagColumn
+from forkline.pooling.queries import MergedQuery
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.missing_scores import MissingScoresQuery, sum_missing_scores
+from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
+from forkline.records.record_limits import MAX_REPEATS
+
+_EXPONENT_COUNT = 2048
+_NO_CLUSTERS = np.empty(0, np.int32)
+_NO_GROUPS = np.empty(0, np.int64)
+
+
+@dataclass(frozen=True)
+class _Subset:
+    """The tests of a `Sample` in this partition, and their cells."""
+
+    tests: Array | None  # key indexes; None for all keys, which is faster if most are selected
+    is_selected: Array  # of each of `tests`
+    cells: Cells
+
+    def take_rows(self, column: Array) -> Array:
+        """Return the rows of `tests` from an array with a row for each key."""
+        return column if self.tests is None else np.take(column, self.tests, axis=0)
+
+
+class ScoreSnapshot:
+    """Answers queries about `scores`. With `other`, also about its difference to that run.
+
+    Both must be the same partition. No answer depends on an earlier query. Thread-safe.
+    """
+
+    def __init__(self, scores: SelectedScores, other: SelectedScores | None = None) -> None:
+        self.selection, self._other = scores, other
+        self._lock = threading.Lock()
+        self._united_tags: dict[str, TagColumn] = {}
+        # What the samples of the latest table have in common, and what a fit's second round reuses.
+        self._cache: dict[tuple[object, ...], Any] = {}
+        self._cached_table: CellTable | None = None
+
+    def answer_query(self, query: MergedQuery) -> Any:
+        """Return this partition's answer to `query`."""
+        with self._lock:
+            match query:
+                case queries.TotalsQuery():
+                    return self._get_totals(query.sample)
+                case queries.MomentsQuery():
+                    return self._compute_moments(query)
+                case queries.AttemptsQuery():
+                    return self._count_attempts(query.sample)
+                case queries.MinHoldersQuery():
+                    table, grouping = self._get_table(query.sample), query.sample.grouping
+                    return self.selection.count_min_holders(table, grouping.has_retries)
+                case queries.NewScoresQuery():
+                    return self.selection.count_new_scores(query)
+                case queries.BranchPairsQuery():
+                    return self._count_branch_pairs(query.sample)
+                case queries.TagConflictsQuery():
+                    columns = (self.selection.tags.get_column(name) for name in query.names)
+                    return sum(column.conflict_count for column in columns)
+                case MissingScoresQuery():
+                    return self._sum_missing_scores(query)
+                case queries.SliceSumsQuery():
+                    return self._sum_slices(query.sample, query.scale)
+                case queries.ChangedTestsQuery():
+                    return self._find_changed_tests(query.sample, query.limit)
+                case queries.ContextQuery():
+                    return self.selection.rank_context(query)
+        raise TypeError(f"query must be a query about scores, got {type(query).__name__}")
+
+    @cached_property
+    def _other_keys(self) -> Array:
+        """The index of each key in the other run, or the other run's key count."""
+        assert self._other
+        log = self._other.log
+        return find_keys(log.key_slots, log.key_words, self.selection.log.key_words)
+
+    def _join_column(self, other_column: Array, missing: float) -> Array:
+        """Return the other run's value for each key of this run."""
+        return np.append(other_column, other_column.dtype.type(missing))[self._other_keys]
+
+    def _get_table(self, sample: Sample) -> CellTable:
+        table = self.selection.get_table(sample.metric, sample.grouping)
+        if table is not self._cached_table:
+            self._cached_table, self._cache = table, {}
+        return table
+
+    def _get_other_table(self, sample: Sample) -> CellTable:
+        assert self._other
+        assert sample.other_grouping
+        return self._other.get_table(sample.metric, sample.other_grouping)
+
+    def _get_tag(self, sample: Sample, name: str) -> TagColumn:
+        column = self.selection.tags.get_column(name)
+        if sample.other_grouping is None:
+            return column
+        if name not in self._united_tags:
+            assert self._other
+            other_column = self._other.tags.get_column(name)
+            self._united_tags[name] = column.unite(other_column, self._other_keys)
+        return self._united_tags[name]
+
+    def _get_base(self, sample: Sample) -> tuple[Array, Array]:
+        """Return whether each key is in the unsliced `sample`, and its mean or difference."""
+        table, other_grouping = self._get_table(sample), sample.other_grouping
+        key = "base", other_grouping and other_grouping.digest, *sample.where.items()
+        if key not in self._cache:
+            is_selected, values = _filter_keys(self.selection, table.is_held, sample), table.means
+            if other_grouping:
+                assert self._other
+                other_table = self._get_other_table(sample)
+                is_other = _filter_keys(self._other, other_table.is_held, sample)
+                is_selected = is_selected & self._join_column(is_other, False)
+                other_means = self._join_column(other_table.means, 0)
+                values = values - other_means
+                values[np.abs(values) <= kernels.EQUALITY_TOLERANCE * np.abs(other_means)] = 0
+            self._cache[key] = is_selected, values
+        base: tuple[Array, Array] = self._cache[key]
+        return base
+
+    def _select_tests(self, sample: Sample) -> Array:
+        table, (is_selected, _) = self._get_table(sample), self._get_base(sample)
+        for name, value in sample.slice_tags.items():
+            is_selected = is_selected & self._get_tag(sample, name).find_keys(value)
+        if sample.sharing:
+            is_shared = table.holders[:, kernels.WORKER_COUNT] > 1
+            is_selected = is_selected & (is_shared == (sample.sharing == "shared"))
+        if sample.attempt_count:
+            is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
+        return is_selected
+
+    def _get_values(self, sample: Sample, subset: _Subset) -> Array:
+        if not sample.attempt_count:
+            return self._get_base(sample)[1]
+        attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
+        tests = np.flatnonzero(subset.is_selected) if subset.tests is None else subset.tests
+        kernels.rate_attempts(
+            tests, attempts, sample.attempt_count, sample.needs_all_attempts, values
+        )
+        return values
+
+    def _build_subset(self, sample: Sample) -> _Subset:
+        table, is_selected = self._get_table(sample), self._select_tests(sample)
+        test_count, cells = np.count_nonzero(is_selected), table.cells
+        subset = _Subset(None, is_selected, cells)
+        if 2 * test_count < len(is_selected):
+            subset = _Subset(np.flatnonzero(is_selected), np.ones(test_count, np.bool_), cells)
+        if sample.attempt_count:
+            cells = replace(
+                cells.allocate_subset(0), bounds=np.zeros(1, np.int64), group_segments=_NO_GROUPS
+            )
+        elif test_count < np.count_nonzero(table.is_held):
+            holder_counts = subset.take_rows(table.holders)[:, kernels.GROUP_COUNT]
+            cells = cells.allocate_subset(int((holder_counts * subset.is_selected).sum()))
+            output = cells.keys, cells.values, cells.bounds
+            kernels.select_cells(table.cells.get_arguments(), is_selected, output)
+        return replace(subset, cells=cells)
+
+    def _get_totals(self, sample: Sample) -> queries.Totals:
+        """The search for retries asks what the first round of the fit asks next."""
+        self._get_table(sample)
+        key = sample.cluster_by, sample.needs_all_attempts, *_get_cache_key(sample)
+        if self._cache.get(("totals",), [None])[0] != key:
+            self._cache["totals",] = key, self._compute_totals(sample)
+        totals: queries.Totals = self._cache["totals",][1]
+        return totals
+
+    def _compute_totals(self, sample: Sample) -> queries.Totals:
+        subset = self._build_subset(sample)
+        self._cache[_get_cache_key(sample)] = subset
+        is_selected, cells, table = subset.is_selected, subset.cells, self._get_table(sample)
+        values, limits = (
+            self._get_values(sample, subset),
+            np.array([[math.inf, -math.inf]] * 2),
+        )
+        bins = np.zeros((_EXPONENT_COUNT, 2), np.int64)
+        test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
+        counts = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
+        exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
+        kernels.widen_cell_range(cells.get_arguments(), limits[1])
+        cluster_sizes = _count_values(_NO_GROUPS)
+        if sample.cluster_by is not None:
+            column = self._get_tag(sample, sample.cluster_by)
+            sizes = np.bincount(
+                subset.take_rows(column.codes)[is_selected], minlength=len(column.values) + 1
+            )[:-1]
+            cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
+        lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
+        return queries.Totals(
+            *counts,
+            KeyedSums(exponents, bins[exponents]),
+            lowest,
+            highest,
+            lowest_cell,
+            highest_cell,
+            cell_counts,
+            cluster_sizes,
+        )
+
+    def _compute_moments(self, query: queries.MomentsQuery) -> queries.Moments:
+        sample, table = query.sample, self._get_table(query.sample)
+        subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
+        values, clusters = self._get_values(sample, subset), _NO_CLUSTERS
+        cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
+        if len(cluster_sums):
+            assert sample.cluster_by is not None
+            column = self._get_tag(sample, sample.cluster_by)
+            numbers = np.append(np.searchsorted(query.cluster_hashes, column.hashes), -1)
+            clusters = numbers.astype(np.int32)[column.codes]
+        test_sums = np.zeros(queries.UNCLUSTERED_SQUARES + 1, np.int64)
+        term_counts = query.test_count, query.worker_test_count
+        center = float(query.mean), 1 / query.unit
+        scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
+        test_clusters = subset.take_rows(clusters) if len(clusters) else clusters
+        columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
+        kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
+
+        cells = subset.cells
+        group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.cell_counts)), np.int64)
+        max_block_count = np.minimum(cells.count_by_group(), len(cluster_sums)).sum()
+        blocks = np.empty((max_block_count, 3), np.int64)
+        square_factor = query.test_count / max(1, query.test_count - 1)
+        block_count = kernels.sum_shifts(
+            cells.get_arguments(),
+            (table.means, values, table.holders, clusters),
+            (np.array(query.max_copy_counts, np.int64), get_fixed_point_scale(query.cell_counts)),
+            (*center, square_factor),
+            group_sums,
+            (np.zeros(len(cluster_sums), np.int64), np.empty((3, cells.max_segment_size))),
+            blocks,
+        )
+        block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
+        return queries.Moments(test_sums, group_sums, cluster_sums, block_sums)
+
+    def _count_attempts(self, sample: Sample) -> KeyedSums:
+        counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T
+        columns = np.ones(len(counts)), pass_counts, pass_counts == counts
+        sums = np.column_stack([np.bincount(counts, column) for column in columns])
+        keys = np.flatnonzero(sums[:, 0])
+        return KeyedSums(keys, sums[keys].astype(np.int64))
+
+    def _sum_missing_scores(self, query: MissingScoresQuery) -> Array:
+        scores, sample = self.selection, query.sample
+        means = all_means = self._get_table(sample).means
+        if query.has_unequal_repeats:
+            all_means = scores.build_table(sample.metric, sample.grouping, MAX_REPEATS).means
+        is_matching = _filter_keys(scores, np.ones(len(means), np.bool_), sample)
+        return sum_missing_scores(
+            query, scores.log, scores.positions, (means, all_means), is_matching
+        )
+
+    def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
+        assert sample.other_grouping
+        groups, key = self._get_table(sample).sole_groups, ("pairs", sample.other_grouping.digest)
+        if key not in self._cache:
+            other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
+            pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
+            self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
+        is_pair, pairs = self._cache[key]
+        return _count_values(pairs[np.flatnonzero(is_pair & self._select_tests(sample))])
+
+    def _sum_slices(self, sample: Sample, scale: float) -> dict[str, dict[str, list[int]]]:
+        names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
+        if sample.other_grouping and self._other:
+            names |= self._other.tags.list_names()
+        values, sums = (self._get_base(sample)[1][is_selected] * scale).astype(np.int64), {}
+        for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
+            column = self._get_tag(sample, name)
+            codes, totals = column.codes[is_selected], np.zeros(len(column.values) + 1, np.int64)
+            np.add.at(totals, codes, values)
+            counts = np.bincount(codes)[: len(column.values)]
+            sums[name] = {
+                column.values[code]: [int(counts[code]), int(totals[code])]
+                for code in np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()
+            }
+        return sums
+
+    def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:
+        differences = self._get_base(sample)[1]
+        tests = np.flatnonzero(self._select_tests(sample) & (differences > 0))
+        count = len(tests)
+        if count > limit:
+            tests = tests[differences[tests] >= np.sort(differences[tests])[-limit]]
+        words = self.selection.log.key_words
+        tests = tests[np.lexsort((*words[tests].byteswap().T[::-1], -differences[tests]))[:limit]]
+        means, other_means = self._get_table(sample).means, self._get_other_table(sample).means
+        rows = [
+            (
+                -float(differences[test]),
+                words[test].tobytes(),
+                self.selection.log.get_test_id(test),
+                float(means[test]),
+                float(other_means[self._other_keys[test]]),
+            )
+            for test in tests.tolist()
+        ]
+        return queries.ChangedTests(count, rows)
+
+
+def _get_cache_key(sample: Sample) -> tuple[object, ...]:
+    """Identify `sample` among those of one table."""
+    other_digest = sample.other_grouping and sample.other_grouping.digest
+    tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
+    return other_digest, *tags, sample.sharing, sample.attempt_count
+
+
+def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> Array:
+    for name, value in sample.where.items():
+        is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
+    return is_selected
+
+
+def _count_values(values: Array) -> KeyedSums:
+    distinct, counts = np.unique(values, return_counts=True)
+    return KeyedSums(distinct, counts[:, None])

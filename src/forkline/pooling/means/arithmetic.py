@@ -1,0 +1,89 @@
+"""Arithmetic whose result is the same, bit for bit, on every machine.
+
+The method uses only operations that IEEE 754 rounds exactly (+, -, *, /, sqrt), in a fixed order.
+Distribution functions depend on the platform's math library in their last bits, so they are
+evaluated on scalars and rounded to fewer bits.
+"""
+
+import math
+
+import numpy as np
+from scipy import special
+
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.queries import Floats, Integers
+
+_QUANTILE_BITS = 32
+# Beyond this, Student's t is within 2e-6 of the normal distribution.
+_MAX_DEGREES_OF_FREEDOM = 1e6
+
+
+def sum_ordered(values: Floats) -> float:
+    """Add `values` from first to last. `np.sum` does not specify its order."""
+    if not (values.flags.carray and values.dtype == np.float64):  # the kernel's one signature
+        values = np.array(values, np.float64)
+    return _add_values(values) if len(values) else 0.0
+
+
+@compile_kernel
+def _add_values(values: Floats) -> float:
+    total: float = values[0]
+    for value in values[1:]:
+        total += value
+    return total
+
+
+def sum_by_group(groups: Integers, values: Floats, group_count: int = 0) -> Floats:
+    """Add the `values` of each group from first to last."""
+    return np.bincount(groups, values, group_count).astype(np.float64, copy=False)
+
+
+def normalize_weights(weights: Floats) -> Floats:
+    """Scale non-negative `weights` to sum to 1."""
+    return weights / sum_ordered(weights)
+
+
+def compute_mean(weights: Floats, values: Floats) -> float:
+    """Return the weighted mean, centered on the heaviest value so that equal values stay exact."""
+    center = float(values[np.argmax(weights)])
+    return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
+
+
+def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:
+    """Return up to 32 pseudo-random vectors of -1 and 1, each element a function of its seed."""
+    hashes = seeds.astype(np.uint64) + np.uint64(1)
+    for _ in range(3):
+        hashes = (hashes ^ (hashes >> np.uint64(29))) * np.uint64(0x9E3779B97F4A7C15)
+    bits = ((hashes >> np.uint64(63 - index)) & np.uint64(1) for index in range(vector_count))
+    return [1 - 2 * bit.astype(np.float64) for bit in bits]
+
+
+def compute_fixed_point_scale(bound: float) -> float:
+    """Return the largest power of two that keeps `bound` times it below 2**61."""
+    return math.ldexp(1.0, 61 - math.frexp(bound)[1])
+
+
+def round_quantile(value: float) -> float:
+    """Round `value` up to `_QUANTILE_BITS` significant bits."""
+    mantissa, exponent = math.frexp(value)
+    return math.ldexp(math.ceil(math.ldexp(mantissa, _QUANTILE_BITS)), exponent - _QUANTILE_BITS)
+
+
+def compute_critical_value(confidence: float, degrees_of_freedom: float = math.inf) -> float:
+    """Return the two-sided critical value of Student's t, or of the normal distribution."""
+    tail = (1 - confidence) / 2
+    if degrees_of_freedom > _MAX_DEGREES_OF_FREEDOM:
+        return round_quantile(abs(float(special.ndtri(tail))))
+    return round_quantile(abs(float(special.stdtrit(degrees_of_freedom, tail))))
+
+
+def compute_inflation(degrees_of_freedom: float) -> float:
+    """Return (t / z)^2 at one fixed level, for choices that must not depend on the confidence."""
+    ratio = compute_critical_value(0.95, degrees_of_freedom) / compute_critical_value(0.95)
+    return ratio * ratio
+
+
+def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> float:
+    """Return the `probability` quantile of a chi-squared variable divided by its mean."""
+    shape = degrees_of_freedom / 2
+    return round_quantile(float(special.gammaincinv(shape, probability)) / shape)

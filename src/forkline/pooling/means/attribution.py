@@ -1,0 +1,56 @@
+"""Attributes an interval's width to its causes."""
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import normalize_weights, sum_ordered
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.interval import (
+    compute_effect_terms,
+    compute_evidence_margins,
+    compute_margins,
+)
+from forkline.results import LimitingFactor, VarianceShares
+
+# With fewer degrees of freedom, t is over 1.4 times z at 95%, which doubles the squared width.
+_MIN_BRANCH_DEGREES_OF_FREEDOM = 3.9
+
+
+def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares, dict[str, float]]:
+    """Split the squared half-width. Also return the part of `shared_evidence` by kind effect."""
+    half_width = compute_margins(fit, confidence).half_width
+    ratio = compute_evidence_margins(fit, confidence).half_width / half_width if half_width else 1.0
+    evidence_share = ratio * ratio
+    total, terms = compute_effect_terms(fit, confidence)
+    kind_shares = {kind: (1 - evidence_share) * x / total for kind, x in terms.items() if x}
+    kind_share = sum(kind_shares.values())
+    declared_share = evidence_share * fit.moments.variance / fit.agreement.total_variance
+    worker_counts = fit.units.worker_counts
+    weights = normalize_weights(fit.moments.weights / fit.design.discounts * worker_counts)
+    independent_variance = sum_ordered(np.square(weights) * fit.design.variances / worker_counts)
+    sampling_share = declared_share * min(1.0, independent_variance / fit.moments.variance)
+    shares = VarianceShares(
+        sampling=sampling_share,
+        shared_evidence=declared_share - sampling_share + kind_share,
+        undeclared_sharing=max(0.0, evidence_share - declared_share),
+        fork_effects=max(0.0, 1 - evidence_share - kind_share),
+    )
+    return shares, kind_shares
+
+
+def find_limiting_factor(fit: Fit, shares: VarianceShares) -> LimitingFactor:
+    """Name the cause with the largest share."""
+    causes: list[tuple[float, LimitingFactor]] = [
+        (shares.sampling, "sample_size"),
+        (shares.shared_evidence, "shared_evidence"),
+        (shares.undeclared_sharing, "undeclared_sharing"),
+        (shares.fork_effects, name_fork_cause(fit)),
+    ]
+    return max(causes, key=lambda item: item[0])[1]
+
+
+def name_fork_cause(fit: Fit) -> LimitingFactor:
+    """Name the reason for the share of fork effects."""
+    effect = fit.branch_effect
+    if effect is not None and effect.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
+        return "few_branches"
+    return "worker_disagreement" if fit.design.is_flat else "fork_effects"

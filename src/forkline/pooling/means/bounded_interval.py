@@ -1,0 +1,48 @@
+"""The confidence interval for a mean of scores between 0 and 1."""
+
+from scipy import special
+
+from forkline.pooling.means.arithmetic import round_quantile
+
+# The beta quantile loses its accuracy for shape parameters near 1e16.
+_MAX_COUNT = 1e12
+
+
+def compute_bounded_interval(
+    mean: float, variance: float, count: float, confidence: float, pseudo_weight: float = 1.0
+) -> tuple[float, float]:
+    """Return the lower and upper bound. For pass/fail scores they are Clopper-Pearson's.
+
+    Each bound adds a pseudo-score at the far end of the range, and is a quantile of the beta
+    distribution with the moments of the scores' Dirichlet-weighted mean (Gaffke's bound).
+
+    Args:
+        mean: The mean score, from 0 to 1.
+        variance: The variance of `mean`, which may be 0.
+        count: The number of independent scores. It is lowered to mean * (1 - mean) / `variance`.
+        confidence: The coverage of the interval.
+        pseudo_weight: The number of scores that the pseudo-score stands for.
+    """
+    mean, count = min(1.0, max(0.0, mean)), min(count / pseudo_weight, _MAX_COUNT)
+    if variance > 0 and 0 < mean < 1:
+        count = min(count, mean * (1 - mean) / variance)
+    tail = (1 - confidence) / 2
+    lower = _compute_lower_bound(mean, variance, count, tail)
+    upper = 1 - _compute_lower_bound(1 - mean, variance, count, tail)
+    return min(lower, mean), max(upper, mean)
+
+
+def _compute_lower_bound(mean: float, variance: float, count: float, tail: float) -> float:
+    # Of one score. The second term is the largest variance that scores with this mean can have.
+    score_variance = min(count * variance, mean * (1 - mean))
+    beta_mean = count * mean / (count + 1)
+    beta_variance = (
+        count * (score_variance + mean * mean / (count + 1)) / ((count + 1) * (count + 2))
+    )
+    if beta_variance <= 0:
+        return 0.0
+    beta_complement = (count * (1 - mean) + 1) / (count + 1)
+    size = beta_mean * beta_complement / beta_variance - 1
+    quantile = float(special.betaincinv(beta_mean * size, beta_complement * size, tail))
+    # The distance is rounded, not the bound, so that a narrow interval keeps its significant bits.
+    return max(0.0, mean - round_quantile(mean - quantile)) if quantile > 0 else 0.0

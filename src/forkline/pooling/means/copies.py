@@ -1,0 +1,202 @@
+"""Step 1: find the records that may be copies, and list the runs that may have been copied.
+
+A mean does not show which of two overlapping records came first. Each *reading* is therefore one
+choice of originals, and no margin of a run is smaller than that of any of its readings.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.arithmetic import compute_mean, normalize_weights, sum_ordered
+from forkline.pooling.means.branches import find_branch_nodes
+from forkline.pooling.means.covariance import View, build_view
+from forkline.pooling.means.units import Units, build_units, rank_names, select_one_row
+from forkline.pooling.queries import Integers, OwnerQuery, RecordColumns, Rounds, gather_rounds
+from forkline.records.record_layout import ALL_KINDS_MASK
+
+Mask = NDArray[np.bool_]
+
+_SCORE_STEP = 0.25  # discrete scores are multiples of this
+# Ties are chance if either is reached by the pairs of replicates that differ by one point.
+_NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
+# Evidence sets that hold the average ID more often than this are samples of a pool.
+_MAX_HOLDER_COUNT = 32
+# Possible copies are left out, which saves a second fit, if they have at most this fraction of the
+# records and of the samples, and move the mean by at most so many naive standard errors.
+_MAX_OMITTED_FRACTION, _MAX_OMITTED_SHIFT = 0.002, 0.15
+# These bound the search: the layers, the steps for one layer, and the IDs that those steps read.
+_MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
+
+
+def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[list[Units]]:
+    """Return the units of the estimate, then those of each reading that differs from them."""
+    sets, nodes = columns.evidence_set_indexes, columns.node_indexes
+    rows = np.arange(len(sets))
+    view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
+    private_counts, id_count = yield from _count_owned_ids(view, np.arange(len(view.rows)), True)
+    is_repeated = np.bincount(sets)[sets] > 1
+    outcomes, may_be_chance = _find_clones(columns, np.flatnonzero(is_repeated))
+    clone_counts = np.bincount(outcomes)[outcomes]
+    is_cloned, is_original = clone_counts > 1, private_counts > 0
+
+    covers: list[Mask] = []
+    if not is_original.all():
+        is_partition, covered_count = yield from _check_partition(view, is_original)
+        is_pool = view.sizes.sum() > _MAX_HOLDER_COUNT * id_count
+        if covered_count == id_count and _is_negligible(columns, ~is_original[sets]):
+            rows = rows[is_original[sets]]
+        elif covered_count == id_count:
+            covers = [is_original]
+        elif not is_pool and (is_partition or is_original.sum() < 3):
+            orders = [sets[order] for order in _list_orders(columns, rows, branch_depth)]
+            covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
+            covers += yield from _list_layers(view, orders[-1], is_original)
+
+    readings = [rows]
+    if covers or is_cloned.any():
+        orders = _list_orders(columns, np.flatnonzero(is_cloned), branch_depth)
+        # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
+        # branch. Ties that may be chance all stay, because dropping them would bias it.
+        forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
+        order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
+        readings = [rows[_drop_clones(outcomes, each)[rows]] for each in (order, *orders)]
+        readings += [rows[cover[sets[rows]]] for cover in covers for rows in readings[1:]]
+        # Readings that differ only in the names of workers have the same interval.
+        workers = columns.worker_indexes
+        is_named = np.isin(nodes, columns.node_parents) | (np.bincount(workers)[workers] > 1)
+        labels = np.where(is_named, -nodes, forks) * len(nodes) + outcomes
+        distinct: dict[bytes, Integers] = {}
+        for rows in filter(len, readings):
+            distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
+        readings = [*distinct.values()]
+    clone_counts[may_be_chance] = 1
+    private_fractions = (private_counts / view.sizes)[sets] * ~is_repeated
+    return [build_units(columns, rows, clone_counts, private_fractions) for rows in readings]
+
+
+def _is_negligible(columns: RecordColumns, is_omitted: Mask) -> bool:
+    weights = normalize_weights(columns.sample_counts.astype(np.float64))
+    shifts = weights * (columns.estimates - compute_mean(weights, columns.estimates))
+    max_shift = _MAX_OMITTED_SHIFT * math.sqrt(sum_ordered(np.square(shifts)))
+    fraction = max(is_omitted.mean(), sum_ordered(weights[is_omitted]))
+    return bool(
+        fraction <= _MAX_OMITTED_FRACTION and abs(sum_ordered(shifts[is_omitted])) <= max_shift
+    )
+
+
+def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask]:
+    """Group the `rows` that agree in evidence and statistics, unless chance explains that.
+
+    Returns the first row of each record's group, and whether its ties may still be chance.
+    """
+    sets = columns.evidence_set_indexes
+    outcomes, may_be_chance = np.arange(len(sets)), np.zeros(len(sets), np.bool_)
+    if not len(rows):
+        return outcomes, may_be_chance
+    keys: list[Array] = [columns.sample_counts, columns.precisions, columns.estimates, sets]
+    rows = rows[np.lexsort([key[rows] for key in keys])]
+    counts, _, estimates, sets = keys = [key[rows] for key in keys]
+    is_first = np.r_[True, np.any([np.diff(key) != 0 for key in keys], axis=0)]
+    totals = estimates * counts
+    is_fraction = np.abs(totals - np.rint(totals / _SCORE_STEP) * _SCORE_STEP) > 1e-6
+    is_discrete = np.bincount(sets, is_fraction)[sets] == 0
+    if (is_discrete & (np.bincount(sets, is_first)[sets] > 1)).any():
+        may_be_chance[rows] = is_discrete
+        # Independent replicates differ by one point about twice as often as they tie.
+        sizes = np.diff(np.flatnonzero(np.r_[is_first, True]))
+        is_near = (np.diff(sets[is_first]) == 0) & (np.diff(totals[is_first]) < 1.5)
+        near_count = (sizes[1:] * sizes[:-1])[is_near & is_discrete[is_first][1:]].sum()
+        tie_count = (sizes * (sizes - 1)).sum() // 2
+        pair_count = (np.bincount(sets)[sets] - 1).sum() // 2
+        if near_count >= min(tie_count * _NEAR_PAIRS_PER_TIE, pair_count * _NEAR_PAIR_FRACTION):
+            is_first |= is_discrete
+        elif 2 * near_count >= pair_count - tie_count:
+            # Replicates are clones but for a few flaky tests, which must not stand for a branch.
+            is_first &= ~is_discrete | (np.diff(sets, prepend=-1) > 0)
+    outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
+    return outcomes, may_be_chance
+
+
+def _list_orders(
+    columns: RecordColumns, rows: Integers, branch_depth: int | None
+) -> list[Integers]:
+    """Sort `rows` by branch size, by worker ID and by sample count, and in reverse."""
+    nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
+    branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
+    sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
+    names, branch_names = rank_names(columns, nodes[rows]), rank_names(columns, branches[rows])
+    keys = columns.estimates[rows], names, counts, branch_names, counts * (sizes == 1), sizes
+    orders = [rows[np.lexsort((*keys, first_key))] for first_key in (sizes, names, counts)]
+    return orders + [order[::-1] for order in orders]
+
+
+def _drop_clones(outcomes: Integers, order: Integers) -> Mask:
+    """Keep all rows except those that follow one of their clones in `order`."""
+    is_kept = np.ones(len(outcomes), np.bool_)
+    is_kept[np.delete(order, np.unique(outcomes[order], return_index=True)[1])] = False
+    return is_kept
+
+
+def _count_owned_ids(
+    sets: View, order: Integers, is_exclusive: bool
+) -> Rounds[tuple[Integers, int]]:
+    """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
+    ranks = np.full(sets.record_count, -1)
+    ranks[sets.rows[order]] = np.arange(len(order))
+    [answer] = yield [OwnerQuery(ranks, is_exclusive)]
+    counts = np.zeros(len(sets.rows), np.int64)
+    counts[order] = answer[: len(order)]
+    return counts, int(answer[-1])
+
+
+def _check_partition(sets: View, is_kept: Mask) -> Rounds[tuple[bool, int]]:
+    """Return whether the sets share only IDs that all of them hold, and their ID count."""
+    counts, id_count = yield from _count_owned_ids(sets, np.flatnonzero(is_kept), True)
+    shared_counts, common_count = (sets.sizes - counts)[is_kept], id_count - counts.sum()
+    # Any two sets share only what both hold.
+    is_trivial = len(shared_counts) == 2 and common_count > 0
+    return bool((shared_counts == common_count).all()) and not is_trivial, id_count
+
+
+def _find_partition(sets: View, order: Integers, *preferred: Mask) -> Rounds[Mask]:
+    """Return the sets that first hold an ID if they are a partition, and else none.
+
+    The sets of each `preferred` mask come first, and ties are in `order`.
+    """
+    order = order[np.sort(np.unique(order, return_index=True)[1])]
+    order = order[np.lexsort([~mask[order] for mask in preferred[::-1]])]
+    counts, _ = yield from _count_owned_ids(sets, order[::-1], False)
+    # In a partition, each set lacks only the common IDs, except the first.
+    is_partition = len(np.unique((sets.sizes - counts)[counts > 0])) <= 2
+    if is_partition:
+        is_partition, _ = yield from _check_partition(sets, counts > 0)
+    return (counts > 0) & is_partition
+
+
+def _list_layers(sets: View, order: Integers, is_original: Mask) -> Rounds[list[Mask]]:
+    """Return partitions that follow from the overlaps alone, each of sets that no earlier one has.
+
+    A set that overlaps a member is no member, and the last remaining holder of an ID is one.
+    """
+    layers: list[Mask] = []
+    is_unused, id_count = ~is_original, int(sets.sizes.sum())
+    while is_unused.any() and len(layers) < _MAX_LAYER_COUNT:
+        is_member, is_candidate = is_original.copy(), is_unused | is_original
+        if layers or not is_original.any():
+            is_member[order[is_unused[order]][0]] = True
+        for _ in range(min(_MAX_STEP_COUNT, 2 + _MAX_READ_COUNT // id_count)):
+            overlaps = np.rint((yield from sets.multiply_overlaps(is_member.astype(np.float64))))
+            is_candidate &= is_member | (overlaps == overlaps[~is_member].min(initial=np.inf))
+            counts, _ = yield from _count_owned_ids(sets, np.flatnonzero(is_candidate), True)
+            if not counts[~is_member].any():
+                break
+            is_member |= counts > 0
+        layer = yield from _find_partition(sets, order, is_member, is_candidate)
+        if not layer.any():  # Parts of the common IDs in copies can hide the overlap of members.
+            layer = yield from _find_partition(sets, order, is_original, is_unused)
+        layers.append(layer)
+        is_unused &= ~layer & layer.any()
+    return layers

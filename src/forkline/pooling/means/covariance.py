@@ -1,0 +1,78 @@
+"""Products with the covariance matrix that the declared evidence implies.
+
+In a view, rows i and j with k_i and k_j IDs, of which they share m, have the covariance
+m * sqrt(variance_i * variance_j / (k_i * k_j)).
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import compute_fixed_point_scale, sum_by_group, sum_ordered
+from forkline.pooling.queries import Floats, Integers, OverlapQuery, RecordColumns, Rounds
+from forkline.records.record_layout import ALL_KINDS_MASK
+
+
+@dataclass(frozen=True)
+class View:
+    """Some kinds of evidence, as held by the records `rows`. Vectors have an element per row."""
+
+    mask: int
+    rows: Integers
+    sizes: Floats  # IDs of each row in this view
+    record_count: int
+    max_size: int  # bounds the IDs of a row, in all views
+    is_disjoint: bool = False  # no two rows share an ID, so products need no query
+
+    def multiply_overlaps(
+        self, vector: Floats, factors: Floats | float = 1.0, groups: Integers | None = None
+    ) -> Rounds[Floats]:
+        """Return factors[i] * sum over j of (IDs that i and j share) * factors[j] * vector[j].
+
+        With `groups`, j ranges over the group of i. A non-negative `vector` is rounded up.
+        """
+        if self.is_disjoint:
+            return np.square(factors) * self.sizes * vector
+        values = vector * factors
+        totals: Floats | float = sum_ordered(np.abs(values)) or 1.0
+        record_groups = None
+        if groups is not None:
+            # Each group is scaled separately, so a light group keeps its significant bits.
+            group_totals = sum_by_group(groups, np.abs(values))
+            totals = np.where(group_totals > 0, group_totals, 1.0)[groups]
+            record_groups = np.zeros(self.record_count, dtype=np.int64)
+            record_groups[self.rows] = groups
+        # A row shares at most all of its IDs with every row, and the magnitudes sum to `scale`.
+        scale = compute_fixed_point_scale(self.max_size)
+        weights = np.zeros((1, self.record_count), dtype=np.int64)
+        weights[0, self.rows] = np.ceil(values / totals * scale)
+        [answer] = yield [OverlapQuery(self.mask, weights, record_groups)]
+        image: Floats = answer[0][self.rows] * (factors * (totals / scale))
+        return image
+
+    def multiply_covariances(
+        self, variances: Floats, vector: Floats, groups: Integers | None = None
+    ) -> Rounds[Floats]:
+        """Multiply `vector` by the covariance matrix of rows with `variances`."""
+        return self.multiply_overlaps(vector, np.sqrt(variances / self.sizes), groups)
+
+    def multiply_correlations(
+        self, vector: Floats, groups: Integers | None = None
+    ) -> Rounds[Floats]:
+        """Multiply `vector` by the correlation matrix of the rows."""
+        return self.multiply_overlaps(vector, 1 / np.sqrt(self.sizes), groups)
+
+
+def build_view(columns: RecordColumns, mask: int, rows: Integers) -> View:
+    """Return the view `mask`. A row without an ID of that kind holds all of its IDs."""
+    all_sizes = columns.view_sizes[ALL_KINDS_MASK][rows]
+    if mask in columns.view_sizes:
+        sizes = columns.view_sizes[mask][rows]
+    else:
+        # An ID of several kinds makes this a lower bound, which can only raise a variance.
+        kinds = {kind: sizes[rows] for kind, sizes in columns.view_sizes.items()}
+        del kinds[ALL_KINDS_MASK]
+        sizes = all_sizes - sum(sizes for kind, sizes in kinds.items() if not kind & mask)
+        sizes = np.maximum.reduce([sizes, *(sizes for kind, sizes in kinds.items() if kind & mask)])
+    sizes = np.where(sizes > 0, sizes, all_sizes)
+    return View(mask, rows, sizes.astype(np.float64), len(columns.estimates), int(all_sizes.max()))

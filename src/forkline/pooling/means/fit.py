@@ -1,0 +1,172 @@
+"""Runs the steps of the method. A `Fit` does not depend on the confidence level."""
+
+import math
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import (
+    compute_fixed_point_scale,
+    compute_mean,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.means.branches import compute_sample_relevance, find_branch_nodes
+from forkline.pooling.means.copies import list_readings
+from forkline.pooling.means.covariance import build_view
+from forkline.pooling.means.discount import compute_discounts
+from forkline.pooling.means.effects import (
+    Effect,
+    measure_branch_effect,
+    measure_kind_effect,
+    measure_sample_effect,
+)
+from forkline.pooling.means.leveling import level_branches
+from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.score_model import (
+    NamedModel,
+    ScoreVariances,
+    count_degrees_of_freedom,
+    estimate_score_variances,
+    estimate_variance_slope,
+    find_derived_precisions,
+    select_score_model,
+)
+from forkline.pooling.means.undeclared import Agreement, measure_agreement
+from forkline.pooling.means.units import Units
+from forkline.pooling.means.views import GROUPING_KINDS, list_sample_masks, select_views
+from forkline.pooling.means.weighting import choose_weights
+from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.score_policy import get_estimate_range
+from forkline.results import DistinctEvidence
+from forkline.schema import MethodOptions
+
+
+@dataclass(frozen=True)
+class Fit:
+    """The weights of a record set and the parts of their variance."""
+
+    units: Units
+    scale: NamedModel
+    score_variances: ScoreVariances
+    design: Design
+    branch_nodes: Integers  # the tree node of each branch
+    moments: Moments
+    leveled: Moments  # the weights of the three kinds of effects; usually `moments`
+    agreement: Agreement
+    score_variance: float  # of one score, averaged with the weights
+    degrees_of_freedom: float  # of `agreement.total_variance`
+    relevance: float  # of the effects; below 1 if one branch has all but a few samples
+    branch_effect: Effect | None
+    sample_effect: Effect | None
+    kind_effects: dict[str, Effect]
+    suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
+    variance_slope: float  # relative change of the variance per unit of score
+    distinct_evidence: DistinctEvidence
+    readings: tuple["Fit", ...] = ()  # of the records that the others may be copies of
+
+
+def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
+    """Fit the method to at least one record."""
+    unit_sets = yield from list_readings(columns, options.branch_depth)
+    fit, *readings = yield from gather_rounds(_fit_units(columns, u, options) for u in unit_sets)
+    return replace(fit, readings=tuple(readings))
+
+
+def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> Rounds[Fit]:
+    scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
+    masks = list_sample_masks(columns, units)
+    views, loads = yield from select_views(columns, units, masks)
+    discounts = yield from compute_discounts(views[0], loads)
+    score_variances = estimate_score_variances(
+        columns, units, scale, discounts * units.sample_counts
+    )
+    variances = score_variances.used / units.sample_counts
+    weights, suspected_bias = choose_weights(units, variances, discounts)
+
+    nodes, parents = columns.node_indexes[units.rows], columns.node_parents
+    unit_nodes = find_branch_nodes(nodes, parents, options.branch_depth, units.sample_counts)
+    is_branch_node = np.bincount(unit_nodes) > 0
+    branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
+    relevance = compute_sample_relevance(
+        np.bincount(branches).astype(np.float64), sum_by_group(branches, units.sample_counts)
+    )
+    design = Design(units.estimates, variances, discounts, branches, views)
+    moments = yield from compute_moments(design, weights)
+    leveled = yield from level_branches(design, moments)
+    kinds = [kind for kind in GROUPING_KINDS if KIND_MASKS[kind] != moments.view.mask]
+    tasks: list[Rounds[Any]] = [
+        _count_distinct_evidence(columns, units.records, score_variances, scale.width, masks[0]),
+        measure_sample_effect(design, leveled),
+        *(measure_kind_effect(columns, kind, design, leveled) for kind in kinds),
+    ]
+    distinct_evidence, sample_effect, *kind_effects = yield from gather_rounds(tasks)
+    branch_effect = measure_branch_effect(leveled)
+    if branch_effect and sample_effect and design.is_flat:
+        # A group of copies is one more replicate, which the many light branches do not show.
+        degrees_of_freedom = max(branch_effect.degrees_of_freedom, sample_effect.degrees_of_freedom)
+        branch_effect = replace(branch_effect, degrees_of_freedom=degrees_of_freedom)
+
+    agreement = Agreement(moments.variance, 0.0, 1.0, moments.variance)
+    # Scores that are all equal have no measured variance for their spread to fall short of.
+    if score_variances.has_spread or not (scale.bounds or score_variances.is_unknown):
+        score_step = 1.0 if scale.model == "pass_fail" else 0.0
+        agreement = yield from measure_agreement(columns, units, design, moments, score_step)
+    score_variance = compute_mean(weights, score_variances.used)
+    degrees_of_freedom = math.inf
+    if not scale.bounds:
+        sample_count = score_variance / agreement.total_variance
+        degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
+    return Fit(
+        units=units,
+        scale=scale,
+        score_variances=score_variances,
+        design=design,
+        branch_nodes=np.flatnonzero(is_branch_node),
+        moments=moments,
+        leveled=leveled,
+        agreement=agreement,
+        score_variance=score_variance,
+        degrees_of_freedom=degrees_of_freedom,
+        relevance=relevance if branch_effect else 1.0,
+        branch_effect=branch_effect,
+        sample_effect=sample_effect,
+        kind_effects={kind: item for kind, item in zip(kinds, kind_effects, strict=True) if item},
+        suspected_bias=suspected_bias,
+        variance_slope=estimate_variance_slope(units, score_variances, weights),
+        distinct_evidence=distinct_evidence,
+    )
+
+
+def _count_distinct_evidence(
+    columns: RecordColumns,
+    rows: Integers,
+    score_variances: ScoreVariances,
+    scale_width: float,
+    sample_mask: int,
+) -> Rounds[DistinctEvidence]:
+    """Give each ID the largest precision per ID of its holders, rounded down.
+
+    If most precisions are those that Forkline derives for equal scores, the pooled variance
+    replaces them where it gives a larger one. It is the variance of a sample, so the IDs of other
+    kinds then have no share in it.
+    """
+    precisions, mask = columns.precisions[rows], ALL_KINDS_MASK
+    is_derived = (
+        find_derived_precisions(columns, scale_width)[rows] & score_variances.is_placeholder
+    )
+    if 2 * np.count_nonzero(is_derived) > len(precisions):
+        pooled = columns.sample_counts[rows] / score_variances.pooled * is_derived
+        precisions, mask = np.maximum(precisions, pooled), sample_mask
+    view = build_view(columns, mask, rows)
+    # The sum over distinct IDs is at most the sum of all precisions, if the sizes are exact.
+    scale = compute_fixed_point_scale(
+        sum_ordered(precisions * (columns.view_sizes[ALL_KINDS_MASK][rows] / view.sizes))
+    )
+    values = np.full(view.record_count, -1)
+    values[rows] = precisions / view.sizes * scale
+    answers = yield [DistinctQuery(values, each) for each in dict.fromkeys((ALL_KINDS_MASK, mask))]
+    count, total = int(answers[0][0]), int(answers[-1][1])
+    return DistinctEvidence(count=count, standard_error=math.sqrt(scale / total))

@@ -1,0 +1,144 @@
+"""Step 10: turn a fit into an interval."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    compute_inflation,
+    sum_ordered,
+)
+from forkline.pooling.means.bounded_interval import compute_bounded_interval
+from forkline.pooling.means.fit import Fit
+from forkline.results import Interval
+
+# Covers the rounding of the floating-point operations behind the floor.
+_FLOOR_MARGIN = 1 + 1e-12
+# The far bound is at least this many times as distant as the leveled mean.
+_SHIFT_FACTOR = 1.5
+
+
+@dataclass(frozen=True)
+class Margins:
+    """Distances from the estimate to the bounds."""
+
+    below: float
+    above: float
+
+    @property
+    def half_width(self) -> float:
+        return (self.below + self.above) / 2
+
+
+def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
+    """Return the margins for declared and undeclared sharing, no narrower than the floor."""
+    return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance, 0.0)
+
+
+def compute_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
+    """Return the evidence margins widened for effects and for copies.
+
+    `variance` replaces that of the evidence.
+    """
+    margins = [_compute_effect_margins(each, confidence) for each in (fit, *fit.readings)]
+    if variance:
+        margins.append(_compute_effect_margins(fit, confidence, variance))
+    lowest, highest = fit.scale.bounds or (-math.inf, math.inf)
+    below = min(max(each.below for each in margins), fit.moments.mean - lowest)
+    above = min(max(each.above for each in margins), highest - fit.moments.mean)
+    evidence = compute_evidence_margins(fit, confidence)  # These alone may leave the range.
+    return Margins(max(evidence.below, below), max(evidence.above, above))
+
+
+def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
+    variance = variance or fit.agreement.total_variance
+    inner = _compute_margins(fit, confidence, fit.moments.mean, variance, 0.0)
+    variance += max(0.0, fit.leveled.variance - fit.moments.variance)
+    mean, term = fit.moments.mean, compute_effect_terms(fit, confidence)[0]
+    margins = _compute_margins(fit, confidence, mean, variance, term)
+    below, above = margins.below, margins.above
+    if shift := fit.leveled.mean - mean:
+        # Contain the leveled mean's interval. The other side grows too, because a shift may mean
+        # that a branch's size and its score are related.
+        leveled = _compute_margins(fit, confidence, fit.leveled.mean, variance, term)
+        below = max(below, leveled.below - shift, _SHIFT_FACTOR * shift)
+        above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
+    return Margins(
+        inner.below + fit.relevance * max(0.0, below - inner.below),
+        inner.above + fit.relevance * max(0.0, above - inner.above),
+    )
+
+
+def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, float]]:
+    """Return what all effects add to the squared margin, and the part of each kind effect."""
+    value = compute_critical_value(confidence, fit.degrees_of_freedom)
+    if fit.branch_effect is None:
+        # Differences between the units of one branch are differences between their samples, which
+        # no precision includes. The only replicates left are the records of a re-executed worker.
+        agreement, weights = fit.agreement, fit.moments.weights
+        between = agreement.spread - sum_ordered(weights * fit.units.spreads)
+        between -= agreement.mean_variance - agreement.total_variance
+        excess = sum_ordered(np.square(weights) * (fit.units.spreads - fit.design.variances))
+        excess = max(0.0, excess)
+        if fit.scale.model != "pass_fail" and fit.score_variances.has_spread:
+            excess += max(0.0, between) / max(1.0, fit.score_variance / agreement.total_variance)
+        return value * value * excess, {}
+    branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
+    values = confidence, value, branch_value
+    sample_term = fit.sample_effect.compute_term(*values) if fit.sample_effect else 0.0
+    fork_term = max(0.0, fit.branch_effect.compute_term(*values) + max(0.0, sample_term))
+    kinds = {kind: max(0.0, each.compute_term(*values)) for kind, each in fit.kind_effects.items()}
+    return fork_term + sum(kinds.values()), kinds
+
+
+def _compute_margins(
+    fit: Fit, confidence: float, mean: float, variance: float, effect_term: float
+) -> Margins:
+    value = compute_critical_value(confidence, fit.degrees_of_freedom)
+    floor = compute_critical_value(confidence) * fit.distinct_evidence.standard_error
+    floor *= _FLOOR_MARGIN
+    if fit.scale.bounds:
+        count = fit.score_variance / variance
+        width = fit.scale.width
+        rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
+        variance += effect_term / (value * value) if value else 0.0
+        lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
+        below, above = (rate - lower) * width, (upper - rate) * width
+        # The rest of the floor goes where the range has room for it.
+        shortfall = max(0.0, 2 * floor - below - above)
+        share = lower / (lower + 1 - upper) if lower + 1 - upper > 0 else rate
+        return Margins(below + shortfall * share, above + shortfall * (1 - share))
+    margin = max(floor, value * math.sqrt(variance))
+    # As in Wilson's interval, a bound uses the variance that scores would have there:
+    # distance^2 = reach^2 * (1 + slope * distance). The skewness is limited to sqrt(sample count).
+    # Effects are skewed as the scores are. Their allowance for few branches is left out.
+    inflation = compute_inflation(fit.branch_effect.degrees_of_freedom) if fit.branch_effect else 1
+    reach = math.sqrt(margin * margin + effect_term / inflation) if effect_term else margin
+    offset = min(reach * abs(fit.variance_slope), value) / 2
+    extension = reach * (offset + math.sqrt(1 + offset * offset) - 1)
+    if effect_term:
+        margin = math.sqrt(margin * margin + effect_term)
+    # One very imprecise worker can suggest any bias, so it adds at most one margin.
+    bias = min(margin, max(-margin, fit.suspected_bias))
+    shifts = (math.copysign(extension, fit.variance_slope), bias, 0.0)
+    below = margin - min(shifts)
+    if fit.degrees_of_freedom < math.inf and fit.units.estimates.min() >= 0 and mean > 0:
+        # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
+        highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
+        rate, error = mean / highest, math.sqrt(variance) / highest
+        lower, _ = compute_bounded_interval(rate, error * error, count, confidence)
+        reach = (rate - lower) * highest
+        below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
+    return Margins(below, margin + max(shifts))
+
+
+def build_interval(estimate: float, margins: Margins, confidence: float) -> Interval:
+    """Apply `margins` to `estimate`, rounding outward."""
+    lower, upper = estimate - margins.below, estimate + margins.above
+    if estimate - lower < margins.below:
+        lower = math.nextafter(lower, -math.inf)
+    if upper - estimate < margins.above:
+        upper = math.nextafter(upper, math.inf)
+    return Interval(lower=lower, upper=upper, confidence=confidence)

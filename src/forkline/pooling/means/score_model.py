@@ -1,0 +1,160 @@
+"""Steps 2 and 5: name the score model, and derive each unit's variance under it."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from forkline.pooling.means.arithmetic import compute_mean, sum_ordered
+from forkline.pooling.means.units import Units
+from forkline.pooling.queries import Floats, RecordColumns
+from forkline.results import ScoreModel
+
+# Passes and failures that a worker may add to smooth its rate: none, Jeffreys, Laplace, Agresti.
+_PSEUDO_COUNTS = (0.0, 0.5, 1.0, 2.0)
+_FORMULA_TOLERANCE = 0.001
+_MIN_MATCHING_FRACTION = 0.9
+# The usual guard against a variance of 0, and the sample count from which it is no coincidence.
+_MAX_EPSILON = 1.001e-3
+_MIN_EPSILON_SAMPLE_COUNT = 10
+
+
+@dataclass(frozen=True)
+class NamedModel:
+    """The score model of a run, and its range unless it is `unbounded`."""
+
+    model: ScoreModel
+    bounds: tuple[float, ...] | None
+
+    @property
+    def width(self) -> float:
+        """The width of the range, or 0 if there is none."""
+        return self.bounds[1] - self.bounds[0] if self.bounds else 0.0
+
+
+@dataclass(frozen=True)
+class ScoreVariances:
+    """The variance of one score. The arrays have one row per unit, except `is_placeholder`."""
+
+    used: Floats  # positive
+    observed: Floats  # from the unit alone; may be 0
+    pooled: float  # positive; replaces the placeholders
+    is_placeholder: NDArray[np.bool_]  # of each record: its precision measures no spread
+    has_spread: bool  # false if all scores are equal, so that no variance is measured
+    is_unknown: bool = False  # the scores are unbounded and equal, so the placeholders are used
+
+
+def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None) -> NamedModel:
+    """Return `bounded` for declared `bounds`, `pass_fail` for pass rates, and else `unbounded`."""
+    if bounds is not None:
+        return NamedModel("bounded", bounds)
+    if _are_pass_rates(columns):
+        return NamedModel("pass_fail", (0.0, 1.0))
+    return NamedModel("unbounded", None)
+
+
+def _are_pass_rates(columns: RecordColumns) -> bool:
+    """Return whether the estimates are pass counts over sample counts, with binomial precisions."""
+    rates, precisions = columns.estimates, columns.precisions
+    if rates.min() < 0 or rates.max() > 1:
+        return False
+    counts = columns.sample_counts.astype(np.float64)
+    pass_counts = np.rint(rates * counts)
+    errors = np.abs(rates - pass_counts / counts)
+    is_rounded = np.abs(rates * 1e4 - np.rint(rates * 1e4)) <= 1e-6
+    is_inside = (rates > 0) & (rates < 1)
+    is_count = errors <= np.where(is_rounded, 0.00501, 1e-6)
+    is_count &= is_inside == ((pass_counts > 0) & (pass_counts < counts))
+    min_count = _MIN_MATCHING_FRACTION * np.count_nonzero(is_inside)
+    if np.count_nonzero(is_count & is_inside) < min_count:
+        return False
+    is_match = ~is_inside & (counts <= _MAX_EPSILON * precisions)
+    is_match &= counts >= _MIN_EPSILON_SAMPLE_COUNT
+    for pseudo_count in _PSEUDO_COUNTS:
+        smoothed = (pass_counts + pseudo_count) / (counts + 2 * pseudo_count)
+        implied_counts = smoothed * (1 - smoothed) * precisions
+        for divisors in (counts - 1, counts, counts + 2 * pseudo_count):
+            is_match |= np.abs(implied_counts - divisors) < _FORMULA_TOLERANCE * divisors
+    is_match &= is_count
+    return bool(is_match.any() and np.count_nonzero(is_match & is_inside) >= min_count)
+
+
+def estimate_score_variances(
+    columns: RecordColumns, units: Units, scale: NamedModel, sample_weights: Floats
+) -> ScoreVariances:
+    """Return the variances under `scale`. `sample_weights` are the discounted sample counts."""
+    estimates, counts = units.estimates, units.sample_counts
+    reported = units.variances * counts
+    is_placeholder = find_derived_precisions(columns, scale.width)
+    if scale.bounds:
+        is_placeholder |= np.isin(columns.estimates, scale.bounds)
+    is_placeholder = is_placeholder[units.records]
+    lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
+    mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
+    observed = reported
+    if scale.bounds:
+        lowest, highest = scale.bounds
+        limits = np.maximum(0.0, (estimates - lowest) * (highest - estimates))
+        limits *= counts / np.maximum(counts - 1, 1)
+        observed = np.where(counts > 1, np.minimum(reported, limits), reported)
+    # With Bessel's correction. Fewer than 2 independent samples do not measure a spread.
+    correction = sample_count / (sample_count - 1) if sample_count >= 1.5 else 0.0
+    squares = (np.square(estimates - mean) + units.spreads) * correction
+    observed = np.where(lacks_spread, squares, observed)
+    pooled = compute_mean(sample_weights, observed)
+    if scale.model == "pass_fail":
+        pooled = mean * (1 - mean)
+    # The lower limit keeps every precision that replaces a placeholder finite.
+    has_spread = pooled > 1e-100
+    if not has_spread:
+        if not scale.bounds:
+            is_replaced, is_unknown = np.zeros_like(is_placeholder), bool(lacks_spread.all())
+            return ScoreVariances(reported, reported, 1.0, is_replaced, False, is_unknown)
+        pooled = max(1e-100, scale.width * scale.width * 0.5 / (sample_count + 1))
+    # Where some workers' scores are all equal, the other workers' variances are selected upward.
+    is_pooled = bool(scale.bounds or (lacks_spread & (counts > 1)).any())
+    used = np.where(lacks_spread | is_pooled, pooled, reported)
+    return ScoreVariances(used, observed, pooled, is_placeholder, has_spread)
+
+
+def find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:
+    """Return which precisions are those of `records.scores.compute_precision` for equal scores."""
+    counts = columns.sample_counts.astype(np.float64)
+    rates = 0.5 / (counts + 1)
+    squared_widths = counts / (columns.precisions * rates * (1 - rates))
+    is_derived = np.zeros(len(counts), np.bool_)
+    for width in (np.maximum(1.0, np.abs(columns.estimates)), scale_width):
+        is_derived |= np.abs(np.square(width) / squared_widths - 1) < 1e-9
+    return is_derived
+
+
+def count_degrees_of_freedom(
+    units: Units, variances: ScoreVariances, weights: Floats, sample_count: float
+) -> float:
+    """Return the degrees of freedom of the variance of a mean of `sample_count` independent scores.
+
+    They are infinite if the precisions cannot be estimates.
+    """
+    if variances.is_placeholder.any():
+        return max(1.0, sample_count - 1)
+    counts = units.sample_counts
+    is_constant = np.ptp(variances.used) <= 1e-9 * variances.used.max()
+    if counts.max() < 2 or (is_constant and np.ptp(units.estimates) > 0):
+        return math.inf
+    # Each score of a record of n gives (n - 1) / n degrees of freedom.
+    fractions = np.where(counts >= 2, (counts - 1) / counts, 1.0)
+    return max(1.0, sample_count * compute_mean(weights, fractions))
+
+
+def estimate_variance_slope(units: Units, variances: ScoreVariances, weights: Floats) -> float:
+    """Return the relative change of a score's variance per unit of its mean: skewness / stddev.
+
+    It is the regression of the units' variances on their estimates.
+    """
+    ratios = variances.observed / (compute_mean(weights, variances.observed) or 1.0) - 1
+    if len(weights) < 3 or np.ptp(ratios) <= 1e-9:
+        return 0.0
+    residuals = units.estimates - compute_mean(weights, units.estimates)
+    spread = sum_ordered(weights * np.square(residuals))
+    return sum_ordered(weights * residuals * ratios) / spread if spread else 0.0

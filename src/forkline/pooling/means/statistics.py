@@ -1,0 +1,132 @@
+"""Builds the `Result` of a record set."""
+
+import msgspec
+import numpy as np
+
+from forkline.pooling.branch_sizes import is_size_informative
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    compute_mean,
+    normalize_weights,
+    sum_ordered,
+)
+from forkline.pooling.means.attribution import compute_variance_shares, find_limiting_factor
+from forkline.pooling.means.fit import Fit, fit_records
+from forkline.pooling.means.interval import (
+    build_interval,
+    compute_evidence_margins,
+    compute_margins,
+)
+from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.records.set_digest import hash_sorted_ids
+from forkline.results import (
+    METHOD_VERSION,
+    Disagreement,
+    NaiveEstimate,
+    Result,
+    ResultWarning,
+    Sensitivity,
+)
+from forkline.schema import MethodOptions
+
+# Below this fraction of the discounts' sum, the expected Q is rounding error.
+_MIN_EXPECTED_Q = 1e-7
+_SAME_WEIGHTS_TOLERANCE = 1e-10
+
+
+def build_empty_result(columns: RecordColumns) -> Result:
+    """Return the counts and digest of `columns`, without statistics."""
+    records_per_worker = np.bincount(columns.worker_indexes)
+    return Result(
+        run_id=None,
+        state="provisional",
+        method=METHOD_VERSION,
+        record_count=len(columns.estimates),
+        worker_count=len(records_per_worker),
+        reexecuted_worker_count=int(np.count_nonzero(records_per_worker > 1)),
+        expected_workers=None,
+        is_incomplete=False,
+        record_set_digest=hash_sorted_ids(columns.record_ids.tobytes()),
+        estimate=None,
+        interval=None,
+        evidence_interval=None,
+        disagreement=None,
+        naive=None,
+        distinct_evidence=None,
+        effective_workers=None,
+        limiting_factor=None,
+    )
+
+
+def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[Fit, Result]]:
+    """Pool at least one record into a provisional result without a run ID."""
+    fit, confidence = (yield from fit_records(columns, options)), options.confidence
+    disagreement = yield from _compute_disagreement(fit)
+    estimate = fit.moments.mean
+    evidence_margins = compute_evidence_margins(fit, confidence)
+    margins = compute_margins(fit, confidence)
+    shares, _ = compute_variance_shares(fit, confidence)
+    precision_sum = sum_ordered(columns.precisions)
+    mean_precision = precision_sum / len(columns.precisions)
+    if fit.score_variances.is_placeholder.any():
+        mean_precision = compute_mean(fit.units.worker_counts, 1 / fit.design.variances)
+    # At a confidence that rounds z to 0, every interval has zero width.
+    ratio = compute_critical_value(confidence) / margins.half_width if margins.half_width else 0.0
+    warnings: dict[ResultWarning, bool] = {
+        "unknown_spread": fit.score_variances.is_unknown,
+        "informative_branch_size": any(map(_has_informative_sizes, (fit, *fit.readings))),
+    }
+    return fit, msgspec.structs.replace(
+        build_empty_result(columns),
+        estimate=estimate,
+        interval=build_interval(estimate, margins, confidence),
+        evidence_interval=build_interval(estimate, evidence_margins, confidence),
+        disagreement=disagreement,
+        naive=NaiveEstimate(
+            estimate=compute_mean(columns.precisions, columns.estimates),
+            standard_error=float(1 / np.sqrt(precision_sum)),
+        ),
+        distinct_evidence=fit.distinct_evidence,
+        effective_workers=ratio * ratio / mean_precision,
+        limiting_factor=find_limiting_factor(fit, shares),
+        score_model=fit.scale.model,
+        score_range=fit.scale.bounds,
+        warnings=tuple(name for name, applies in warnings.items() if applies),
+        sensitivity=_measure_sensitivity(fit, confidence),
+    )
+
+
+def _has_informative_sizes(fit: Fit) -> bool:
+    sizes = np.bincount(fit.design.branches).astype(np.float64)
+    margin = compute_margins(fit, 0.95).half_width
+    return is_size_informative(sizes, fit.moments.branch_residuals, margin)
+
+
+def _measure_sensitivity(fit: Fit, confidence: float) -> Sensitivity:
+    variance = fit.agreement.bound_variance(confidence)
+    return Sensitivity(
+        undeclared_fraction=(variance - fit.moments.variance) / fit.agreement.mean_variance,
+        interval=build_interval(
+            fit.moments.mean, compute_margins(fit, confidence, variance), confidence
+        ),
+    )
+
+
+def _compute_disagreement(fit: Fit) -> Rounds[Disagreement]:
+    """Return Q at the reported precisions. For disjoint evidence it is Cochran's."""
+    units = fit.units
+    precisions = fit.design.discounts / units.variances
+    weights = normalize_weights(precisions)
+    residuals = units.estimates - compute_mean(weights, units.estimates)
+    q = sum_ordered(precisions * (np.square(residuals) + units.spreads))
+    variance = fit.moments.variance
+    ratios = np.r_[weights / fit.moments.weights, units.variances / fit.design.variances]
+    if np.abs(ratios - 1).max() > _SAME_WEIGHTS_TOLERANCE:
+        covariances = yield from fit.moments.view.multiply_covariances(units.variances, weights)
+        variance = sum_ordered(weights * covariances)
+    discount_sum = sum_ordered(fit.design.discounts)
+    expected_q = discount_sum - sum_ordered(precisions) * variance
+    if expected_q <= _MIN_EXPECTED_Q * discount_sum:
+        expected_q = 0.0
+    i_squared = max(0.0, 1 - expected_q / q) if q else 0.0
+    return Disagreement(q=q, expected_q=expected_q, i_squared=i_squared)

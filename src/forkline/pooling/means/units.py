@@ -1,0 +1,71 @@
+"""Step 1: reduce the records to units, one for each worker."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import sum_by_group
+from forkline.pooling.queries import Floats, Integers, RecordColumns
+
+
+@dataclass(frozen=True)
+class Units:
+    """One row per unit, except in `records`, `record_units` and `record_shares`."""
+
+    rows: Integers  # the record whose evidence and lineage stand for the unit
+    estimates: Floats
+    variances: Floats  # as reported
+    sample_counts: Floats
+    spreads: Floats  # mean squared deviation of a re-executed worker's estimates
+    worker_counts: Floats  # the worker and its clones
+    records: Integers  # the rows that the units consist of
+    record_units: Integers
+    record_shares: Floats  # each record's fraction of its unit's weight
+
+
+def build_units(
+    columns: RecordColumns, records: Integers, clone_counts: Integers, private_fractions: Floats
+) -> Units:
+    """Average each worker's `records` as perfectly correlated, whatever their IDs say.
+
+    The other arguments have an element for each row of `columns`. The record with the smallest
+    fraction of private IDs stands for its worker.
+    """
+    workers = columns.worker_indexes[records]
+    workers = (np.cumsum(np.bincount(workers) > 0) - 1)[workers]
+    sample_counts = columns.sample_counts[records].astype(np.float64)
+    shares = sample_counts / sum_by_group(workers, sample_counts)[workers]
+    rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1
+    repeats, repeaters = records[is_repeated], workers[is_repeated]
+    # Ties go by estimate, because record ID order changes when all estimates are shifted.
+    order = np.lexsort((columns.estimates[repeats], private_fractions[repeats], repeaters))
+    selected = order[np.diff(repeaters[order], prepend=-1) > 0]
+    rows[repeaters[selected]] = repeats[selected]
+    offsets = columns.estimates[records] - columns.estimates[rows][workers]
+    mean_offsets = sum_by_group(workers, shares * offsets)
+    standard_errors = sum_by_group(workers, shares / np.sqrt(columns.precisions[records]))
+    return Units(
+        rows=rows,
+        estimates=columns.estimates[rows] + mean_offsets,
+        variances=np.square(standard_errors),
+        sample_counts=sum_by_group(workers, shares * sample_counts),
+        spreads=sum_by_group(workers, shares * np.square(offsets - mean_offsets[workers])),
+        worker_counts=clone_counts[rows].astype(np.float64),
+        records=records,
+        record_units=workers,
+        record_shares=shares,
+    )
+
+
+def select_one_row(groups: Integers, rows: Integers) -> Integers:
+    """Return any one of the `rows` of each group. `groups` are numbered without gaps."""
+    selected = np.empty(groups.max() + 1, np.int64)
+    selected[groups] = rows
+    return selected
+
+
+def rank_names(columns: RecordColumns, nodes: Integers) -> Integers:
+    """Rank tree `nodes` to break ties. Unlike record IDs, names survive a shift or scale."""
+    nodes, indexes = np.unique(nodes, return_inverse=True)
+    ranks: Integers = columns.node_names.rank_nodes(nodes)[indexes]
+    return ranks

@@ -1,0 +1,341 @@
+"""Fits samples of tests: their mean, and the variance due to tests, clusters and each factor.
+
+A square is a squared margin: a variance times its squared critical value. Variances and squares are
+in multiples of the square of a fit's `unit`, so that none underflows.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+from itertools import combinations
+from typing import Any
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import (
+    compute_chi_squared_ratio,
+    compute_critical_value,
+    normalize_weights,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.means.cluster_design import compute_cluster_design
+from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.factors import Factor
+from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
+from forkline.pooling.scores.score_queries import Moments, MomentsQuery, Sample, Totals
+
+_MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
+# More groups than this that have one score on a test have reproduced it, and not copied it.
+_MAX_COPY_COUNT = 3
+
+
+@dataclass(frozen=True)
+class SampleSums:
+    """The two rounds of one sample under one grouping."""
+
+    totals: Totals
+    query: MomentsQuery
+    moments: Moments
+
+    @property
+    def test_count(self) -> int:
+        return self.totals.test_count
+
+    def get_test_sum(self, index: int) -> float:
+        """Return an element of `Moments.test_sums`."""
+        is_weighted = index == queries.WORKER_WEIGHTED_SUM
+        count = self.totals.worker_test_count if is_weighted else self.test_count
+        return float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
+
+
+@dataclass(frozen=True)
+class GroupEffects:
+    """The groups of one factor. The arrays have an element for each group of its grouping."""
+
+    factor: Factor
+    sums: SampleSums
+    exposures: Floats  # the part of the mean that each group's effect may move
+    deviations: Floats  # from the mean, on the same tests
+    noise_variances: Floats  # of the group's mean, without an effect
+    replicate_count: int = 0
+    degrees_of_freedom: float = 0.0  # 0 if there are no replicates
+    variance: float = 0.0  # of one group's mean
+    noise_variance: float = 0.0  # the part of it that the tests explain
+
+    @property
+    def weights(self) -> Floats:
+        return normalize_weights(self.exposures)
+
+
+@dataclass(frozen=True)
+class FactorTerm:
+    """What a factor adds to the squared margin."""
+
+    effects: GroupEffects
+    squares: Floats  # by default, and if shards that disagree have effects of their own
+    group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
+
+    @property
+    def factor(self) -> Factor:
+        return self.effects.factor
+
+
+@dataclass(frozen=True)
+class SampleFit:
+    """The mean of a sample, and the parts of its squared margin at `confidence`."""
+
+    sums: SampleSums
+    confidence: float
+    test_variance: float  # of the mean, if the tests are independent
+    floor_square: float
+    cluster_square: float  # at least `floor_square`
+    cluster_degrees_of_freedom: float
+    mean_cluster_size: float  # of a test's cluster
+    terms: tuple[FactorTerm, ...] = ()  # the branches' first, and without double counting
+
+    @property
+    def mean(self) -> float:
+        return self.sums.query.mean
+
+    @property
+    def unit(self) -> float:
+        return self.sums.query.unit
+
+    @property
+    def branches(self) -> GroupEffects:
+        return self.terms[0].effects
+
+    @property
+    def evidence_square(self) -> float:
+        """The square that is conditional on the observed branches."""
+        squares = (term.squares[0] for term in self.terms if term.factor.kind == "context")
+        return self.cluster_square + math.fsum(squares)
+
+    @property
+    def total_squares(self) -> Floats:
+        """The whole square, in the two cases of `FactorTerm.squares`."""
+        return sum((term.squares for term in self.terms), np.full(2, self.cluster_square))
+
+    def scale_terms(self, ratio: float) -> tuple[FactorTerm, ...]:
+        """Return `terms` with their squares multiplied by `ratio`."""
+        return tuple(replace(term, squares=term.squares * ratio) for term in self.terms)
+
+
+def fit_samples(
+    samples: Sequence[Sample], factors: Sequence[Factor], confidence: float
+) -> Rounds[list[SampleFit | None]]:
+    """Fit samples of one metric, weighted by `factors[0]`. An empty one gives None."""
+    columns = []
+    for factor in factors:  # one at a time, so that a partition holds few tables
+        tasks = (sum_sample(sample, factor) for sample in samples)
+        columns.append((yield from gather_rounds(tasks)))
+    rows: Iterable[Any] = zip(*columns, strict=True)
+    return [row[0] and _fit_sums(row, factors, confidence) for row in rows]
+
+
+def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> SampleFit | None:
+    """Replace the terms of `fit`, so that its margin reaches as far as that of every reading."""
+    if not fit or not (fits := [item for item in readings if item]):
+        return fit
+    # The run itself is a reading too, unless it has ties and another reading explains them all.
+    is_explained = any(sum_ordered(item.branches.exposures) < 1 + 1e-9 for item in fits)
+    if fit.branches.factor.records.max_copy_counts is None or not is_explained:
+        fits.append(fit)
+    margins = [np.sqrt(item.total_squares) * item.unit + abs(item.mean - fit.mean) for item in fits]
+    widest = fits[int(np.argmax(np.sum(margins, axis=1)))]
+    ratio = widest.unit / fit.unit if widest.total_squares.any() else 0.0
+    fit = replace(fit, terms=widest.scale_terms(ratio * ratio))
+    rest = np.maximum(0, np.square(np.max(margins, axis=0) / fit.unit) - fit.total_squares)
+    # The groups of any reading may hide a rare failure.
+    others = (term for item in fits if item is not widest for term in item.scale_terms(0))
+    return replace(fit, terms=(*fit.terms, FactorTerm(fit.branches, rest), *others))
+
+
+def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
+    """Ask for the sums of `sample` by the groups of `factor`. Return None if it has no test."""
+    sample, records = replace(sample, grouping=factor.grouping), factor.records
+    totals: Totals
+    [totals] = yield [queries.TotalsQuery(sample)]
+    if not totals.test_count:
+        return None
+    spread = max(totals.highest - totals.lowest, totals.highest_cell - totals.lowest_cell)
+    max_copy_counts = np.ones(len(factor.labels), np.int8)
+    if records.max_copy_counts is not None:
+        # A score that most of the groups have moves all of them alike, so it shows no effect.
+        limit = min(_MAX_COPY_COUNT, (int(np.count_nonzero(totals.cell_counts)) + 1) // 2)
+        counts = np.minimum(records.max_copy_counts[records.positions], limit).astype(np.int8)
+        np.maximum.at(max_copy_counts, factor.record_groups, counts)
+    query = MomentsQuery(
+        sample=sample,
+        mean=totals.compute_mean(),
+        unit=math.ldexp(1.0, max(_MIN_UNIT_EXPONENT, math.frexp(spread)[1])),
+        test_count=totals.test_count,
+        worker_test_count=totals.worker_test_count,
+        cell_counts=totals.cell_counts,
+        max_copy_counts=max_copy_counts,
+        # What every test has in common is part of the estimand.
+        cluster_hashes=totals.cluster_sizes.keys[: None if _count_clusters(totals) > 1 else 0],
+    )
+    [moments] = yield [query]
+    return SampleSums(totals, query, moments)
+
+
+def count_unclustered_tests(totals: Totals) -> int:
+    """Return the number of tests without the `cluster_by` tag."""
+    return totals.test_count - int(totals.cluster_sizes.sums.sum())
+
+
+def _count_clusters(totals: Totals) -> int:
+    return len(totals.cluster_sizes.keys) + count_unclustered_tests(totals)
+
+
+def compute_square(confidence: float, variance: float, degrees_of_freedom: float) -> float:
+    """Return the squared margin of Student's t."""
+    critical_value = compute_critical_value(confidence, degrees_of_freedom)
+    return critical_value * critical_value * variance
+
+
+def _fit_sums(
+    sums: Sequence[SampleSums], factors: Sequence[Factor], confidence: float
+) -> SampleFit:
+    fit = _fit_tests(sums[0], confidence)
+    if sums[0].query.sample.attempt_count:
+        return fit
+    branches, *others = map(estimate_effects, sums, factors)
+    terms = [_build_term(fit, branches, branches.exposures)]
+    if not others:
+        return replace(fit, terms=tuple(terms))
+    record_groups, test_counts = factors[0].record_groups, factors[0].records.test_counts
+    record_weights = branches.weights[record_groups] * test_counts
+    record_weights /= np.bincount(record_groups, test_counts)[record_groups]
+    for effects in others:
+        exposures = sum_by_group(effects.factor.record_groups, record_weights)
+        if effects.factor.kind == "context":
+            exposures[effects.factor.labels == 0] = 0
+        terms.append(_build_term(fit, effects, exposures))
+    return replace(fit, terms=_remove_overlaps(terms, record_weights))
+
+
+def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
+    test_count = sums.test_count
+    degrees_of_freedom = max(1.0, test_count - 1)
+    variance = sums.get_test_sum(queries.SQUARES) / (test_count * degrees_of_freedom)
+    square = compute_square(confidence, variance, degrees_of_freedom)
+    if not len(sums.query.cluster_hashes):
+        return SampleFit(sums, confidence, variance, square, square, degrees_of_freedom, 1.0)
+    sizes = sums.totals.cluster_sizes.sums[:, 0].astype(np.float64)
+    means = sums.moments.cluster_sums / queries.get_fixed_point_scale(test_count) / sizes
+    rows = np.array([sizes / test_count, np.ones(len(sizes)), means, np.square(means)])
+    if count := count_unclustered_tests(sums.totals):  # each is a cluster of its own
+        total, squares = map(
+            sums.get_test_sum, (queries.UNCLUSTERED_SUM, queries.UNCLUSTERED_SQUARES)
+        )
+        rows = np.column_stack([rows, [1 / test_count, count, total / count, squares / count]])
+    spread, weight_squares = estimate_group_spread(*rows), sum_ordered(rows[1] * np.square(rows[0]))
+    degrees_of_freedom = spread.degrees_of_freedom
+    cluster_square = compute_square(
+        confidence, spread.variance * weight_squares, degrees_of_freedom
+    )
+    relevance = compute_relevance(float(rows[0].max()), _count_clusters(sums.totals))
+    cluster_square = square + relevance * relevance * max(0.0, cluster_square - square)
+    mean_size = 1 + relevance * relevance * (test_count * weight_squares - 1)
+    return SampleFit(
+        sums, confidence, variance, square, cluster_square, degrees_of_freedom, mean_size
+    )
+
+
+def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
+    """Compare each group with the others by the delete-one jackknife."""
+    query, moments, test_count = sums.query, sums.moments, sums.test_count
+    scales = queries.get_fixed_point_scale(query.cell_counts)
+    shifts, squares, shared_weights = moments.group_sums[: queries.PRIVATE_COUNT] / scales
+    private_counts = moments.group_sums[queries.PRIVATE_COUNT]
+    exposures = (shared_weights + private_counts) / test_count
+    deviations, noise_variances = np.zeros((2, len(exposures)))
+    effects = GroupEffects(factor, sums, exposures, deviations, noise_variances)
+    active = np.flatnonzero((exposures > 0) & (private_counts < test_count))
+    if len(active) < 2:
+        return effects
+    block_keys, blocks = moments.block_sums.keys, moments.block_sums.sums
+    block_groups = block_keys // max(1, len(query.cluster_hashes))
+    block_squares = np.square(blocks[:, 0] / scales[block_groups])
+    block_squares /= np.maximum(1, test_count - blocks[:, 1])
+    squares = squares / test_count + sum_by_group(block_groups, block_squares, len(exposures))
+    shares, remaining_counts = exposures[active], test_count - private_counts[active]
+    leverages = (1 - shares) / (shares * remaining_counts)
+    means = leverages * shifts[active]
+    noises = np.square(leverages) * squares[active] * remaining_counts
+    weights = normalize_weights(shares)
+    spread = estimate_group_spread(weights, np.ones(len(active)), means, np.square(means))
+    deviations[active], noise_variances[active] = means, noises / (1 - shares)
+    return replace(
+        effects,
+        replicate_count=len(active),
+        degrees_of_freedom=spread.degrees_of_freedom,
+        variance=spread.variance,
+        noise_variance=sum_ordered(spread.shares * noises / compute_cluster_design(weights)[0]),
+    )
+
+
+def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> FactorTerm:
+    """Return the square of the groups' spread, less the part that `cluster_square` already has."""
+    factor, sums, group_size = effects.factor, effects.sums, 1.0
+    relevance = factor.relevance * factor.relevance
+    if not factor.is_flat and np.count_nonzero(effects.exposures) > 1:
+        weights = effects.weights if factor.kind == "branches" else exposures
+        group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
+    term = FactorTerm(effects, np.zeros(2), group_size)
+    if not effects.degrees_of_freedom:
+        return term
+    unit_ratio = sums.query.unit / fit.unit
+    exposure = sum_ordered(np.square(exposures)) * unit_ratio * unit_ratio
+    total = compute_square(fit.confidence, exposure * effects.variance, effects.degrees_of_freedom)
+    degrees_of_freedom = max(effects.degrees_of_freedom, fit.cluster_degrees_of_freedom)
+    noise = compute_square(fit.confidence, exposure * effects.noise_variance, degrees_of_freedom)
+    square = relevance * max(0.0, total - min(noise, fit.cluster_square))
+    # The effects of the other groups sum to minus a group's own, so their copies cancel a part.
+    copied_share = (sum_ordered(effects.exposures) - 1) / (effects.replicate_count - 1)
+    retained_share = 1 - min(0.5, copied_share)
+    square /= retained_share * retained_share
+    if factor.kind != "shards":
+        return replace(term, squares=np.full(2, square))
+    # With few workers a test at 5% misses effects that matter, so a gate uses a higher level.
+    run_count = 2 if sums.query.sample.other_grouping else 1
+    levels = 0.05, max(0.05, 1 / (run_count * (2 + effects.degrees_of_freedom)))
+    limits = [compute_chi_squared_ratio(1 - level, effects.degrees_of_freedom) for level in levels]
+    is_significant = effects.variance > np.array(limits) * effects.noise_variance
+    # Unequal tests cannot explain a disagreement on the same tests: fully from a half of them on.
+    private_count = sums.moments.group_sums[queries.PRIVATE_COUNT].sum()
+    repeated = min(1.0, 4 * np.square(1 - private_count / sums.totals.cell_counts.sum()))
+    return replace(term, squares=is_significant * np.array([repeated * repeated, 1]) * square)
+
+
+def _remove_overlaps(terms: list[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
+    """Reduce each square by the part that the effects of finer factors cause."""
+    order = sorted(range(len(terms)), key=lambda index: -len(terms[index].factor.labels))
+    for finer, coarser in combinations(order, 2):
+        first, second = terms[finer], terms[coarser]
+        if first.squares.any() and second.squares.any():
+            groups = first.factor.record_groups, second.factor.record_groups
+            caused = first.squares * compute_overlap(*groups, record_weights)
+            terms[coarser] = replace(second, squares=np.maximum(0, second.squares - caused))
+    return tuple(terms)
+
+
+def compute_overlap(groups: Integers, other_groups: Integers, weights: Floats) -> float:
+    """Return the fraction of the variance due to `groups` that shows as spread of `other_groups`.
+
+    It is 1 if each group lies within one of `other_groups`, and 0 if the two are evenly crossed.
+    """
+    stride = int(other_groups.max()) + 1
+    pairs, pair_indexes = np.unique(groups * stride + other_groups, return_inverse=True)
+    total, joint = sum_ordered(weights), sum_by_group(pair_indexes, weights)
+    first, second = sum_by_group(groups, weights), sum_by_group(other_groups, weights) / total
+    first_squares, second_squares = sum_ordered(np.square(first)), sum_ordered(np.square(second))
+    if second_squares >= 1:
+        return 0.0
+    expected = first[pairs // stride] * second[pairs % stride]
+    contrast = sum_ordered(joint * (joint - 2 * expected)) + first_squares * second_squares
+    return min(1.0, max(0.0, contrast / (first_squares * (1 - second_squares))))

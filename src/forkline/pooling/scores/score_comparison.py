@@ -1,0 +1,225 @@
+"""The difference between two runs whose records all have scores, paired by test."""
+
+import math
+import sys
+from collections.abc import Sequence
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+
+from forkline.pooling.differences import combine_margins, get_verdict
+from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_overlap
+from forkline.pooling.scores.score_explanation import select_slices
+from forkline.pooling.scores.score_queries import ChangedTests, Sample
+from forkline.pooling.scores.score_scale import ScoreScale
+from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
+from forkline.results import (
+    ChangedTest,
+    ComparedTestCounts,
+    Comparison,
+    Interval,
+    ScoreDifference,
+    SliceDifference,
+)
+
+
+def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
+    """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
+    runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
+    for metric in a.run.list_metrics():
+        if metric in a.result.metrics and metric in b.result.metrics:
+            means = (pooled.result.metrics[metric].estimate for pooled in (a, b))
+            scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric), *means)
+            sample = _pair_sample(a.run.build_sample(metric), *runs)
+            [fit] = yield from _fit_differences(runs, [sample], confidence)
+            if fit:
+                differences[metric] = _summarize_difference(scale, fit)
+    offset = a.run.options.changed_test_offset
+    limit = offset + a.run.options.changed_test_limit
+    [slice_sums, higher_in_a, higher_in_b] = yield [
+        SideQuery(0, queries.SliceSumsQuery(sample, _get_sum_scale(fit) if fit else 0.0)),
+        SideQuery(0, queries.ChangedTestsQuery(sample, limit)),
+        SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run), limit)),
+    ]
+    slice_count, slice_samples = select_slices(sample, slice_sums)
+    # The scores select the slices, so those that are left out count too.
+    slice_confidence = 1 - (1 - confidence) / max(1, slice_count)
+    slice_confidence = min(slice_confidence, math.nextafter(1, 0))
+    slice_fits = yield from _fit_differences(runs, slice_samples, slice_confidence)
+
+    common_count = fit.sums.test_count if fit else 0
+    counts = ComparedTestCounts(
+        common=common_count,
+        only_a=a.fit.sums.test_count - common_count,
+        only_b=b.fit.sums.test_count - common_count,
+    )
+    correlation = _estimate_correlation(a.fit, b.fit, fit) if fit else 0.0
+    test_count = common_count + counts.only_a + counts.only_b
+    if counts.only_a or counts.only_b:
+        all_tests = _subtract_results(a, b, correlation, test_count)
+    else:
+        all_tests = differences[a.run.metric]
+    headline = differences.get(a.run.metric, all_tests)
+    worker_interval = scale.build_worker_interval(fit) if fit else None
+    if not fit and (a.result.worker_effects_interval or b.result.worker_effects_interval):
+        worker_interval = _subtract_results(a, b, 0.0, test_count, has_worker_effects=True).interval
+    return Comparison(
+        a=a.result,
+        b=b.result,
+        difference=headline.difference,
+        interval=headline.interval,
+        verdict=headline.verdict,
+        shared_evidence_count=common_count,
+        correlation=correlation,
+        test_counts=counts,
+        worker_effects_interval=worker_interval,
+        all_tests=all_tests,
+        metrics=dict(sorted(differences.items())),
+        slice_count=slice_count,
+        slices=[
+            SliceDifference(
+                **msgspec.structs.asdict(_summarize_difference(scale, item)), tag=tag, value=value
+            )
+            for item in slice_fits
+            if item
+            for tag, value in item.sums.query.sample.slice_tags.items()
+        ],
+        a_higher_count=higher_in_a.count,
+        b_higher_count=higher_in_b.count,
+        a_higher_tests=_list_changed_tests(higher_in_a, offset, "a", "b"),
+        b_higher_tests=_list_changed_tests(higher_in_b, offset, "b", "a"),
+    )
+
+
+def _get_sum_scale(fit: SampleFit) -> float:
+    """Return a factor with which the values of `fit` add in int64."""
+    magnitude = max(fit.unit, -fit.sums.totals.lowest, fit.sums.totals.highest)
+    return min(
+        float(queries.get_fixed_point_scale(fit.sums.test_count)) / magnitude, sys.float_info.max
+    )
+
+
+def _pair_sample(sample: Sample, run: ScoredRun, other: ScoredRun) -> Sample:
+    grouping, other_grouping = (item.build_sample(sample.metric).grouping for item in (run, other))
+    return replace(sample, grouping=grouping, other_grouping=other_grouping)
+
+
+def _fit_differences(
+    runs: tuple[ScoredRun, ScoredRun], samples: Sequence[Sample], confidence: float
+) -> Rounds[list[SampleFit | None]]:
+    """Fit the tests' differences once with each run's factors, and add the factors' terms."""
+    a, b = runs
+    mirrored = [_pair_sample(sample, b, a) for sample in samples]
+    sides = a.fit_samples(samples, confidence), b.fit_samples(mirrored, confidence)
+    fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
+    return (yield from gather_rounds(map(_add_terms, fits_a, fits_b)))
+
+
+def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | None]:
+    """Where two branches hold the same tests, the effect of each shows in the terms of both."""
+    if not (a and b):
+        return None
+    ratio = b.unit / a.unit
+    terms = [*a.terms, *b.scale_terms(ratio * ratio)]
+    fine, coarse = terms[0], terms[len(a.terms)]
+    if not (fine.squares.any() and coarse.squares.any()):
+        return replace(a, terms=tuple(terms))
+    own, other = fine.factor.grouping, coarse.factor.grouping
+    sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
+    [pairs] = yield [SideQuery(0, queries.BranchPairsQuery(sample))]
+    if len(pairs.keys):
+        (rows, columns), shares = (
+            divmod(pairs.keys, other.group_count),
+            pairs.sums[:, 0] / a.sums.test_count,
+        )
+        if own.group_count < other.group_count:
+            fine, coarse, rows, columns = coarse, fine, columns, rows
+        overlap, squares = (
+            compute_overlap(rows, columns, shares),
+            np.array([fine.squares, coarse.squares]),
+        )
+        if own.group_count == other.group_count:  # the order of the runs is moot
+            overlap, squares = (
+                min(overlap, compute_overlap(columns, rows, shares)),
+                np.sort(squares, 0),
+            )
+        coverage = int(pairs.sums.sum()) / a.sums.test_count
+        terms.append(
+            FactorTerm(
+                fine.effects, -np.minimum(squares[1], coverage * coverage * overlap * squares[0])
+            )
+        )
+    return replace(a, terms=tuple(terms))
+
+
+def _summarize_difference(scale: ScoreScale, fit: SampleFit) -> ScoreDifference:
+    summary = scale.summarize_fit(fit)
+    return ScoreDifference(
+        difference=summary.estimate,
+        interval=summary.interval,
+        verdict=get_verdict(summary.interval),
+        test_count=summary.test_count,
+    )
+
+
+def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> float:
+    """Return the correlation that the common tests give to the two runs' estimates."""
+    unit = max(a.unit, b.unit, difference.unit)
+    deviation_a, deviation_b, deviation = (
+        math.sqrt(fit.test_variance * fit.sums.test_count) * (fit.unit / unit)
+        for fit in (a, b, difference)
+    )
+    error_a, error_b = (math.sqrt(fit.total_squares[0]) for fit in (a, b))
+    if not (deviation_a * deviation_b and error_a and error_b):
+        return 0.0
+    squares = deviation_a * deviation_a + deviation_b * deviation_b - deviation * deviation
+    test_correlation = min(1.0, max(-1.0, squares / (2 * deviation_a * deviation_b)))
+    overlap = difference.sums.test_count / math.sqrt(a.sums.test_count * b.sums.test_count)
+    floor_fraction = math.sqrt(a.floor_square * b.floor_square) / (error_a * error_b)
+    return test_correlation * overlap * min(1.0, floor_fraction)
+
+
+def _subtract_results(
+    a: PooledRun,
+    b: PooledRun,
+    correlation: float,
+    test_count: int,
+    has_worker_effects: bool = False,
+) -> ScoreDifference:
+    """Return the difference over all tests of both runs."""
+    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = (
+        _get_margins(item, has_worker_effects) for item in (a, b)
+    )
+    difference = mean_a - mean_b
+    interval = Interval(
+        lower=difference - combine_margins(below_a, above_b, correlation),
+        upper=difference + combine_margins(above_a, below_b, correlation),
+        confidence=a.fit.confidence,
+    )
+    return ScoreDifference(
+        difference=difference,
+        interval=interval,
+        verdict=get_verdict(interval),
+        test_count=test_count,
+    )
+
+
+def _get_margins(pooled: PooledRun, has_worker_effects: bool) -> tuple[float, float, float]:
+    estimate, interval = pooled.result.estimate, pooled.result.interval
+    if has_worker_effects:
+        interval = pooled.result.worker_effects_interval or interval
+    assert estimate is not None
+    assert interval
+    return estimate, estimate - interval.lower, interval.upper - estimate
+
+
+def _list_changed_tests(
+    changed: ChangedTests, offset: int, higher: str, lower: str
+) -> list[ChangedTest]:
+    return [
+        ChangedTest(id=test_id, **{higher: higher_score, lower: lower_score})
+        for _, _, test_id, higher_score, lower_score in changed.largest[offset:]
+    ]

@@ -1,0 +1,312 @@
+"""What the per-test method asks of the partitions, and how their answers merge.
+
+A test lies in one partition, which visits its scores in an order that the root chooses. Every sum
+across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only a few.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, field, fields
+from fractions import Fraction
+from typing import Any, Literal
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.queries import Integers, MergedQuery, register_query_type
+
+MAX_SLICED_TAG_COUNT = 64  # the first by name
+MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
+CONTEXT_GROUPS_PER_RECORD = 4
+FULL_CONTEXT_SHARE = 2**20
+# The exponent of the least significant bit of a float64 whose exponent field is 0.
+_EXPONENT_BIAS = 1075
+MANTISSA_SPLIT_BITS = 26
+
+# Indexes of `Moments.test_sums`: sums of powers of the tests' scaled residuals.
+(
+    SQUARES,
+    CUBES,
+    WORKER_WEIGHTED_SUM,
+    SHARED_SUM,
+    SHARED_SQUARES,
+    UNCLUSTERED_SUM,
+    UNCLUSTERED_SQUARES,
+) = range(7)
+# Rows of `Moments.group_sums`.
+SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
+NO_HOLDER_COUNT = 2**31 - 1
+
+
+def get_fixed_point_scale(term_count: Any) -> Any:
+    """Return a power of two by which `term_count` values of up to 2 still add in int64."""
+    return np.ldexp(1.0, 61 - np.frexp(term_count)[1])
+
+
+@register_query_type
+@dataclass(frozen=True)
+class KeyedSums:
+    """A row of integer sums for each of the sorted, distinct `keys`."""
+
+    keys: Integers
+    sums: Integers
+
+    @classmethod
+    def from_rows(cls, keys: Array, rows: Array) -> "KeyedSums":
+        """Add the `rows` that have equal `keys`."""
+        order = np.argsort(keys)
+        starts = np.flatnonzero(np.diff(keys[order], prepend=~keys[order[:1]]))
+        sums = np.add.reduceat(rows[order], starts) if len(keys) else rows
+        return cls(keys[order[starts]], sums)
+
+    @classmethod
+    def merge(cls, parts: Sequence["KeyedSums"]) -> "KeyedSums":
+        """Return the sums over all `parts`."""
+        if len(parts) == 1:
+            return parts[0]
+        keys = np.concatenate([part.keys for part in parts])
+        return cls.from_rows(keys, np.concatenate([part.sums for part in parts]))
+
+
+def _merge_fields(answers: Sequence[Any]) -> Any:
+    """Merge dataclasses field by field: by the function in its metadata, or else by addition."""
+    values = {}
+    for item in fields(answers[0]):
+        parts = [getattr(answer, item.name) for answer in answers]
+        merge = item.metadata.get("merge")
+        values[item.name] = merge(parts) if merge else sum(parts[1:], parts[0])
+    return type(answers[0])(**values)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Grouping:
+    """Disjoint groups of records. The arrays are sorted by group, worker and record."""
+
+    positions: Array  # int32: of the records, in record ID order; any other record is left out
+    groups: Array  # int32, from 0 to group_count - 1
+    workers: Array  # int32
+    group_count: int
+    has_retries: bool  # if so, a test with any failure has the score 0 in all of its records
+    digest: bytes  # of the other fields
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Sample:
+    """A set of tests with one value each: by default every test's mean over its groups."""
+
+    metric: str
+    grouping: Grouping
+    where: dict[str, str]
+    cluster_by: str | None
+    slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
+    sharing: Literal["shared", "private"] | None = None  # among workers
+    # If positive, the value is the probability that any, or all, of so many attempts pass.
+    attempt_count: int = 0
+    needs_all_attempts: bool = False
+    # If set, the value is the difference to the other run, whose branches these are.
+    other_grouping: Grouping | None = None
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Totals:
+    """The answer to `TotalsQuery`. A cell is the mean score of one group on one test."""
+
+    test_count: int
+    shared_count: int  # tests that several workers hold
+    worker_test_count: int  # (worker, test) pairs
+    max_worker_count: int = field(metadata={"merge": max})
+    # The exact sum of the values: the two halves of their signed mantissas, by exponent field.
+    mantissa_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+    lowest: float = field(metadata={"merge": min})  # of the values
+    highest: float = field(metadata={"merge": max})
+    lowest_cell: float = field(metadata={"merge": min})
+    highest_cell: float = field(metadata={"merge": max})
+    cell_counts: Integers  # of each group
+    cluster_sizes: KeyedSums = field(metadata={"merge": KeyedSums.merge})  # by hash of the tag
+
+    def compute_mean(self) -> float:
+        """Return the correctly rounded mean of the values."""
+        rows = zip(self.mantissa_sums.keys.tolist(), self.mantissa_sums.sums.tolist(), strict=True)
+        total = sum(((high << MANTISSA_SPLIT_BITS) + low) << shift for shift, (high, low) in rows)
+        return float(Fraction(total, self.test_count << _EXPONENT_BIAS))
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TotalsQuery(MergedQuery):
+    """The first round of a fit."""
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[Totals]) -> Any:
+        return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class Moments:
+    """The answer to `MomentsQuery`, in fixed point.
+
+    A shift is what one test contributes to the change of the mean if a group is deleted.
+    """
+
+    test_sums: Integers
+    group_sums: Integers
+    cluster_sums: Integers  # of the residuals
+    # The shifts and the private tests of each group * cluster count + cluster.
+    block_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+
+
+@register_query_type
+@dataclass(frozen=True)
+class MomentsQuery(MergedQuery):
+    """The second round of a fit. The fields after `sample` come from the first."""
+
+    sample: Sample
+    mean: float
+    unit: float  # a power of two; residuals are divided by it
+    test_count: int
+    worker_test_count: int
+    cell_counts: Integers
+    max_copy_counts: Array  # int8; see `sum_shifts`
+    cluster_hashes: Integers
+
+    def merge_answers(self, answers: Sequence[Moments]) -> Any:
+        return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class MinHoldersQuery(MergedQuery):
+    """For each record, the fewest workers that hold a test of one kind, or NO_HOLDER_COUNT.
+
+    In row 0 the record has the test's mean, and in row 1 it differs. Row 0 is 1 if the record has
+    a private test, and row 1 is then undefined. Otherwise row 0 is exact if it is below row 1.
+    """
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[Array]) -> Any:
+        return np.minimum.reduce(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class NewScoresQuery(MergedQuery):
+    """For each record, the number of its scores that no record of an earlier group has."""
+
+    metric: str
+    order: Grouping
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
+class KeyedSumsQuery(MergedQuery):
+    """A query whose answer is `KeyedSums`."""
+
+    def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
+        return KeyedSums.merge(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class AttemptsQuery(KeyedSumsQuery):
+    """By the number of attempts: the tests, their passes, and the tests that never fail."""
+
+    sample: Sample
+
+
+@register_query_type
+@dataclass(frozen=True)
+class BranchPairsQuery(KeyedSumsQuery):
+    """The tests that only branches g and h of two runs hold, by g * other group count + h."""
+
+    sample: Sample
+
+
+@register_query_type
+@dataclass(frozen=True)
+class TagConflictsQuery(MergedQuery):
+    """The number of (test, tag) pairs that have several values, among the tags with `names`."""
+
+    names: list[str]
+
+    def merge_answers(self, answers: Sequence[int]) -> int:
+        return sum(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class SliceSumsQuery(MergedQuery):
+    """For each value of each tag, the test count and the sum of the values times `scale`.
+
+    A partition lists a bounded number.
+    """
+
+    sample: Sample
+    scale: float = 0.0
+
+    def merge_answers(self, answers: Sequence[dict[str, dict[str, list[int]]]]) -> Any:
+        sums: dict[str, dict[str, list[int]]] = {}
+        for answer in answers:
+            for tag, row in answer.items():
+                sums.setdefault(tag, {})
+                for value, (count, total) in row.items():
+                    merged = sums[tag].setdefault(value, [0, 0])
+                    merged[:] = merged[0] + count, merged[1] + total
+        rows = sorted(sums.items())[:MAX_SLICED_TAG_COUNT]
+        return {tag: row for tag, row in rows if len(row) <= MAX_SLICES_PER_TAG}
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ChangedTests:
+    """The tests that score higher in this run than in the other."""
+
+    count: int
+    # Rows of (other score minus own score, key, ID, own score, other score), sorted.
+    largest: list[Any]
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ChangedTestsQuery(MergedQuery):
+    """Answered by `ChangedTests`, with at most `limit` rows."""
+
+    sample: Sample
+    limit: int
+
+    def merge_answers(self, answers: Sequence[ChangedTests]) -> ChangedTests:
+        rows = sorted(tuple(row) for answer in answers for row in answer.largest)
+        return ChangedTests(sum(answer.count for answer in answers), rows[: self.limit])
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ContextQuery(MergedQuery):
+    """The largest sets of workers with which each record shares an ID that is not a test.
+
+    A row of the answer has CONTEXT_GROUPS_PER_RECORD labels in descending order, or zeros, and then
+    the share of each. A label is the number of workers followed by a hash of their set.
+    """
+
+    branches: Grouping
+    worker_count: int
+    test_counts: Integers  # of each record
+    max_test_worker_count: int
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Integers:
+        if len(answers) == 1:
+            return answers[0]
+        labels, shares = np.split(np.stack(answers, axis=2), 2, axis=1)
+        labels, shares = labels.reshape(len(labels), -1), shares.reshape(len(labels), -1)
+        merged = np.zeros_like(answers[0])
+        for column in range(CONTEXT_GROUPS_PER_RECORD):
+            merged[:, column] = labels.max(axis=1)
+            is_taken = labels == merged[:, column, None]
+            merged[:, CONTEXT_GROUPS_PER_RECORD + column] = (shares * is_taken).sum(axis=1)
+            labels, shares = labels * ~is_taken, shares * ~is_taken
+        return merged

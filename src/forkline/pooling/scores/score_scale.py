@@ -1,0 +1,174 @@
+"""The score model of a metric, and the interval that it gives to a squared margin."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from forkline.errors import InvalidRequestError
+from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
+from forkline.pooling.means.arithmetic import compute_critical_value, round_quantile
+from forkline.pooling.means.bounded_interval import compute_bounded_interval
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit
+from forkline.results import Interval, ScoreModel, ScoreSummary
+from forkline.schema import PoolingOptions
+
+# The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
+# has the coverage at other values.
+_LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
+
+
+@dataclass(frozen=True)
+class ScoreScale:
+    """The values that a test can have. `bounds` is None if they are unbounded."""
+
+    model: ScoreModel
+    bounds: tuple[float, float] | None
+    # Without bounds, the values of an unseen test that the lower and the upper margin allow for.
+    unseen_low: float | None = None
+    unseen_high: float | None = None
+
+    def subtract(self, other: "ScoreScale", mean: float, other_mean: float) -> "ScoreScale":
+        """Return the scale of a score on this scale minus one on `other`, given their means."""
+        if self.bounds is None or other.bounds is None:
+            low, other_low = (
+                item.bounds[0] if item.bounds else item.unseen_low for item in (self, other)
+            )
+            unseen_low = None if low is None else low - other_mean
+            return ScoreScale(
+                "unbounded", None, unseen_low, None if other_low is None else mean - other_low
+            )
+        return ScoreScale(
+            "bounded", (self.bounds[0] - other.bounds[1], self.bounds[1] - other.bounds[0])
+        )
+
+    def clip(self, value: float) -> float:
+        """Return the possible value nearest to `value`."""
+        return min(max(value, self.bounds[0]), self.bounds[1]) if self.bounds else value
+
+    def summarize_fit(self, fit: SampleFit) -> ScoreSummary:
+        """Return the mean of `fit` and its interval."""
+        interval = self.build_intervals(fit)[-1]
+        return ScoreSummary(
+            estimate=self.clip(fit.mean), interval=interval, test_count=fit.sums.test_count
+        )
+
+    def build_worker_interval(self, fit: SampleFit) -> Interval | None:
+        """Return the interval if shards that disagree have effects, or None if it is no wider."""
+        square, worker_square = fit.total_squares
+        return self.build_intervals(fit, True)[-1] if worker_square > square else None
+
+    def build_intervals(self, fit: SampleFit, has_worker_effects: bool = False) -> list[Interval]:
+        """Return the floor, the evidence interval and the whole interval. Each holds the last."""
+        mean = self.clip(fit.mean)
+        # A width below the spacing of floating-point numbers is rounded outward.
+        lower, upper = (self.clip(math.nextafter(mean, end)) for end in (-math.inf, math.inf))
+        context_terms = [term for term in fit.terms if term.factor.kind == "context"]
+        intervals = []
+        for square, cluster_size, terms in (
+            (fit.floor_square, 1.0, ()),
+            (fit.evidence_square, fit.mean_cluster_size, context_terms),
+            (float(fit.total_squares[int(has_worker_effects)]), fit.mean_cluster_size, fit.terms),
+        ):
+            if self.bounds:
+                below, above = _compute_bounded_margins(
+                    fit, square, cluster_size, terms, self.bounds
+                )
+            else:
+                below, above = _compute_unbounded_margins(fit, square)
+                lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
+                design = fit, square, cluster_size, terms
+                if self.unseen_low is not None and self.unseen_low < highest:
+                    bounds = min(lowest, self.unseen_low), highest
+                    below = max(below, _compute_bounded_margins(*design, bounds)[0])
+                if self.unseen_high is not None and self.unseen_high > lowest:
+                    bounds = lowest, max(highest, self.unseen_high)
+                    above = max(above, _compute_bounded_margins(*design, bounds)[1])
+            lower, upper = min(lower, self.clip(mean - below)), max(upper, self.clip(mean + above))
+            intervals.append(Interval(lower=lower, upper=upper, confidence=fit.confidence))
+        return intervals
+
+
+def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> ScoreScale:
+    """Return the declared range. Without one, scores are pass/fail if all are 0 or 1."""
+    declared = options.get_score_range(metric)
+    if column.is_pass_fail and declared in (None, (0, 1)):
+        return ScoreScale("pass_fail", (0.0, 1.0))
+    lowest, highest = column.observed_range
+    if declared is None:
+        return ScoreScale("unbounded", None, unseen_low=0.0 if lowest >= 0 else None)
+    if lowest < declared[0] or highest > declared[1]:
+        raise InvalidRequestError(
+            f"score_range must hold the scores of metric {metric!r}, from {lowest} to {highest}, "
+            f"got {list(declared)}"
+        )
+    return ScoreScale("bounded", (declared[0], declared[1]))
+
+
+def _are_equal(lowest: float, highest: float) -> bool:
+    return highest - lowest <= EQUALITY_TOLERANCE * max(-lowest, highest)
+
+
+def has_equal_values(fit: SampleFit) -> bool:
+    """Return whether the tests of `fit` show no spread."""
+    return _are_equal(fit.sums.totals.lowest, fit.sums.totals.highest)
+
+
+def _compute_bounded_margins(
+    fit: SampleFit,
+    square: float,
+    cluster_size: float,
+    terms: Sequence[FactorTerm],
+    bounds: tuple[float, float],
+) -> tuple[float, float]:
+    test_count, lowest, width = fit.sums.test_count, bounds[0], bounds[1] - bounds[0]
+    mean = min(1.0, max(0.0, (fit.mean - lowest) / width))
+    degrees_of_freedom = max(1, test_count - 1)
+    critical_value = compute_critical_value(fit.confidence, degrees_of_freedom)
+    error = (
+        math.sqrt(square) * (fit.unit / width) / critical_value if square * critical_value else 0.0
+    )
+    variance = error * error * degrees_of_freedom / max(2, test_count)
+    pseudo_weight = _compute_pseudo_weight(test_count, mean * (1 - mean), cluster_size, terms)
+    lower, upper = compute_bounded_interval(
+        mean, variance, test_count, fit.confidence, pseudo_weight
+    )
+    return (mean - lower) * width, (upper - mean) * width
+
+
+def _compute_pseudo_weight(
+    test_count: int, variance: float, cluster_size: float, terms: Sequence[FactorTerm]
+) -> float:
+    """Return the design effect of a cluster or group that is unlike any that was drawn.
+
+    The fewer failures (or passes) there are, the less they show about the correlation within one.
+    With none, a declared cluster may fail whole. A fork is less likely to: it counts at most as
+    the geometric mean of one test and all of its tests, and failures rule it out sooner.
+    """
+    weight = 1 + (cluster_size - 1) / (1 + test_count * variance)
+    for term in terms:
+        evidence = 1 + int(term.effects.sums.totals.cell_counts.sum()) * variance
+        design_effect = 1 + (term.group_size - 1) / (evidence * evidence)
+        weight = max(weight, min(design_effect, math.sqrt(term.group_size)))
+    return weight
+
+
+def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, float]:
+    margin, totals, test_count = math.sqrt(square) * fit.unit, fit.sums.totals, fit.sums.test_count
+    if has_equal_values(fit) or not fit.test_variance:
+        # An unseen test may differ by as much as any two scores do, or else by their magnitude.
+        step = totals.highest_cell - totals.lowest_cell
+        if _are_equal(totals.lowest_cell, totals.highest_cell):
+            step = max(abs(totals.highest_cell), abs(fit.mean)) or 1.0
+        fraction = round_quantile(-math.expm1(math.log((1 - fit.confidence) / 2) / test_count))
+        if test_count == 1:
+            fraction = compute_critical_value(fit.confidence, 1)
+        return margin + step * fraction, margin + step * fraction
+    # Johnson's correction for skewness.
+    z = compute_critical_value(fit.confidence)
+    cubes = fit.sums.get_test_sum(queries.CUBES) / test_count**3
+    shift = (2 * z * z + 1) * cubes / (6 * fit.test_variance) * fit.unit
+    long_margin = margin + _LONG_TAIL_FACTOR * abs(shift)
+    short_margin = margin - _SHORT_TAIL_FACTOR * min(margin, abs(shift))
+    return (short_margin, long_margin) if shift > 0 else (long_margin, short_margin)

@@ -1,0 +1,300 @@
+"""Pools a run whose records all have scores, and builds its `Result`."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+
+from forkline.errors import InvalidRequestError
+from forkline.pooling.branch_sizes import is_size_informative
+from forkline.pooling.means.arithmetic import compute_critical_value
+from forkline.pooling.means.statistics import build_empty_result
+from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.copy_readings import find_readings
+from forkline.pooling.scores.factors import Factor, RecordSet, find_context_factors
+from forkline.pooling.scores.retry_detection import detect_retries
+from forkline.pooling.scores.sample_fit import (
+    GroupEffects,
+    SampleFit,
+    apply_readings,
+    count_unclustered_tests,
+    fit_samples,
+)
+from forkline.pooling.scores.score_queries import KeyedSums, Sample
+from forkline.pooling.scores.score_scale import ScoreScale, choose_scale, has_equal_values
+from forkline.records.record_limits import MAX_METRICS_PER_RECORD
+from forkline.results import (
+    SCORE_METHOD_VERSION,
+    Disagreement,
+    DistinctEvidence,
+    Interval,
+    LimitingFactor,
+    MetricSummary,
+    NaiveEstimate,
+    RepeatedPassRate,
+    Result,
+    ResultWarning,
+    VarianceShares,
+)
+from forkline.schema import PoolingOptions
+
+_ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)
+_SHARING_TEST_CONFIDENCE = 0.99
+# With fewer degrees of freedom, t is over 1.4 times z at 95%, which doubles the squared width.
+_MIN_BRANCH_DEGREES_OF_FREEDOM = 3.9
+
+
+@dataclass(frozen=True)
+class ScoredRun:
+    """A record set, its options and its factors. `metric` is the one of the estimate."""
+
+    columns: RecordColumns
+    options: PoolingOptions
+    metric: str
+    # Of each metric: the factors of the run, and then of each reading of its copies and retries.
+    factors: dict[str, list[list[Factor]]]
+
+    @property
+    def may_have_retries(self) -> bool:
+        return any(factors[0].grouping.has_retries for factors in self.factors[self.metric])
+
+    def list_metrics(self) -> list[str]:
+        """Return the metrics to report. `metric` is last, so that its table stays cached."""
+        others = [name for name in self.columns.metrics.by_name if name != self.metric]
+        return [*others[: MAX_METRICS_PER_RECORD - 1], self.metric]
+
+    def get_scale(self, metric: str) -> ScoreScale:
+        """Return the score model of `metric`."""
+        return choose_scale(metric, self.columns.metrics.by_name[metric], self.options)
+
+    def build_sample(self, metric: str) -> Sample:
+        """Return the tests that have `metric` and match the options."""
+        return Sample(
+            metric, self.factors[metric][0][0].grouping, self.options.where, self.options.cluster_by
+        )
+
+    def fit_samples(
+        self, samples: Sequence[Sample], confidence: float | None = None
+    ) -> Rounds[list[SampleFit | None]]:
+        """Fit variants of one `build_sample`, by default at the confidence of the options."""
+        fits, confidence = [], confidence or self.options.confidence
+        for factors in self.factors[samples[0].metric if samples else self.metric]:
+            fits.append((yield from fit_samples(samples, factors, confidence)))
+        return list(map(apply_readings, *fits))
+
+
+@dataclass(frozen=True)
+class PooledRun:
+    """A run, the fit of its metric and its result."""
+
+    run: ScoredRun
+    fit: SampleFit
+    shares: VarianceShares
+    result: Result
+
+
+def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[PooledRun]:
+    """Pool each metric of `columns`, which must have `metric`.
+
+    Raises:
+        InvalidRequestError: No test matches `options.where`, or a score is out of range.
+    """
+    records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
+    run, summaries = ScoredRun(columns, options, metric, {}), {}
+    for name in run.list_metrics():
+        scale = run.get_scale(name)
+        run.factors[name] = yield from _find_factors(records, name, options.cluster_by)
+        [fit] = yield from run.fit_samples([run.build_sample(name)])
+        if fit:
+            summary = msgspec.structs.asdict(scale.summarize_fit(fit))
+            summaries[name] = MetricSummary(**summary, score_model=scale.model)
+    if fit is None:
+        raise InvalidRequestError(
+            f"where must match the tags of a test that has metric {metric!r}, got {options.where}"
+        )
+    conflict_count = 0
+    if used_tags := sorted(filter(None, {*options.where, options.cluster_by})):
+        [conflict_count] = yield [queries.TagConflictsQuery(used_tags)]
+    pass_rates = yield from _list_repeated_pass_rates(run, fit)
+    floor, evidence, interval = scale.build_intervals(fit)
+    worker_interval = scale.build_worker_interval(fit)
+    totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)
+    standard_error = _compute_floor_error(fit, floor)
+    reuse = totals.worker_test_count / totals.test_count
+    weighted_residual = (
+        fit.sums.get_test_sum(queries.WORKER_WEIGHTED_SUM) / totals.worker_test_count
+    )
+    counts = build_empty_result(columns)
+    cluster_count = len(totals.cluster_sizes.keys) + count_unclustered_tests(totals)
+    result = msgspec.structs.replace(
+        counts,
+        method=SCORE_METHOD_VERSION,
+        estimate=scale.clip(fit.mean),
+        interval=interval,
+        evidence_interval=evidence,
+        floor_interval=floor,
+        disagreement=_compute_disagreement(fit.branches),
+        naive=NaiveEstimate(
+            estimate=scale.clip(fit.mean + weighted_residual * fit.unit),
+            standard_error=standard_error / math.sqrt(reuse),
+        ),
+        distinct_evidence=DistinctEvidence(count=totals.test_count, standard_error=standard_error),
+        effective_workers=counts.worker_count * shares.sampling,
+        limiting_factor=_find_limiting_factor(fit, shares),
+        score_model=scale.model,
+        score_range=scale.bounds,
+        warnings=_list_warnings(run, fit, worker_interval),
+        worker_effects_interval=worker_interval,
+        metric=metric,
+        where=dict(sorted(options.where.items())),
+        metrics=dict(sorted(summaries.items())),
+        repeated_pass_rates=pass_rates,
+        cluster_count=None if options.cluster_by is None else cluster_count,
+        tag_conflict_count=conflict_count,
+    )
+    return PooledRun(run, fit, shares, result)
+
+
+def _find_factors(
+    run: RecordSet, metric: str, cluster_by: str | None
+) -> Rounds[list[list[Factor]]]:
+    """Return an element of `ScoredRun.factors`. It does not depend on `where`."""
+    sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
+    [totals] = yield [queries.TotalsQuery(sample)]
+    rows = []
+    for has_retries in (yield from detect_retries(run, metric, totals)):
+        whole = replace(run, has_retries=True) if has_retries else run
+        for item in (yield from find_readings(whole, metric)) if totals.shared_count else [whole]:
+            rows.append(item.tree_factors + (yield from find_context_factors(item, metric)))
+    return rows
+
+
+def _compute_floor_error(fit: SampleFit, floor: Interval) -> float:
+    """Return the standard error of the distinct tests, or less if `floor` implies less."""
+    critical_value = compute_critical_value(fit.confidence)
+    error = math.sqrt(fit.test_variance) * fit.unit
+    if not critical_value:
+        return error
+    implied_error = (floor.upper - floor.lower) / (2 * critical_value)
+    return implied_error if has_equal_values(fit) else min(error, implied_error)
+
+
+def _compute_variance_shares(fit: SampleFit, *intervals: Interval) -> VarianceShares:
+    """Split the squared width by the floor, the evidence interval and the whole interval."""
+    widths = np.array([interval.upper - interval.lower for interval in intervals])
+    floor_share, evidence_share, _ = np.square(widths / widths[-1]).tolist()
+    sampling = floor_share * (fit.sums.test_count / fit.sums.totals.worker_test_count)
+    return VarianceShares(
+        sampling=sampling,
+        shared_evidence=evidence_share - sampling,
+        undeclared_sharing=0.0,
+        fork_effects=1 - evidence_share,
+    )
+
+
+def name_fork_cause(fit: SampleFit) -> LimitingFactor:
+    """Name the reason for the share of fork effects."""
+    branches = fit.branches
+    has_top_fork = any(term.squares[0] and term.factor.kind == "fork" for term in fit.terms)
+    if has_top_fork or 0 < branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
+        return "few_branches"
+    return "worker_disagreement" if branches.factor.is_flat else "fork_effects"
+
+
+def _find_limiting_factor(fit: SampleFit, shares: VarianceShares) -> LimitingFactor:
+    if shares.fork_effects > max(shares.sampling, shares.shared_evidence):
+        return name_fork_cause(fit)
+    return "shared_evidence" if shares.shared_evidence > shares.sampling else "sample_size"
+
+
+def _compute_disagreement(branches: GroupEffects) -> Disagreement:
+    """Return the branches' spread over its expectation without effects, on the scale of Q."""
+    if not branches.noise_variance:
+        return Disagreement(q=0.0, expected_q=0.0, i_squared=0.0)
+    expected_q, ratio = branches.replicate_count - 1.0, branches.variance / branches.noise_variance
+    i_squared = 1 - 1 / ratio if ratio > 1 else 0.0
+    return Disagreement(q=expected_q * ratio, expected_q=expected_q, i_squared=i_squared)
+
+
+def _list_warnings(
+    run: ScoredRun, fit: SampleFit, worker_interval: Interval | None
+) -> tuple[ResultWarning, ...]:
+    has_clusters = run.options.cluster_by is not None
+    conditions: dict[ResultWarning, bool] = {
+        "unknown_spread": run.get_scale(run.metric).bounds is None and has_equal_values(fit),
+        "shared_private_difference": _do_shared_tests_differ(fit),
+        "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
+        "possible_worker_effects": worker_interval is not None,
+        "informative_branch_size": _does_size_predict_score(fit),
+        "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
+        or run.may_have_retries,
+    }
+    return tuple(warning for warning, is_met in conditions.items() if is_met)
+
+
+def _does_size_predict_score(fit: SampleFit) -> bool:
+    branches, groups = fit.branches, np.flatnonzero(fit.branches.exposures)
+    sizes = branches.sums.totals.cell_counts[groups].astype(np.float64)
+    margin = math.sqrt(fit.total_squares[0]) * (fit.unit / branches.sums.query.unit)
+    is_tree = branches.factor.kind == "branches"
+    return is_tree and is_size_informative(sizes, branches.deviations[groups], margin)
+
+
+def _do_shared_tests_differ(fit: SampleFit) -> bool:
+    """Apply the t test, with the larger of the pooled and Welch's variance."""
+    test_count, shared_count = fit.sums.test_count, fit.sums.totals.shared_count
+    private_count = test_count - shared_count
+    if min(shared_count, private_count) < 2 or has_equal_values(fit):
+        return False
+    total = fit.sums.get_test_sum(queries.SHARED_SUM)  # the private residuals sum to -total
+    shared_squares = fit.sums.get_test_sum(queries.SHARED_SQUARES)
+    private_squares = fit.sums.get_test_sum(queries.SQUARES) - shared_squares
+    shared_squares -= total * total / shared_count
+    private_squares -= total * total / private_count
+    size_factor = 1 / shared_count + 1 / private_count
+    variance = max(
+        (shared_squares + private_squares) / (test_count - 2) * size_factor,
+        shared_squares / (shared_count * (shared_count - 1))
+        + private_squares / (private_count * (private_count - 1)),
+    )
+    design_effect = fit.cluster_square / fit.floor_square if fit.floor_square else 1.0
+    degrees_of_freedom = min(shared_count, private_count) - 1
+    critical_value = compute_critical_value(_SHARING_TEST_CONFIDENCE, degrees_of_freedom)
+    return abs(total) * size_factor > critical_value * math.sqrt(max(0, variance * design_effect))
+
+
+def _list_repeated_pass_rates(
+    run: ScoredRun, fit: SampleFit
+) -> Rounds[tuple[RepeatedPassRate, ...]]:
+    """Return pass@k and pass^k for each k that at least half of the tests have scores for."""
+    scale, totals, sample = run.get_scale(run.metric), fit.sums.totals, fit.sums.query.sample
+    has_repeats = run.columns.metrics.by_name[run.metric].has_repeats
+    has_attempts = has_repeats or 2 * totals.shared_count >= totals.test_count
+    if scale.model != "pass_fail" or run.may_have_retries or not has_attempts:
+        return ()
+    histogram: KeyedSums
+    [histogram] = yield [queries.AttemptsQuery(sample)]
+    has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= totals.test_count
+    attempt_counts = [k for k in _ATTEMPT_COUNTS if k <= histogram.keys[::-1][has_half][0]]
+    samples = [
+        replace(sample, attempt_count=k, needs_all_attempts=needs_all)
+        for k in attempt_counts
+        for needs_all in (False, True)
+    ]
+    fits = yield from fit_samples(samples, run.factors[run.metric][0][:1], fit.confidence)
+    summaries = [scale.summarize_fit(_transfer_terms(fit, item)) for item in fits if item]
+    return tuple(
+        RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
+        for k, any_passes, all_pass in zip(
+            attempt_counts, summaries[::2], summaries[1::2], strict=True
+        )
+    )
+
+
+def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
+    """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
+    ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
+    return replace(target, terms=source.scale_terms(ratio))

@@ -1,0 +1,1 @@
+"""Containers of stored records: batches, blocks, archives, rosters and `Partial`."""

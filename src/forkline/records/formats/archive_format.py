@@ -1,0 +1,127 @@
+"""The container of an archive: a header, checksummed frames and a footer.
+
+    header   magic and version
+    frames   the caller's description (from version 2); one per chunk of records; the sorted
+             record IDs; the superseded ordinals
+    footer   a frame of fixed size that locates the last two frames
+
+A frame's checksum is seeded with its offset, so a frame in the wrong position is also corrupt.
+From version 3 the seed also holds the version, which no other checksum covers.
+"""
+
+import os
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import BinaryIO
+
+import numpy as np
+import xxhash
+
+from forkline.errors import CorruptDataError
+from forkline.records.encoding import Buffer
+from forkline.records.record_layout import ARCHIVE_MAGIC
+
+ARCHIVE_VERSION = 3
+ORDINAL = np.dtype("<u8")  # the position of a copy among all records of the chunks
+_VERSIONS_BY_HEADER = {ARCHIVE_MAGIC + struct.pack("<I", version): version for version in (1, 2, 3)}
+HEADER = ARCHIVE_MAGIC + struct.pack("<I", ARCHIVE_VERSION)
+HEADER_WITHOUT_DESCRIPTION = ARCHIVE_MAGIC + struct.pack("<I", 1)  # of release 0.1.0
+_FRAME_HEADER = struct.Struct("<QQ")  # payload size, XXH3-64 of the payload
+_FOOTER = struct.Struct("<QQQ32s")  # offsets of the last two frames, record count, set digest
+_FOOTER_FRAME_SIZE = _FRAME_HEADER.size + _FOOTER.size
+
+
+@dataclass(frozen=True)
+class ArchiveInfo:
+    """What an archive holds. The bytes depend on arrival order; `record_set_digest` does not."""
+
+    record_count: int
+    record_set_digest: str
+    size: int
+
+
+def _compute_checksum(payload: Buffer, offset: int, version: int) -> int:
+    return xxhash.xxh3_64_intdigest(payload, seed=offset | (version << 56 if version > 2 else 0))
+
+
+def write_frame(file: BinaryIO, payload: Buffer) -> int:
+    """Append a frame and return its offset."""
+    offset = file.tell()
+    file.write(
+        _FRAME_HEADER.pack(len(payload), _compute_checksum(payload, offset, ARCHIVE_VERSION))
+    )
+    file.write(payload)
+    return offset
+
+
+def write_trailer(
+    file: BinaryIO, record_ids: bytes, superseded: bytes, count: int, digest: bytes
+) -> None:
+    """Append everything that follows the chunks."""
+    offsets = write_frame(file, record_ids), write_frame(file, superseded)
+    write_frame(file, _FOOTER.pack(*offsets, count, digest))
+
+
+class FrameReader:
+    """Reads the frames of an open archive. Every method raises `CorruptDataError`."""
+
+    def __init__(self, file: BinaryIO) -> None:
+        self._file = file
+        size = os.fstat(file.fileno()).st_size
+        header = file.read(len(HEADER))
+        if header not in _VERSIONS_BY_HEADER:
+            raise self.build_error(f"header is {header!r}, expected {HEADER!r}")
+        self.version = _VERSIONS_BY_HEADER[header]
+        self._footer_offset = size - _FOOTER_FRAME_SIZE
+        footer = self._read_last_frame(self._footer_offset, size)
+        self._ids_offset, self._superseded_offset, record_count, digest = _FOOTER.unpack(footer)
+        if not len(HEADER) <= self._ids_offset < self._superseded_offset < self._footer_offset:
+            raise self.build_error("footer has invalid offsets")
+        self.info = ArchiveInfo(record_count, digest.hex(), size)
+
+    def build_error(self, reason: str) -> CorruptDataError:
+        """Return an error that names the file."""
+        return CorruptDataError(f"archive {self._file.name}: {reason}")
+
+    def read_description(self) -> bytes:
+        """Return the payload of the description frame. Version 1 has none."""
+        return self._read_frame(len(HEADER), self._ids_offset) if self.version > 1 else b""
+
+    def read_record_ids(self) -> bytes:
+        """Return the payload of the record ID frame."""
+        return self._read_last_frame(self._ids_offset, self._superseded_offset)
+
+    def read_superseded(self) -> bytes:
+        """Return the payload of the frame of superseded ordinals."""
+        return self._read_last_frame(self._superseded_offset, self._footer_offset)
+
+    def iterate_chunks(self) -> Iterator[bytes]:
+        """Yield the payload of each chunk frame."""
+        offset = len(HEADER)
+        if self.version > 1:
+            offset += _FRAME_HEADER.size + len(self.read_description())
+        while offset < self._ids_offset:
+            payload = self._read_frame(offset, self._ids_offset)
+            offset += _FRAME_HEADER.size + len(payload)
+            yield payload
+
+    def _read_frame(self, offset: int, end: int) -> bytes:
+        if not len(HEADER) <= offset <= end - _FRAME_HEADER.size:
+            raise self.build_error(f"frame at offset {offset} is truncated")
+        self._file.seek(offset)
+        header = self._file.read(_FRAME_HEADER.size).ljust(_FRAME_HEADER.size, b"\xff")
+        size, checksum = _FRAME_HEADER.unpack(header)
+        if size > end - offset - _FRAME_HEADER.size:
+            raise self.build_error(f"frame at offset {offset} has invalid size {size}")
+        payload = self._file.read(size)
+        if _compute_checksum(payload, offset, self.version) != checksum:
+            raise self.build_error(f"frame at offset {offset} fails its checksum")
+        return payload
+
+    def _read_last_frame(self, offset: int, end: int) -> bytes:
+        """Read a frame that must end at `end`."""
+        payload = self._read_frame(offset, end)
+        if offset + _FRAME_HEADER.size + len(payload) != end:
+            raise self.build_error(f"frame at offset {offset} does not end at offset {end}")
+        return payload

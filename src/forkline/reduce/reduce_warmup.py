@@ -1,0 +1,50 @@
+"""Compiles or loads every kernel of the reduce, so that no request waits for Numba."""
+
+import numpy as np
+
+from forkline.pooling.comparison import compare
+from forkline.pooling.index import holder_lists
+from forkline.pooling.pool import LocalReduction, encode_records, explain, explain_stored
+from forkline.pooling.queries import OverlapQuery
+from forkline.records.record_layout import ALL_KINDS_MASK
+from forkline.reduce.extent_kernel import read_ranges
+
+
+def load_kernels() -> None:
+    """Run both methods on records that reach every kernel."""
+    record = {"worker_id": "w", "estimate": 0, "precision": 1, "sample_count": 1}
+    evidence = [str(number) for number in range(100)]  # enough to grow a key table
+    stored_records = list(encode_records([record | {"evidence": evidence}]))
+    explain_stored(stored_records)
+    # The method for means asks a grouped query only of branches.
+    query = OverlapQuery(ALL_KINDS_MASK, np.ones((1, 1), np.int64), np.zeros(1, np.int64))
+    LocalReduction(stored_records).snapshots[0].answer_query(query)
+    holder_lists.load_kernels()
+    read_ranges([])
+    runs = [
+        [
+            {
+                "worker_id": str(worker),
+                "scores": {"a": score, "b": 1, "c": None},
+                "tags": {"a": {"tag": "a"}},
+                "evidence": {"prompt": [str(worker % 2)]},
+            }
+            for worker in range(4)
+        ]
+        for score in (0, 1)
+    ]
+    explain(runs[0], cluster_by="tag")
+    compare(runs[0], runs[1])
+    # Only runs whose branches differ are asked which branches share their tests.
+    runs = [
+        [
+            {
+                "worker_id": str(worker),
+                "lineage": [str(worker % 4)],
+                "scores": {f"{worker} {test}": worker % 2 * gap + test / 10 for test in range(4)},
+            }
+            for worker in range(8)
+        ]
+        for gap in (1, 2)
+    ]
+    compare(runs[0], runs[1])

@@ -1,0 +1,118 @@
+"""Entry points of the reducer and archiver processes. Each runs until it is cancelled."""
+
+import asyncio
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+from forkline.concurrency import Jobs, repeat_forever
+from forkline.context import NodeContext, serve_peers
+from forkline.pooling.index.arrays import MAPPING_POOL, prefault_heap
+from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
+from forkline.reduce import reducer_messages
+from forkline.reduce.archive_builder import Archiver
+from forkline.reduce.dispatch import Dispatcher
+from forkline.reduce.index_cache import IndexCache
+from forkline.reduce.local_storage import LocalStorage
+from forkline.reduce.progress_counter import ProgressCounter
+from forkline.reduce.root import Root
+from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
+from forkline.reduce.stream_reader import StreamReader
+from forkline.reduce.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
+from forkline.reduce.tree import TreeNode
+from forkline.rpc.liveness import Ping
+from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
+
+# The rest of a node's budget is for process images, ingest queues and the reduces in progress.
+INDEX_BUDGET_FRACTION = 0.5
+# Freed index memory is kept for reuse, in addition to the indexes' budget.
+POOL_BUDGET_FRACTION = 0.125
+MAX_POOL_BYTES = 2**29
+# For three reduces of 40,000 workers. On a virtual machine, a first touch takes up to 3 ms a MiB.
+PREFAULTED_HEAP_BYTES = 160 * 2**20
+EVICTION_INTERVAL_SECONDS = 0.2
+EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
+# More than the queues admit, so that a large run never keeps a small one from its turn.
+REDUCER_THREAD_COUNT = 40
+ARCHIVER_THREAD_COUNT = 4
+GIL_SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) -> None:
+    """Serve as this node's reducer number `slot`."""
+    settings = context.settings
+    _configure_threads(DeadlineExecutor(REDUCER_THREAD_COUNT))
+    storage = LocalStorage(context)
+    budget_bytes = settings.memory_budget_bytes * INDEX_BUDGET_FRACTION / settings.reducer_count
+    pool_bytes = int(min(MAX_POOL_BYTES, budget_bytes * POOL_BUDGET_FRACTION))
+    MAPPING_POOL.max_idle_bytes = pool_bytes
+    KERNEL_THREADS.extra_thread_count = min(settings.ingress_count - 1, MAX_EXTRA_THREAD_COUNT)
+    dispatcher = Dispatcher(context)
+    reader = StreamReader(context, storage, dispatcher)
+    cache = IndexCache(reader, int(budget_bytes), settings)
+    queues = ReduceQueues()
+    progress = ProgressCounter(reader, cache, queues, settings.max_open_runs)
+    tree = TreeNode(context.transport, cache, dispatcher)
+    root = Root(reader, cache, tree, queues, settings.reduce_fan_in)
+
+    async def check_idle(request: reducer_messages.CheckIdle) -> bool:
+        await storage.answer_ping(request)
+        return queues.is_idle and tree.is_idle
+
+    handlers: Handlers = {
+        Ping: storage.answer_ping,
+        reducer_messages.CheckIdle: check_idle,
+        reducer_messages.PrepareSeal: root.prepare_seal,
+        reducer_messages.CountSelection: root.count_selection,
+        reducer_messages.CountParts: root.count_parts,
+        reducer_messages.ComputeDocument: root.compute_document,
+        reducer_messages.CompareSelections: root.compare_selections,
+        reducer_messages.ListRecordIds: root.list_record_ids,
+        reducer_messages.FindMissing: root.find_missing,
+        reducer_messages.CountProgress: progress.count_progress,
+        reducer_messages.ReadRoster: root.read_roster,
+        reducer_messages.FindMissingWorkers: root.find_missing_workers,
+        reducer_messages.CountStored: reader.count_stored,
+        reducer_messages.ReadStreamPart: reader.read_part,
+        reducer_messages.AnswerRound: tree.answer_round,
+        reducer_messages.ReleaseSnapshot: tree.release_snapshot,
+    }
+    endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
+    with closing(await serve_peers(context, endpoint.role, listener, handlers)):
+        async with asyncio.TaskGroup() as group:
+            tailer = Tailer(endpoint, storage, cache, dispatcher, queues, Jobs(group))
+            group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
+            group.create_task(_prepare_heap(cache, min(PREFAULTED_HEAP_BYTES, pool_bytes)))
+            while True:
+                index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX
+                await asyncio.sleep(max(EVICTION_INTERVAL_SECONDS, index_seconds))
+                cache.evict_indexes()
+
+
+async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
+    """Serve as this node's archiver."""
+    _configure_threads(ThreadPoolExecutor(ARCHIVER_THREAD_COUNT))
+    storage = LocalStorage(context)
+    archiver = Archiver(storage, StreamReader(context, storage, Dispatcher(context)))
+    handlers: Handlers = {
+        Ping: storage.answer_ping,
+        reducer_messages.BuildArchive: archiver.build_archive,
+        reducer_messages.VerifyArchive: archiver.verify_archive,
+        reducer_messages.OpenExport: archiver.open_export,
+        reducer_messages.ReadExport: archiver.read_export,
+    }
+    with closing(await serve_peers(context, ARCHIVER_ROLE, listener, handlers)):
+        await asyncio.Future()
+
+
+async def _prepare_heap(cache: IndexCache, size_bytes: int) -> None:
+    """Prefault the heap once the indexes show that this process has large runs."""
+    while cache.size_bytes < size_bytes // 16:
+        await asyncio.sleep(EVICTION_INTERVAL_SECONDS)
+    await asyncio.to_thread(prefault_heap, size_bytes)
+
+
+def _configure_threads(executor: ThreadPoolExecutor) -> None:
+    asyncio.get_running_loop().set_default_executor(executor)
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)

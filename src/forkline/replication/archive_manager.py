@@ -1,0 +1,348 @@
+"""Replacing a closed stream's batches by an archive, and keeping archives on the right nodes."""
+
+import asyncio
+import functools
+import logging
+import zlib
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from forkline.errors import CorruptDataError, ForklineError, StorageFullError, UnavailableError
+from forkline.metadata.model import Run, Stream
+from forkline.records.formats.archive_description import ArchiveDescription
+from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
+from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
+from forkline.replication.quorum import Quorums
+from forkline.replication.quorum_reader import select_final
+from forkline.replication.reducers import Reducers
+from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.replica_messages import (
+    CheckArchive,
+    ObtainArchive,
+    QuorumReply,
+    ReadArchive,
+    ReportCorruption,
+)
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.rpc.transport import Endpoint, call_replicas
+from forkline.storage.log import CONGESTION_WINDOW_SECONDS
+
+COPY_CHUNK_BYTES = 2**20
+MIN_EVICTED_BYTES = 2**16
+CHECK_TIMEOUT_SECONDS = 1.0
+# One replica builds and the others copy. The next in turn builds only after this delay.
+BUILD_TURN_SECONDS = 15.0
+# For this share of a turn, the others send nothing and wait for the builder's `ObtainArchive`.
+QUIET_TURN_FRACTION = 0.2
+# Archives are never urgent, and share the disk and this process with the log's commits.
+MAX_CONCURRENT_BUILDS = 1
+MAX_CONCURRENT_COPIES = 2
+# A larger stream stays in a congested log for up to this long: see journal/long-trials.md.
+MIN_DEFERRED_BYTES = 2**20
+MAX_DEFERRAL_SECONDS = 120.0
+
+logger = logging.getLogger(__name__)
+
+
+def get_turn(stream: Stream, node_name: str) -> int:
+    """Order a stream's replicas for a job that one of them suffices for. The first gets 0."""
+    shift = zlib.crc32(stream.stream_id.encode())
+    return (stream.replicas.index(node_name) + shift) % len(stream.replicas)
+
+
+class Archiver:
+    def __init__(
+        self, replica: Replica, quorums: Quorums, runs: ConfirmedRuns, reducers: Reducers
+    ) -> None:
+        self.corruption_count = 0
+        self._replica = replica
+        self._context = replica.context
+        self._archives = replica.archives
+        self._quorums = quorums
+        self._runs = runs
+        self._reducers = reducers
+        self._closed_since: dict[str, float] = {}
+        self._attempted_ids: set[str] = set()  # closed streams that this node has begun to archive
+        self._archived_ids: set[str] = set()  # those that it has marked as archived in the store
+        self._holders: dict[str, str] = {}  # by stream ID: a peer that has offered its archive
+        self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
+        self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
+        self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
+        # A second check of a damaged file would count it again, and could mark its replacement.
+        self._verification_lock = asyncio.Lock()
+
+    def needs_work(self, run: Run, stream: Stream) -> bool:
+        """Whether `settle_stream` would do anything."""
+        stream_id = stream.stream_id
+        has_batches = stream_id in self._replica.store.streams
+        if run.is_deleted or self._replica.name not in stream.replicas:
+            return has_batches or self._archives.has_file(stream_id)
+        return (stream.state == "closed" and stream_id not in self._archived_ids) or (
+            stream.state == "archived"
+            and (
+                has_batches
+                or not self._archives.has_intact_archive(stream_id)
+                or self._needs_move(stream)
+            )
+        )
+
+    async def settle_stream(self, run: Run, stream: Stream) -> None:
+        """Bring the disk in line with `stream`.
+
+        Raises:
+            ForklineError: work remains; call again later.
+        """
+        if run.is_deleted or self._replica.name not in stream.replicas:
+            if self.needs_work(run, stream):
+                with suppress(StorageFullError):  # deleting runs must free a full disk
+                    # Neither a recovery nor a later value may bring the stream back.
+                    if (await self._runs.confirm_run(run)).version > run.version:
+                        raise UnavailableError(f"run {run.run_id!r} has changed")
+            self._drop_batches(stream)
+            await self._archives.remove(stream.stream_id)
+        elif stream.is_final:
+            is_waiting = self._is_waiting_for_builder(stream)
+            if not self._archives.has_intact_archive(stream.stream_id):
+                if is_waiting and stream.stream_id not in self._holders:
+                    return
+                await self._obtain_archive(run, stream)
+            if stream.state == "closed":
+                if not is_waiting:
+                    await self._confirm_archived(run, stream)
+            else:
+                self._drop_batches(stream)
+                await self._move_stream(run, stream)
+
+    def note_holder(self, stream: Stream, holder: str) -> None:
+        """Have the next `settle_stream` copy the archive from `holder`."""
+        self._holders[stream.stream_id] = holder
+
+    async def verify_archive(self, stream: Stream) -> None:
+        """Check the installed archive, and mark it for replacement if it is damaged."""
+        async with self._verification_lock:
+            if not self._archives.has_intact_archive(stream.stream_id):
+                return
+            try:
+                await self._verify_file(stream, self._archives.get_path(stream.stream_id))
+            except CorruptDataError as error:
+                logger.error("the archive of %s is damaged: %s", stream.stream_id, error)
+                self.corruption_count += 1
+                self._archives.mark_damaged(stream.stream_id)
+
+    async def add_description(self, run: Run, stream: Stream) -> None:
+        """Rewrite an archive of 0.1.0, so that it too holds its run's configuration and result."""
+        stream_id, header = stream.stream_id, HEADER_WITHOUT_DESCRIPTION
+        try:
+            if not self._archives.has_intact_archive(stream_id) or (
+                await self._archives.read(stream_id, 0, len(header)) != header
+            ):
+                return
+            async with self._replace_archive(stream) as path, self._build_slots:
+                check_archive_digest(stream, await self._write_archive(run, stream, path))
+                self._archives.require_archive(stream_id)  # the run may have been deleted
+        except ForklineError as error:
+            logger.info("the next scrub will rewrite the archive of %s: %s", stream_id, error)
+
+    def _measure_wait_seconds(self, stream: Stream) -> float:
+        """Return for how long the stream's archive has been due. Negative while it is deferred."""
+        now, store = asyncio.get_running_loop().time(), self._replica.store
+        due_at = self._closed_since.setdefault(stream.stream_id, now)
+        if (
+            store.log.congested_until > due_at
+            and store.get_size(stream.stream_id) >= MIN_DEFERRED_BYTES
+            and store.log.has_room_to_double()
+        ):
+            due_at = min(store.log.congested_until, due_at + MAX_DEFERRAL_SECONDS)
+        return now - due_at
+
+    @asynccontextmanager
+    async def _acquire_slot(self, slots: asyncio.Semaphore, stream: Stream) -> AsyncIterator[None]:
+        """Wait for one of `slots`, and then until the log leaves the disk some capacity."""
+        async with slots:
+            while (wait_seconds := self._measure_wait_seconds(stream)) < 0:
+                await asyncio.sleep(max(-wait_seconds, CONGESTION_WINDOW_SECONDS))
+            yield
+
+    def _is_waiting_for_builder(self, stream: Stream) -> bool:
+        return (
+            stream.state == "closed"
+            and get_turn(stream, self._replica.name) > 0
+            and self._measure_wait_seconds(stream) < QUIET_TURN_FRACTION * BUILD_TURN_SECONDS
+        )
+
+    def _drop_batches(self, stream: Stream) -> None:
+        self._replica.streams.retire(stream)
+        self._replica.store.drop_stream(stream.stream_id)
+        self._closed_since.pop(stream.stream_id, None)
+        self._holders.pop(stream.stream_id, None)
+        for stream_ids in self._mismatched_ids, self._attempted_ids, self._archived_ids:
+            stream_ids.discard(stream.stream_id)
+
+    async def _obtain_archive(self, run: Run, stream: Stream) -> None:
+        # No peer has the archive before the first attempt of the replica that has the first turn.
+        is_first = (
+            stream.state == "closed"
+            and get_turn(stream, self._replica.name) == 0
+            and stream.stream_id not in self._attempted_ids
+        )
+        if is_first:
+            self._attempted_ids.add(stream.stream_id)
+        async with self._replace_archive(stream) as path:
+            if is_first or not await self._copy_archive(stream, path):
+                await self._build_archive(run, stream, path)
+
+    @asynccontextmanager
+    async def _replace_archive(self, stream: Stream) -> AsyncIterator[str]:
+        """Yield a temporary path, and then install its file."""
+        self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
+        # A build that timed out may still be writing, so no temporary path is used twice.
+        suffix = self._context.rng.randbytes(4).hex()
+        path = f"{self._archives.get_path(stream.stream_id)}.partial-{suffix}"
+        try:
+            yield path
+            await self._archives.install(stream.stream_id, path)
+        except ForklineError:
+            await self._archives.remove_file(path)
+            raise
+
+    async def _copy_archive(self, stream: Stream, path: str) -> bool:
+        """Copy a verified archive from any peer to `path`. Returns whether one had it."""
+        holder = self._holders.pop(stream.stream_id, None)
+        for peer in [holder] if holder else await self._find_holders(stream):
+            try:
+                async with self._acquire_slot(self._copy_slots, stream):
+                    size = await self._download(peer, stream, path)
+                    await self._verify_file(stream, path)
+            except CorruptDataError:
+                report = ReportCorruption(stream.stream_id)
+                self._context.transport.call(Endpoint(peer), report, object, CHECK_TIMEOUT_SECONDS)
+                await self._archives.remove_file(path)
+            else:
+                # Evict the copy: the next one reuses its pages, which costs less than new memory.
+                if size >= MIN_EVICTED_BYTES:
+                    await self._archives.disk.run(functools.partial(self._archives.disk.sync, path))
+                return True
+        return False
+
+    async def _find_holders(self, stream: Stream) -> list[str]:
+        """Return the peers that have the archive."""
+        checks = {
+            peer: CheckArchive(stream) for peer in stream.replicas if peer != self._replica.name
+        }
+        transport = self._context.transport
+        return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
+
+    async def _download(self, peer: str, stream: Stream, path: str) -> int:
+        """Return the size of the file."""
+        disk = self._archives.disk
+        offset = 0
+        while True:
+            request = ReadArchive(stream.stream_id, offset, COPY_CHUNK_BYTES)
+            data = await self._context.transport.call(
+                Endpoint(peer), request, bytes, FETCH_TIMEOUT_SECONDS
+            )
+            self._replica.require_disk_space(REPAIR_RESERVE_FRACTION)
+            await disk.run(functools.partial(disk.write, path, offset, [data]))
+            offset += len(data)
+            if len(data) < COPY_CHUNK_BYTES:
+                return offset
+
+    async def _build_archive(self, run: Run, stream: Stream, path: str) -> None:
+        if stream.manifest is None:
+            stream = self._guess_manifest(stream)
+        await self._replica.pull_batches(stream, stream.manifest or {}, ())
+        turn = get_turn(stream, self._replica.name)
+        if turn and self._measure_wait_seconds(stream) < BUILD_TURN_SECONDS * turn:
+            raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
+        async with self._acquire_slot(self._build_slots, stream):
+            # A peer may have taken its turn while this one waited for a slot.
+            is_late = self._measure_wait_seconds(stream) >= BUILD_TURN_SECONDS
+            if not (is_late and await self._copy_archive(stream, path)):
+                digest = await self._write_archive(run, stream, path)
+                if digest != stream.record_set_digest:
+                    self._mismatched_ids.add(stream.stream_id)
+                check_archive_digest(stream, digest)
+
+    def _guess_manifest(self, stream: Stream) -> Stream:
+        """Treat an archived stream as closed with this log's batches. The digest then decides.
+
+        A volume that returns can hold the batches of archives that only its stand-ins had.
+        """
+        batches = self._replica.store.list_batches(stream.stream_id)
+        if not batches or stream.stream_id in self._mismatched_ids:
+            raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
+        return replace(stream, state="closed", manifest=batches)
+
+    async def _write_archive(self, run: Run, stream: Stream, path: str) -> str:
+        """Write the records that this node has of `stream` to `path`, and return their digest."""
+        disk = self._archives.disk
+        await disk.run(functools.partial(disk.write, path, 0, []))
+        return await self._reducers.build_archive(
+            select_final(run, stream), disk.get_absolute_path(path), describe_archive(run, stream)
+        )
+
+    async def _verify_file(self, stream: Stream, path: str) -> None:
+        absolute_path = self._archives.disk.get_absolute_path(path)
+        check_archive_digest(stream, await self._reducers.verify_archive(absolute_path))
+
+    async def _confirm_archived(self, run: Run, stream: Stream) -> None:
+        request = ObtainArchive(stream, self._replica.name)
+        await self._quorums.gather(stream, request, QuorumReply, CHECK_TIMEOUT_SECONDS)
+        run = await self._context.registry.get_run(run.run_id)
+        if run.is_unconfirmed or stream.kind != "records" or run.state != "sealed":
+            run = await self._runs.confirm_run(run)  # another close may yet need the batches
+        current = run.get_stream(stream.stream_id)
+        is_due = (current.state, current.record_set_digest) == ("closed", stream.record_set_digest)
+        if is_due and not run.is_deleted:
+            archived = run.replace_stream(stream.stream_id, state="archived", manifest=None)
+            if await self._context.registry.replace_run(archived, run):
+                self._archived_ids.add(stream.stream_id)
+
+    def _needs_move(self, stream: Stream) -> bool:
+        nodes = self._context.directory.nodes
+        is_leaving = list_staying_replicas(stream, nodes) != stream.replicas
+        return is_leaving or choose_new_replica(stream, nodes) is not None
+
+    async def _move_stream(self, run: Run, stream: Stream) -> None:
+        """Take one step toward the nodes that should hold the archive: add first, then remove."""
+        if not self._needs_move(stream):
+            return
+        nodes = self._context.directory.nodes
+        staying = list_staying_replicas(stream, nodes)
+        if new_name := choose_new_replica(stream, nodes):
+            replicas = (*stream.replicas, new_name)
+        elif staying and {self._replica.name, *await self._find_holders(stream)} >= {*staying}:
+            replicas = staying
+        else:
+            raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
+        moved = run.replace_stream(stream.stream_id, replicas=replicas)
+        if stream.is_evacuated and run.state == "open":
+            moved = moved.advance_placement()
+        if committed := await self._context.registry.replace_run(moved, run):
+            await self._runs.confirm_run(committed)
+
+
+def describe_archive(run: Run, stream: Stream) -> bytes:
+    stream_ids = [item.stream_id for item in run.record_streams if stream.kind == "records"]
+    description = ArchiveDescription(
+        run_id=run.run_id,
+        content=stream.kind,
+        part_index=stream_ids.index(stream.stream_id) if stream_ids else 0,
+        part_count=len(stream_ids) or 1,
+        config=run.config,
+        created_at=run.created_at,
+        sealed_at=run.sealed_at,
+        result=msgspec.Raw(run.result if stream.kind == "records" and run.result else b"null"),
+    )
+    return msgspec.json.encode(description)
+
+
+def check_archive_digest(stream: Stream, digest: str) -> None:
+    if digest != stream.record_set_digest:
+        raise CorruptDataError(
+            f"the archive of {stream.stream_id!r} has record set digest {digest}, "
+            f"expected {stream.record_set_digest}"
+        )

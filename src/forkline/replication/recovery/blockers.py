@@ -1,0 +1,67 @@
+"""Why a run cannot be served, in the words that errors, logs and the cluster status share."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+from forkline.metadata.model import Run, get_run_id
+from forkline.replication.replica_messages import Obstacle
+
+MAX_NAMED_RUNS = 5
+
+
+def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, Obstacle]:
+    """Return the streams of `run` that cannot be served without `removed_names`, by stream ID.
+
+    A stream needs a majority of its replicas until it is archived, and one of them afterwards.
+    """
+    obstacles = {}
+    for stream in run.streams if removed_names and not run.is_deleted else ():
+        names = tuple(sorted(name for name in stream.replicas if name in removed_names))
+        min_count = 1 if stream.state == "archived" else stream.majority
+        if len(stream.replicas) - len(names) < min_count:
+            is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
+            obstacles[stream.stream_id] = Obstacle(removed_nodes=names, is_acceptable=not is_lost)
+    return obstacles
+
+
+def group_obstacles(obstacles: Iterable[tuple[str, Obstacle]]) -> dict[Obstacle, list[str]]:
+    """Return the stream IDs of each distinct obstacle."""
+    groups: dict[Obstacle, list[str]] = {}
+    for stream_id, obstacle in obstacles:
+        groups.setdefault(obstacle, []).append(stream_id)
+    return groups
+
+
+def describe_obstacle(obstacle: Obstacle, stream_ids: Sequence[str]) -> str:
+    """Name the runs, the nodes that they wait for, and the commands that end the wait."""
+    run_ids = sorted(set(map(get_run_id, stream_ids)))
+    runs = format_runs(run_ids)
+    acceptance = f"cluster accept-loss {run_ids[0] if len(run_ids) == 1 else '--all'}"
+    if obstacle.removed_nodes:
+        command = acceptance if obstacle.is_acceptable else "runs delete"
+        return (
+            f"the records of {runs} are unavailable without the removed "
+            f"{advise_start(obstacle.removed_nodes)}; or give them up with `forkline {command}`"
+        )
+    if obstacle.damaged_nodes:
+        return (
+            f"{runs} may lack acknowledged records: the disks of "
+            f"{format_nodes(obstacle.damaged_nodes)} are empty, old or damaged. Restart them "
+            f"on their original data directories, or run `forkline {acceptance}`"
+        )
+    return f"the recovery of {runs} waits for {advise_start(obstacle.awaited_nodes)}"
+
+
+def advise_start(node_names: Sequence[str]) -> str:
+    """Name nodes that do not answer, and the command that brings them back."""
+    commands = ", ".join(f"`forkline node --name {name}`" for name in node_names)
+    return f"{format_nodes(node_names)}: run {commands}, on an empty directory if the disk is lost"
+
+
+def format_runs(run_ids: Sequence[str]) -> str:
+    runs = ("run " if len(run_ids) == 1 else "runs ") + ", ".join(run_ids[:MAX_NAMED_RUNS])
+    omitted_count = len(run_ids) - MAX_NAMED_RUNS
+    return f"{runs} and {omitted_count} more" if omitted_count > 0 else runs
+
+
+def format_nodes(node_names: Sequence[str]) -> str:
+    return ("node " if len(node_names) == 1 else "nodes ") + ", ".join(node_names)

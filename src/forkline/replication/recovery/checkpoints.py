@@ -1,0 +1,127 @@
+"""A node's checkpoint and disk history in the metadata store. Only that node uses the two keys."""
+
+import asyncio
+import contextlib
+import logging
+from typing import NamedTuple, NoReturn
+
+from msgspec.structs import replace
+
+from forkline.concurrency import MAX_RETRY_DELAY_SECONDS
+from forkline.context import NodeContext
+from forkline.errors import UnavailableError
+from forkline.metadata.model import decode_value, encode_value
+from forkline.metadata.store import KeyValueStore
+from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.streams import StreamTable
+from forkline.storage.log import Log
+
+CHECKPOINTS_PREFIX = "forkline/checkpoints/"
+HISTORIES_PREFIX = "forkline/disks/"
+INTERVAL_SECONDS = 0.3  # while the log changes
+MIN_INTERVAL_SECONDS = 0.02  # while recoveries wait to be recorded
+
+logger = logging.getLogger(__name__)
+
+
+class StoredDisk(NamedTuple):
+    checkpoint: Checkpoint | None
+    revision: int  # of the checkpoint, which every write of the history also writes
+
+
+async def read_checkpoint(store: KeyValueStore, node_name: str) -> StoredDisk:
+    entry = await store.get(CHECKPOINTS_PREFIX + node_name)
+    if entry is None:
+        return StoredDisk(None, 0)
+    return StoredDisk(decode_value(entry.value, Checkpoint), entry.revision)
+
+
+async def read_history(store: KeyValueStore, node_name: str) -> tuple[DiskHistory, int]:
+    """Return the node's history, and the revision of its key."""
+    entry = await store.get(HISTORIES_PREFIX + node_name)
+    return (decode_value(entry.value, DiskHistory), entry.revision) if entry else (DiskHistory(), 0)
+
+
+def encode_writes(
+    node_name: str, checkpoint: Checkpoint, history: DiskHistory | None
+) -> dict[str, bytes]:
+    writes = {CHECKPOINTS_PREFIX + node_name: encode_value(checkpoint)}
+    if history is not None:
+        writes[HISTORIES_PREFIX + node_name] = encode_value(history)
+    return writes
+
+
+class Checkpointer:
+    """Publishes the log's position and the streams that the replica has recovered.
+
+    Invariants: a segment leaves the disk only after a checkpoint without it is on the disk and in
+    the store. A damaged disk serves a stream only after its recovery is stored, so that no other
+    disk of this node is trusted with the stream afterwards. No write succeeds once a later epoch
+    has begun.
+    """
+
+    def __init__(
+        self,
+        context: NodeContext,
+        log: Log,
+        streams: StreamTable,
+        checkpoint: Checkpoint,
+        local_checkpoint: LocalCheckpoint,
+    ) -> None:
+        self._local_checkpoint = local_checkpoint
+        self._context = context
+        self._log = log
+        self._streams = streams
+        self._checkpoint = checkpoint
+        self._revision = 0  # of the stored checkpoint; 0: unknown
+
+    async def run(self) -> NoReturn:
+        """Write at once when an idle log changes, and at most once an interval after that."""
+        while True:
+            await self._log.has_changed.wait()
+            self._log.has_changed.clear()
+            try:
+                await self.write_checkpoint(is_final=False)
+            except UnavailableError as error:
+                logger.info("the checkpoint failed and will be retried: %s", error)
+                self._log.has_changed.set()
+                await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
+                continue
+            await asyncio.sleep(MIN_INTERVAL_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(INTERVAL_SECONDS - MIN_INTERVAL_SECONDS):
+                    await self._streams.has_recoveries.wait()
+
+    async def write_checkpoint(self, *, is_final: bool) -> None:
+        released_segments = self._log.released_segments.copy()
+        history = self._streams.plan_history()
+        positions = list(self._log.positions.values())
+        numbers = [*self._log.positions, *(segment.number for segment in released_segments)]
+        checkpoint = self._checkpoint = replace(
+            self._checkpoint,
+            positions=positions,
+            last_segment_number=max([self._checkpoint.last_segment_number or 0, *numbers]),
+            is_final=is_final,
+        )
+        if history is not None:
+            self._local_checkpoint.lost_batches = history.lost_batches
+        await self._local_checkpoint.write(checkpoint)
+        await self._commit(encode_writes(self._context.settings.name, checkpoint, history))
+        if history is not None:
+            self._streams.adopt_history(history)
+        if released_segments and not is_final:
+            await self._log.recycle_segments(released_segments)
+
+    async def _commit(self, writes: dict[str, bytes]) -> None:
+        registry, name = self._context.registry, self._context.settings.name
+        while True:
+            if not self._revision:
+                stored, revision = await read_checkpoint(registry.store, name)
+                if stored is None or stored.epoch != self._checkpoint.epoch:
+                    raise UnavailableError(f"epoch {self._checkpoint.epoch} of {name} has ended")
+                self._revision = revision
+            committed = await registry.commit({CHECKPOINTS_PREFIX + name: self._revision}, writes)
+            self._revision = committed or 0
+            if committed:
+                return

@@ -1,0 +1,308 @@
+"""A replica's start: take the node's name under a new epoch, and judge the disk."""
+
+import contextlib
+import functools
+import logging
+
+from msgspec.structs import replace
+
+from forkline.concurrency import retry_until_available
+from forkline.context import NodeContext
+from forkline.errors import SupersededError, UnavailableError
+from forkline.metadata.model import Node, NodeRestartError
+from forkline.metadata.registry import set_membership_version
+from forkline.replication.recovery.checkpoints import (
+    CHECKPOINTS_PREFIX,
+    HISTORIES_PREFIX,
+    Checkpointer,
+    encode_writes,
+    read_checkpoint,
+    read_history,
+)
+from forkline.replication.recovery.disk_history import (
+    Checkpoint,
+    DiskHistory,
+    Trust,
+    advance_history,
+    derive_history,
+)
+from forkline.replication.recovery.hosts import Host
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import GetStatus
+from forkline.replication.streams import StreamTable
+from forkline.replication.witness.store_witness import Witness
+from forkline.rpc.transport import REGISTERED_REPLICA_ROLE, Endpoint
+from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.batch_store import BatchStore
+from forkline.storage.disk import Disk
+from forkline.storage.identity import claim_directory
+from forkline.storage.log import Log
+from forkline.storage.positions import find_lost_entries
+from forkline.storage.segment import TableEntry
+
+SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
+PROBE_TIMEOUT_SECONDS = 1.0
+# A recovery without some disks can forget epochs that those disks' runs name. Later epochs start
+# above them, or an empty disk would count as the one that ran such an epoch.
+EPOCHS_PER_FORCED_RECOVERY = 100_000
+# A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
+FIRST_WITNESS_PROTOCOL_VERSION = 2
+
+logger = logging.getLogger(__name__)
+
+
+async def load_storage(context: NodeContext, log: Log) -> tuple[str, BatchStore, ArchiveStore]:
+    """Return the data directory's ID and its content."""
+    disk, name = log.disk, context.settings.name
+    directory_id = await disk.run(
+        functools.partial(claim_directory, disk, context.cluster_id, name, context.rng)
+    )
+    store, archives = BatchStore(log), ArchiveStore(disk)
+    await store.load()
+    await archives.load()
+    return directory_id, store, archives
+
+
+async def begin_epoch(
+    context: NodeContext,
+    host: Host,
+    node: Node,
+    store: BatchStore,
+    archives: ArchiveStore,
+    witness: Witness,
+    local_checkpoint: LocalCheckpoint,
+) -> tuple[Replica, Checkpointer]:
+    """Register `node` under a new epoch, waiting for as long as the store is unavailable.
+
+    Raises:
+        SupersededError: another process has the node's name, and this one must leave it there.
+        NodeRestartError: the store's generation has changed, so no commit can succeed.
+    """
+    start = _Start(context, host, node, store.log, witness, local_checkpoint)
+    while (committed := await retry_until_available(start.try_commit)) is None:
+        pass
+    checkpoint, history = committed
+    host.commit_memory.set_epoch(checkpoint.epoch)
+    store.log.begin_epoch(
+        host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
+    )
+    local_checkpoint.lost_batches = history.lost_batches
+    await local_checkpoint.write(checkpoint)
+    await witness.adopt_epoch(checkpoint.epoch)
+    streams = StreamTable(node.name, checkpoint.epoch, history, store)
+    checkpointer = Checkpointer(context, store.log, streams, checkpoint, local_checkpoint)
+    return Replica(context, checkpoint.epoch, streams, store, archives), checkpointer
+
+
+async def mark_superseded(disk: Disk) -> None:
+    """Keep a restart on this directory from taking the node's name back."""
+
+    def write_marker() -> None:
+        disk.write(SUPERSEDED_MARKER_PATH, 0, [])
+        disk.sync(".")
+
+    with contextlib.suppress(OSError):  # the restart also asks whether the successor runs
+        await disk.run(write_marker)
+
+
+class _Start:
+    def __init__(
+        self,
+        context: NodeContext,
+        host: Host,
+        node: Node,
+        log: Log,
+        witness: Witness,
+        local_checkpoint: LocalCheckpoint,
+    ) -> None:
+        self._witness = witness
+        self._local_checkpoint = local_checkpoint
+        self._last_epoch = 0  # of the node, in the store
+        self._context = context
+        self._host = host
+        self._node = node
+        self._log = log
+        self._process = host.identify_process()
+
+    async def try_commit(self) -> tuple[Checkpoint, DiskHistory] | None:
+        """Store the next epoch. Returns None if the store has changed meanwhile."""
+        registry, name = self._context.registry, self._node.name
+        await self._require_same_generation()
+        previous, node_revision = await registry.read_node(name)
+        previous = previous or Node(name=name, url="")
+        self._last_epoch = previous.epoch
+        stored, checkpoint_revision = await read_checkpoint(registry.store, name)
+        history, last, history_revision = await self._load_history(previous, stored)
+        if last.process and last.process.supervisor_id == self._process.supervisor_id:
+            exact_positions = self._host.commit_memory.list_positions(last.epoch)
+            last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
+        elif last.process:
+            await self._require_free_name(previous, last, history)
+        forgotten_epoch = registry.generation.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
+        epoch = max(last.epoch, forgotten_epoch) + 1
+        history = advance_history(history, last, epoch, self._judge_disk)
+        trust, _ = self._judge_disk(last)
+        # The verdict on an epoch that the disk has not claimed can hide that on an earlier one.
+        is_old = trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch)
+        self._local_checkpoint.record_verdict(is_damaged=is_old)
+        if not is_old:
+            await self._local_checkpoint.claim_epoch(epoch)
+        elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
+            await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
+        self._witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
+        if self._witness.is_admitted and previous.epoch:
+            await self._invalidate_peer_cursors()
+        checkpoint = Checkpoint(
+            epoch=epoch,
+            directory_id=self._node.directory_id,
+            generation_id=registry.generation.generation_id,
+            process=self._process,
+            positions=list(self._log.positions.values()),
+            last_segment_number=max(self._log.positions, default=0),
+        )
+        has_joined = not previous.epoch or previous.membership == "removed"
+        node = replace(
+            self._node,
+            epoch=checkpoint.epoch,
+            member_since=self._context.get_unix_time() if has_joined else previous.member_since,
+            damaged_before_epoch=_find_first_continuous_epoch(history),
+            membership="draining" if previous.membership == "draining" else "member",
+        )
+        node = set_membership_version(node, previous)
+        conditions = {
+            CHECKPOINTS_PREFIX + name: checkpoint_revision,
+            HISTORIES_PREFIX + name: history_revision,  # the store can be replaced between reads
+        }
+        writes = encode_writes(name, checkpoint, history)
+        if not await registry.commit_node(node, node_revision, conditions, writes):
+            return None
+        self._log_verdict(epoch, last, trust)
+        return checkpoint, history
+
+    async def _invalidate_peer_cursors(self) -> None:
+        """0.1.0 changes runs without notices, so nodes that were upgraded earlier may lack some."""
+        registry = self._context.registry
+        for node in await registry.list_nodes():
+            if node.protocol_version >= FIRST_WITNESS_PROTOCOL_VERSION:
+                await registry.invalidate_notice_cursor(node.name)
+
+    async def _require_same_generation(self) -> None:
+        if await self._context.registry.has_generation_changed():
+            raise NodeRestartError("the metadata store changed during the start")
+
+    async def _load_history(
+        self, previous: Node, stored: Checkpoint | None
+    ) -> tuple[DiskHistory, Checkpoint, int]:
+        """Return the history and last checkpoint that the store and disk prove, and a revision."""
+        registry = self._context.registry
+        history, revision = await read_history(registry.store, previous.name)
+        if stored and (stored.epoch, stored.directory_id) != (
+            previous.epoch,
+            previous.directory_id,
+        ):
+            stored = None
+        stored = stored and self._local_checkpoint.drop_verified_positions(stored)
+        if stored and stored.generation_id == registry.generation.generation_id:
+            last = stored
+        else:
+            derived_history, last = derive_history(previous)
+            history = replace(derived_history, lost_batches=history.lost_batches)
+            last = replace(last, process=self._local_checkpoint.original)
+            # A disk of 0.2.0 cannot tell which segments it has freed since a restored checkpoint.
+            # A disk that did not run the epoch can reach it, and yet lack all that followed.
+            has_run_epoch = not self._local_checkpoint.has_missed_epoch(last.epoch, last.epoch)
+            if stored and stored.last_segment_number is not None and has_run_epoch:
+                last = replace(last, positions=stored.positions)
+        lost_batches = self._local_checkpoint.lost_batches | history.lost_batches
+        history = replace(history, lost_batches=lost_batches)
+        update_positions = self._local_checkpoint.update_positions
+        last = self._local_checkpoint.add_later_positions(update_positions(last))
+        return history.map_absent_disks(update_positions), last, revision
+
+    def _judge_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
+        lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
+        if (
+            lost_entries is None
+            or checkpoint.directory_id != self._node.directory_id
+            or checkpoint.log_fingerprint not in (None, self._log.compute_fingerprint())
+        ):
+            return Trust.DAMAGED, []
+        process = checkpoint.process
+        # Without positions, only the epochs tell the disk from an earlier state of itself.
+        if not (process or checkpoint.positions or checkpoint.log_fingerprint) and (
+            self._local_checkpoint.has_missed_epoch(checkpoint.epoch, self._last_epoch)
+        ):
+            return Trust.DAMAGED, []
+        if checkpoint.is_final:
+            return Trust.INTACT, lost_entries
+        if process and self._host.has_exited(process):
+            return Trust.UNVERIFIED, lost_entries
+        if process is None or process.directory_inode == self._process.directory_inode:
+            return Trust.CONTESTED, lost_entries
+        return Trust.DAMAGED, []  # a copy, whose original may still be confirming batches
+
+    async def _require_free_name(
+        self, holder: Node, last: Checkpoint, history: DiskHistory
+    ) -> None:
+        """Only a new directory takes the name from a process that is known to be running.
+
+        This keeps two processes from taking it in turn. Safety does not depend on it.
+        """
+        assert last.process is not None
+        disk, name = self._log.disk, self._node.name
+        problem = f"node {name!r} was started again at {holder.url}, in epoch {holder.epoch}"
+        if 0 < self._host.commit_memory.get_epoch() < last.epoch:
+            raise SupersededError(problem)
+        is_marked = SUPERSEDED_MARKER_PATH in await disk.run(lambda: disk.list_files("."))
+        if not (last.is_final or self._host.has_exited(last.process)):
+            if is_marked:
+                raise SupersededError(
+                    f"{problem}. To return to this data directory, stop that process with SIGTERM; "
+                    f"if it is gone, delete {disk.get_absolute_path(SUPERSEDED_MARKER_PATH)}"
+                )
+            used_ids = {
+                checkpoint.directory_id for checkpoint in (last, *history.list_absent_disks())
+            }
+            if self._node.directory_id in used_ids and await self._is_answering(holder):
+                raise SupersededError(
+                    f"node {name!r} is running at {holder.url}; stop it before you start the "
+                    "node on an earlier data directory or a copy"
+                )
+        if is_marked:
+            await disk.run(functools.partial(disk.remove, SUPERSEDED_MARKER_PATH))
+            await disk.run(functools.partial(disk.sync, "."))
+
+    async def _is_answering(self, holder: Node) -> bool:
+        if holder.addresses == self._node.addresses:  # the request would reach this process
+            return False
+        endpoint = Endpoint(holder.name, REGISTERED_REPLICA_ROLE)
+        try:
+            await self._context.transport.call(endpoint, GetStatus(), object, PROBE_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return False
+        return True
+
+    def _log_verdict(self, epoch: int, last: Checkpoint, trust: Trust) -> None:
+        if last.epoch == 0:
+            logger.info("began epoch %d", epoch)
+        elif trust > Trust.DAMAGED:
+            logger.info("began epoch %d; the disk is %s", epoch, trust.name.lower())
+        else:
+            logger.warning(
+                "began epoch %d on %s, which is empty, older than or a copy of the data directory "
+                "of epoch %d; the node serves a run of that epoch only after recovering it",
+                epoch,
+                self._context.settings.data_directory,
+                last.epoch,
+            )
+
+
+def _find_first_continuous_epoch(history: DiskHistory) -> int:
+    """Return the epoch since which the present disk has run every epoch, or 0 if it ran all."""
+    first_epoch = history.spans[-1].first_epoch
+    for span in reversed(history.spans[:-1]):
+        if span.absent_disk or span.last_epoch + 1 < first_epoch:
+            break
+        first_epoch = span.first_epoch
+    return first_epoch if first_epoch > 1 else 0

@@ -1,0 +1,268 @@
+"""Requests to a replica process, and its replies."""
+
+import msgspec
+
+from forkline.batch_sets import BatchSet
+from forkline.metadata.model import Stream
+from forkline.rpc.transport import Request
+from forkline.schema import RunConfig
+from forkline.storage.positions import Extents
+from forkline.storage.segment import Batch
+
+
+class QuorumReply(msgspec.Struct, frozen=True):
+    """Sent only after fsync covers everything that it reports."""
+
+    epochs: dict[str, int]  # the newest epoch that the sender knows for each replica of the group
+
+    def is_partial(self) -> bool:
+        """Whether the replica has refused a part of the request."""
+        return False
+
+
+class AppendItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    batch: Batch
+    revision: int  # `Stream.revision`
+    opened_epochs: dict[str, int]  # `Stream.epochs`
+    quota_bytes: float
+
+
+class Append(Request, frozen=True):
+    """Store batches of open streams that share `replicas`."""
+
+    replicas: tuple[str, ...]
+    items: list[AppendItem]
+    is_paced: bool  # sent at a tick, so the requests of other processes are about to arrive
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """Why a running replica cannot serve a stream yet."""
+
+    reason: str
+    needs_operator: bool  # a majority of the disks is damaged, so waiting does not help
+
+
+class AppendReply(QuorumReply, frozen=True):
+    """The batches of fenced and refused streams were not stored."""
+
+    fenced_stream_ids: list[str]
+    refusals: dict[str, Refusal]  # by stream ID
+    full_stream_ids: list[str]  # past their quota; the sender stops appending to them
+    placement_versions: dict[str, int]  # by stream ID; those that are not 0
+
+    def is_partial(self) -> bool:
+        return bool(self.refusals)
+
+    def has_remarks(self) -> bool:
+        """Whether the reply says more than that every batch is stored."""
+        return any(
+            (self.fenced_stream_ids, self.refusals, self.full_stream_ids, self.placement_versions)
+        )
+
+
+class ListBatches(Request, frozen=True):
+    """List a stream, after fencing it unless `stream.state` is open. Fails until caught up."""
+
+    stream: Stream
+
+
+class StoreBatches(Request, frozen=True):
+    """Make `batches` durable, pulling missing ones from `sources`. A fence does not refuse it."""
+
+    stream: Stream
+    batches: BatchSet
+    sources: tuple[str, ...]
+
+
+class Listing(QuorumReply, frozen=True):
+    """The reply to `ListBatches` and `StoreBatches`."""
+
+    batches: BatchSet | None  # None: the stream was archived or deleted
+    is_fenced: bool
+    accepted_losses: dict[str, int]  # as in `Stream`; the sender's may be newer than the request's
+    placement_version: int = 0  # likewise
+
+
+class ListBeforeFence(Request, frozen=True):
+    """Fence `stream`, whose fence is confirmed. Reply: `ListingBeforeFence`."""
+
+    stream: Stream
+
+
+class ListingBeforeFence(QuorumReply, frozen=True):
+    batches: BatchSet  # some of those that the replica could have confirmed before its fence
+
+
+class Survey(Request, frozen=True):
+    """List streams for a peer that repairs itself, after adopting the peer's `epochs`."""
+
+    epochs: dict[str, int]
+    streams: list[Stream]
+
+
+class ListChangedStreams(Request, frozen=True):
+    """Reply: `StreamChanges`, with the streams that have gained a batch after `after_version`."""
+
+    after_version: int
+
+
+class StreamChanges(msgspec.Struct, frozen=True):
+    stream_ids: list[str]
+    version: int  # as in `OpenStream`
+
+
+class SurveyItem(msgspec.Struct, frozen=True, array_like=True):
+    batches: BatchSet
+    is_caught_up: bool
+    is_damaged: bool
+    accepted_losses: dict[str, int]  # as in `Stream`; the other two fields can depend on it
+
+
+class SurveyReply(QuorumReply, frozen=True):
+    items: dict[str, SurveyItem]  # by stream ID, without retired streams
+
+
+class Obstacle(msgspec.Struct, frozen=True):
+    """Why a stream cannot be recovered or served. Exactly one tuple is not empty."""
+
+    damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
+    awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
+    removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
+    is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
+
+
+class ListObstacles(Request, frozen=True):
+    """Reply: a dict of `Obstacle` by stream ID."""
+
+
+class FetchBatches(Request, frozen=True):
+    """Reply: a list of `Batch` with some of `batches`, empty only if the replica has none."""
+
+    stream_id: str
+    batches: BatchSet
+
+
+class ReadArchive(Request, frozen=True):
+    """Reply: at most `size` bytes of the stream's archive. Fails if the replica lacks it."""
+
+    stream_id: str
+    offset: int
+    size: int
+
+
+class CheckArchive(Request, frozen=True):
+    """Reply: `QuorumReply`. Fails unless the replica holds the stream's verified archive."""
+
+    stream: Stream
+
+
+class ObtainArchive(Request, frozen=True):
+    """Like `CheckArchive`, after an attempt to copy the archive from `holder`."""
+
+    stream: Stream
+    holder: str
+
+
+class CountRecords(Request, frozen=True):
+    """Reply: the stored records of each stream in the replica's log, copies included."""
+
+    stream_ids: list[str]
+
+
+class CountReducedRecords(Request, frozen=True):
+    """Reply: about how many records the stream's reducers index: for a primary one, its run's."""
+
+    stream_id: str
+
+
+class PeekStream(Request, frozen=True):
+    """Reply: `StreamContent`. It need not be durable, so it serves only to index ahead."""
+
+    stream_id: str
+
+
+class StreamContent(msgspec.Struct, frozen=True):
+    batches: BatchSet
+    record_count: int  # copies included
+
+
+class ApplyRun(Request, frozen=True):
+    """A hint to read the run's metadata now and not at the next poll. Reply: None."""
+
+    run_id: str
+
+
+class GetStatus(Request, frozen=True):
+    """Reply: `ReplicaStatus`. Archives count as checked only after the removal of these nodes."""
+
+    removed_names: tuple[str, ...] = ()
+
+
+class GetLoad(Request, frozen=True):
+    """Reply: `NodeLoad`."""
+
+
+class NodeLoad(msgspec.Struct, frozen=True):
+    open_run_count: int
+    free_bytes: int
+
+
+class PlaceStream(Request, frozen=True):
+    """Reply: the names of the replicas of a new stream."""
+
+    new_run_id: str | None  # a new run counts as load, and toward `max_open_runs`
+    nodes_revision: int  # the caller's `NodeDirectory.revision`
+    hedged_node: str | None  # which was asked earlier, and has yet to reply
+
+
+class StartScrub(Request, frozen=True):
+    """Compare all runs with the disk, and verify every checksum. Reply: None, at once."""
+
+
+# Requests from the reducers and the archiver of the same node, which read its files directly.
+
+
+class Locate(Request, frozen=True):
+    """Find `batches` on this node's disk, pulling missing ones from `sources`. Reply: `Location`.
+
+    If `stream.is_final` and the node holds the archive, the reply names the archive instead.
+    """
+
+    stream: Stream
+    batches: BatchSet
+    sources: tuple[str, ...] = ()
+
+
+class Location(msgspec.Struct, frozen=True):
+    """Exactly one field is set."""
+
+    extents: Extents | None = None
+    archive_path: str | None = None
+
+
+class ListOpenStreams(Request, frozen=True):
+    """Reply: a list of `OpenStream`, for each open run that changed after `after_version`."""
+
+    after_version: int
+
+
+class ListOpenStreamIds(Request, frozen=True):
+    """Reply: a list of the IDs of the open runs' first streams."""
+
+
+class OpenStream(msgspec.Struct, frozen=True):
+    stream: Stream
+    config: RunConfig
+    batches: BatchSet
+    record_count: int  # copies included
+    version: int  # increases with every change on this replica, also across its restarts
+    others: list[Stream] = []  # the run's other record streams; such a run is in every reply
+
+
+class ReportCorruption(Request, frozen=True):
+    """Verify the stream's batches and archive, and repair them. Reply: None, at once.
+
+    Extents also fail their checksum when compaction has moved them: locate them once more first.
+    """
+
+    stream_id: str

@@ -1,0 +1,1 @@
+"""The nodes' copies of the metadata: home groups, confirmation and recovery of a lost store."""

@@ -1,0 +1,282 @@
+"""Reading and changing runs so that no client is told what a restored store could take back."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
+from forkline.context import NodeContext
+from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
+from forkline.metadata.history import includes_run
+from forkline.metadata.model import Run, Stream
+from forkline.replication.quorum import Quorums
+from forkline.replication.witness.homes import MIN_DEFAULT_REPLICA_COUNT, HomeGroups
+from forkline.replication.witness.witness_messages import (
+    CheckStore,
+    CopyReply,
+    ReadCopy,
+    RecallOpenRun,
+    RecallRun,
+    Recollection,
+    StaleMetadataError,
+    WitnessReply,
+    WitnessRuns,
+)
+from forkline.rpc.transport import Endpoint
+
+# How long a caller waits for further replies when it could also proceed without them.
+OPTIONAL_REPLY_SECONDS = 0.5
+RECALL_DELAY_SECONDS = 0.5  # a store that takes longer may be down
+OPEN_RECALL_DELAY_SECONDS = 0.05  # a submission waits no longer for the store alone
+RECALL_TIMEOUT_SECONDS = 2.0
+
+
+class StoreAudit:
+    """Has the nodes compare the store with their disks, for answers that concern no single run."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._audits = Coalescer(self._audit_store)
+
+    async def require_majority(self) -> None:
+        """Raise if a node finds the store stale, or if no majority of all nodes answers."""
+        await self._audits.get(True)
+
+    async def require_any(self) -> None:
+        """Raise if a node finds the store stale, or if none answers."""
+        await self._audits.get(False)
+
+    async def _audit_store(self, needs_majority: bool) -> None:
+        context, settings = self._context, self._context.settings
+        await context.directory.refresh()
+        nodes = context.directory.nodes.values()
+        names = sorted({settings.name, *(n.name for n in nodes if n.membership != "removed")})
+        min_count = len(names) // 2 + 1 if needs_majority else 1
+        # So many nodes include a member of every majority that has witnessed a run.
+        full_count = len(names) - (settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT) // 2
+        if needs_majority:  # that member may have lost its disk, so hear every prompt node
+            full_count = len(names)
+        timeout_seconds = settings.request_timeout_seconds
+        calls = [
+            context.transport.call(Endpoint(name), CheckStore({}), object, timeout_seconds)
+            for name in names
+        ]
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + OPTIONAL_REPLY_SECONDS
+        while True:
+            errors = [error for call in calls if call.done() and (error := call.exception())]
+            for error in errors:
+                if isinstance(error, StaleMetadataError):
+                    raise UnavailableError(str(error))
+            pending = [call for call in calls if not call.done()]
+            reply_count = len(calls) - len(pending) - len(errors)
+            if reply_count < min_count:
+                if not pending:
+                    raise UnavailableError(
+                        f"only {reply_count} of {len(names)} nodes can compare the metadata store "
+                        f"with their disks: {errors[0]}"
+                    )
+                await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            elif reply_count >= full_count or not pending or loop.time() >= deadline:
+                return
+            else:
+                await asyncio.wait(
+                    pending, timeout=deadline - loop.time(), return_when=asyncio.FIRST_COMPLETED
+                )
+
+
+class ConfirmedRuns:
+    """The registry's runs, each confirmed before it is returned.
+
+    A value is confirmed once a majority of the run's home group has fsynced it. Any two majorities
+    share a node, which refuses a value that lacks a fact of its copy. So a confirmed value includes
+    every earlier confirmed one, whatever has happened to the store, and a run of which a majority
+    has no copy was never confirmed.
+
+    Appends and listings ask no home group. So a majority of each unarchived stream must fsync
+    the value too, or a restored store could make its replicas forget a fence or drop their batches.
+    """
+
+    def __init__(self, context: NodeContext, quorums: Quorums) -> None:
+        self.audit = StoreAudit(context)
+        self.homes = HomeGroups(context, quorums)
+        self._context = context
+        self._registry = context.registry
+        self._quorums = quorums
+        self._inspections = Coalescer(self._inspect_run)
+        self._tasks = BackgroundTasks()
+
+    async def inspect_run(self, run_id: str) -> tuple[Run, bool]:
+        """Return the run, and whether it is confirmed.
+
+        If not, only its replicas are unreachable, or it is a seal that was confirmed earlier.
+        """
+        return await self._inspections.get(run_id)
+
+    async def read_run(self, run_id: str) -> Run:
+        """Return the confirmed run."""
+        run, is_confirmed = await self.inspect_run(run_id)
+        return run if is_confirmed else await self.confirm_run(run)
+
+    async def read_result_run(self, run_id: str) -> Run:
+        """Like `read_run`, but a sealed run needs either the store or its home, not both.
+
+        Its list of late streams may therefore be incomplete.
+        """
+        run, is_confirmed = await self.inspect_or_recall(run_id)
+        return run if is_confirmed or _is_settled(run) else await self.confirm_run(run)
+
+    async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
+        """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
+        inspection = asyncio.ensure_future(self.inspect_run(run_id))
+        inspection.add_done_callback(discard_outcome)
+        try:
+            await asyncio.wait([inspection], timeout=RECALL_DELAY_SECONDS)
+            if not inspection.done() or isinstance(inspection.exception(), UnavailableError):
+                with suppress(UnavailableError):
+                    return await self._recall_run(RecallRun(run_id)), True
+            return await inspection
+        finally:
+            inspection.cancel()
+
+    async def read_or_recall_open_run(self, run_id: str) -> Run:
+        """Like `read_run`, but find an open run on the disks if the store fails or is slow."""
+        reading = asyncio.create_task(self.read_run(run_id))
+        recall = asyncio.create_task(self._recall_open_run(run_id))
+        for task in (reading, recall):
+            task.add_done_callback(discard_outcome)
+        try:
+            await asyncio.wait([reading, recall], return_when=asyncio.FIRST_COMPLETED)
+            if not reading.done() or isinstance(reading.exception(), UnavailableError):
+                with suppress(UnavailableError, StorageFullError):
+                    return await recall
+            return await reading
+        finally:
+            reading.cancel()
+            recall.cancel()
+
+    async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
+        """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
+        await self.homes.get_layout()  # the commit leaves notices for the home group
+        while True:
+            try:
+                run = await self._registry.modify_run(run_id, change)
+            except RunNotFoundError:
+                await self._require_absent(run_id)
+                raise
+            if await self._confirm_value(run, None):
+                return run
+
+    async def confirm_run(self, run: Run, timeout_seconds: float | None = None) -> Run:
+        """Return `run`, or a later value if a witness has one, once a majority has it."""
+        while not await self._confirm_value(run, timeout_seconds):
+            later = await self._registry.find_run(run.run_id)
+            if later is None or later.version <= run.version:
+                raise UnavailableError(f"the metadata store has an old value of run {run.run_id!r}")
+            run = later
+        return run
+
+    async def is_absent(self, run_id: str) -> bool:
+        """Whether a majority of the home group has no copy of the run."""
+        build_request = functools.partial(ReadCopy, run_id, False)
+        replies = await self.homes.gather(run_id, build_request, CopyReply, None)
+        return not any(reply.run for reply in replies)
+
+    async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
+        try:
+            run = await self._registry.get_run(run_id)
+        except RunNotFoundError:
+            await self._require_absent(run_id)
+            raise
+        try:
+            return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
+        except (UnavailableError, StorageFullError):
+            if not _is_settled(run):
+                if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
+                    raise
+                return run, False
+            await self.audit.require_any()
+            # The audit may have seen another store than the first read.
+            current = await self._registry.find_run(run_id)
+            if current is None or not (includes_run(current, run) and _is_settled(current)):
+                raise UnavailableError(
+                    f"run {run_id!r} has changed in the metadata store"
+                ) from None
+            return current, False
+
+    async def _require_absent(self, run_id: str) -> None:
+        if not await self.is_absent(run_id):
+            raise UnavailableError(f"run {run_id!r} is new, or the metadata store has lost it")
+
+    async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
+        """Have the witnesses store `run`. Returns False if one of them has a later value."""
+        if run.is_deleted and not run.is_unconfirmed:
+            return True  # nothing follows a tombstone, so even a stale store's is current
+        streams = _list_logged_streams(run)
+        homes = (await self.homes.get_layout()).list_homes(run.run_id)
+        # The home's request also serves a stream on the same nodes, unless the slot has moved.
+        shared = [streams.pop(group.names) for group in homes if group.names in streams]
+        calls = [self._send_to_replicas(s, run, timeout_seconds) for s in streams.values()]
+        gathered = await asyncio.gather(self._send_to_homes(run, timeout_seconds), *calls)
+        for stream in shared:
+            if not any(reply.epochs.keys() == set(stream.replicas) for reply in gathered[0]):
+                gathered.append(await self._send_to_replicas(stream, run, timeout_seconds))
+        if any(r.outdated_run_ids for replies in gathered for r in replies):
+            return False
+        if run.is_unconfirmed:
+            self._tasks.start(self._publish_confirmation(run))
+        return True
+
+    async def _recall_open_run(self, run_id: str) -> Run:
+        await asyncio.sleep(OPEN_RECALL_DELAY_SECONDS)
+        run = await self._recall_run(RecallOpenRun(run_id))
+        for stream in _list_logged_streams(run).values():
+            replies = await self._send_to_replicas(stream, run, RECALL_TIMEOUT_SECONDS)
+            if any(reply.outdated_run_ids for reply in replies):
+                raise UnavailableError(f"run {run_id!r} is changing")
+        return run
+
+    async def _recall_run(self, request: RecallRun | RecallOpenRun) -> Run:
+        context = self._context
+        recollection = await context.transport.call(
+            Endpoint(context.settings.name), request, Recollection, RECALL_TIMEOUT_SECONDS
+        )
+        context.directory.remember_nodes(recollection.nodes)
+        return recollection.run
+
+    async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
+        if not (await self.homes.get_layout()).version:
+            raise UnavailableError("the cluster has fewer nodes than its replication factor")
+        build_request = functools.partial(WitnessRuns, [run])
+        return await self.homes.gather(run.run_id, build_request, WitnessReply, timeout_seconds)
+
+    async def _send_to_replicas(
+        self, stream: Stream, run: Run, timeout_seconds: float | None
+    ) -> list[WitnessReply]:
+        removed_names = self._context.directory.list_removed_names()
+        remaining = tuple(name for name in stream.replicas if name not in removed_names)
+        if not remaining:
+            return []
+        if len(remaining) < stream.majority:  # its loss must still be acceptable
+            stream = replace(stream, replicas=remaining)
+        request = WitnessRuns([run], stream.replicas)
+        timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
+        replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
+        return list(replies.values())
+
+    async def _publish_confirmation(self, run: Run) -> None:
+        """Let later readers do without the home group. If this fails, a reader repeats it."""
+        with suppress(UnavailableError):
+            await self._registry.replace_run(replace(run, is_unconfirmed=False), run)
+
+
+def _is_settled(run: Run) -> bool:
+    return run.state in ("sealed", "deleted") and not run.is_unconfirmed
+
+
+def _list_logged_streams(run: Run) -> dict[tuple[str, ...], Stream]:
+    """Return an unarchived stream of `run` for each distinct group of replicas."""
+    return {s.replicas: s for s in run.streams if run.is_active and s.state != "archived"}

@@ -1,0 +1,153 @@
+"""Calls to the home groups of run IDs, under the layout that their nodes have stored."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from typing import NamedTuple, TypeAlias, TypeVar
+
+from forkline.concurrency import Coalescer
+from forkline.context import NodeContext
+from forkline.errors import UnavailableError
+from forkline.metadata.group_layout import (
+    HomeGroup,
+    Layout,
+    LayoutId,
+    Names,
+    build_initial_layout,
+    plan_groups,
+)
+from forkline.metadata.model import get_replication_factor
+from forkline.replication.quorum import Quorums
+from forkline.replication.witness.witness_messages import AuditHome, HomeReply
+from forkline.rpc.transport import Request
+
+H = TypeVar("H", bound=HomeReply)
+BuildRequest: TypeAlias = Callable[[Names, LayoutId], Request]
+
+# Affects only latency: a node that has stored another layout says so in its reply.
+MAX_LAYOUT_AGE_SECONDS = 1.0
+MIN_DEFAULT_REPLICA_COUNT = 3
+
+
+class OutdatedLayoutError(UnavailableError):
+    """A node has stored another layout than that of the request."""
+
+
+class _Voters(NamedTuple):
+    replicas: Names
+    majority: int
+    epochs: dict[str, int]
+
+
+class HomeGroups:
+    """A reply counts only if its sender still had the request's layout after its fsync.
+
+    A handoff ends only after a quorum of the source has stored the handoff's layout. So a request
+    under an earlier layout either precedes the copy to the target, or fails.
+    """
+
+    def __init__(self, context: NodeContext, quorums: Quorums) -> None:
+        self._context = context
+        self._quorums = quorums
+        self._layout = Layout()
+        self._read_at = -math.inf
+        self._reads = Coalescer(self._read_layout)
+
+    async def get_layout(self) -> Layout:
+        """Return a recent layout. It has version 0 while the cluster has too few nodes."""
+        is_recent = asyncio.get_running_loop().time() < self._read_at + MAX_LAYOUT_AGE_SECONDS
+        return self._layout if is_recent and self._layout.version else await self.read_layout()
+
+    async def read_layout(self) -> Layout:
+        """Return the store's layout, after storing the first one if it is due."""
+        return await self._reads.get(None)
+
+    async def audit_homes(self) -> None:
+        """Raise unless a quorum of every group finds that the store has all its copies."""
+        await self.gather(None, AuditHome, HomeReply, None)
+
+    async def gather(
+        self,
+        run_id: str | None,
+        build_request: BuildRequest,
+        reply_type: type[H],
+        timeout_seconds: float | None,
+    ) -> list[H]:
+        """Return the replies of a quorum of each home of `run_id`, or of every group for None."""
+        layout = await self.get_layout()
+        removed_names = set(self._context.directory.list_removed_names())
+        if not all(removed_names.isdisjoint(g.names) for g in _list_groups(layout, run_id)):
+            layout = await self.read_layout()  # too few nodes may be left to report a later one
+        while True:
+            groups = _list_groups(layout, run_id)
+            if run_id and all(removed_names.issuperset(group.names) for group in groups):
+                raise UnavailableError(f"the slot of run {run_id!r} is leaving its removed nodes")
+            if not run_id and any(
+                len(removed_names.intersection(g.names)) > len(g.names) // 2 for g in groups
+            ):  # only the store may have their runs until the handoff ends
+                raise UnavailableError("run IDs are leaving a home group of removed nodes")
+            try:
+                return await self.gather_groups(
+                    layout, groups, build_request, reply_type, timeout_seconds
+                )
+            except OutdatedLayoutError:
+                layout, outdated = await self.read_layout(), layout
+                if layout == outdated:
+                    raise
+
+    async def gather_groups(
+        self,
+        layout: Layout,
+        groups: Iterable[HomeGroup],
+        build_request: BuildRequest,
+        reply_type: type[H],
+        timeout_seconds: float | None,
+    ) -> list[H]:
+        """Return the replies of a quorum of each of `groups`, without the metadata store.
+
+        Raises:
+            OutdatedLayoutError: one of them has stored another layout than `layout`.
+        """
+        directory = self._context.directory
+        timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
+
+        async def gather_group(group: HomeGroup) -> Iterable[H]:
+            nodes = directory.nodes
+            epochs = {name: nodes[name].epoch for name in group.names if name in nodes}
+            voters = _Voters(group.names, group.quorum_size, epochs)
+            request = build_request(group.names, layout.layout_id)
+            replies = await self._quorums.gather(voters, request, reply_type, timeout_seconds)
+            for name, reply in replies.items():
+                if not reply.has_layout:
+                    raise OutdatedLayoutError(
+                        f"node {name!r} has another layout than version {layout.version}"
+                    )
+            return replies.values()
+
+        removed_names = directory.list_removed_names()
+        remaining = [group.exclude_nodes(removed_names) for group in groups]
+        gathered = await asyncio.gather(*(gather_group(g) for g in remaining if g.names))
+        return [reply for replies in gathered for reply in replies]
+
+    async def _read_layout(self, _: None) -> Layout:
+        context, settings = self._context, self._context.settings
+        read_at = asyncio.get_running_loop().time()
+        while not (layout := (await context.registry.read_layout())[0]).version:
+            nodes = (await context.directory.refresh()).values()
+            members = [node for node in nodes if node.membership == "member"]
+            replication_factor = get_replication_factor(settings, members)
+            min_replication_factor = settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT
+            # This node counts even if the store lacks it, as an emptied one does.
+            names = {settings.name, *(n.name for n in nodes if n.membership != "removed")}
+            layout = build_initial_layout(names, min_replication_factor)
+            if len(members) < replication_factor:
+                break
+            group_names = plan_groups(members, replication_factor, ())
+            first = layout.begin_handoff(group_names, len(members), context.rng)
+            await context.registry.commit_layout(first, 0)
+        self._layout, self._read_at = layout, read_at
+        return layout
+
+
+def _list_groups(layout: Layout, run_id: str | None) -> list[HomeGroup]:
+    return layout.list_groups() if run_id is None else layout.list_homes(run_id)

@@ -1,0 +1,490 @@
+"""A replica's comparison of the store with its disk at start, and the rebuilding of a stale store.
+
+1. A node with `recover_metadata` finds the store stale, and begins a generation in the state
+   recovering. Every node that sees this restarts into it, so no older process can acknowledge.
+2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
+3. The responding node with the first name merges the copies of each run, if every majority of
+   every home group has a member among the responding nodes. It then makes the generation current.
+4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
+   If step 3 went on without a majority, such a copy may be confirmed. The node then adds it to the
+   store, or refuses to start if the run has taken another course since.
+
+Every step can be repeated, and is a compare-and-swap on the generation.
+"""
+
+import asyncio
+import functools
+import heapq
+import logging
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, suppress
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from forkline.concurrency import retry_until_available
+from forkline.context import NodeContext
+from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
+from forkline.metadata.group_layout import Layout
+from forkline.metadata.history import choose_run, includes_run
+from forkline.metadata.model import (
+    Generation,
+    Node,
+    NodeRestartError,
+    Run,
+    encode_value,
+    get_replication_factor,
+)
+from forkline.metadata.registry import (
+    CLUSTER_ID_KEY,
+    GENERATION_KEY,
+    LAYOUT_KEY,
+    NODES_PREFIX,
+    RUNS_PREFIX,
+    decode_generation,
+    format_generation_key,
+    get_revision,
+)
+from forkline.metadata.store import Entry
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.witness.forced_recovery import mark_lost_disks, merge_returning_copy
+from forkline.replication.witness.store_witness import Witness
+from forkline.replication.witness.witness_messages import CopyPage, ListCopies, StaleMetadataError
+from forkline.replication.witness.witness_store import Completeness, WitnessHeader, WitnessStore
+from forkline.rpc.transport import Endpoint, Handlers, call_replicas
+from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.sorted_table import SortedTable
+
+Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
+
+POLL_INTERVAL_SECONDS = 0.1
+PROBE_TIMEOUT_SECONDS = 1.0
+# A recovery waits this long for nodes that it could do without. With them, open runs serve sooner.
+JOIN_SECONDS = 5.0
+PAGE_SIZE = 500
+# etcd allows 128 operations and 1.5 MiB in a transaction, and a run takes up to two keys.
+MAX_TRANSACTION_RUNS = 60
+MAX_TRANSACTION_NODES = 120
+MAX_TRANSACTION_BYTES = 2**19
+MAX_NAMED_CONFLICTS = 5
+STORE_SOURCE = ""  # no node has this name
+
+logger = logging.getLogger(__name__)
+
+
+class MissingWitnessError(UnavailableError):
+    """The responding nodes' disks do not determine the metadata."""
+
+
+async def open_witness(
+    context: NodeContext,
+    node: Node,
+    table: SortedTable,
+    archives: ArchiveStore,
+    local_checkpoint: LocalCheckpoint,
+    serve: Serve,
+) -> Witness:
+    """Return the node's witness, once the store includes everything on its disk.
+
+    Raises:
+        ConfigurationError: the store is stale, and `recover_metadata` is off or cannot help.
+        NodeRestartError: a recovery has begun or ended.
+    """
+    header = WitnessHeader(cluster_id=context.cluster_id, generation=Generation())
+    copies = WitnessStore(archives.disk, table, header)
+    await copies.load()
+    witness = Witness(context, copies)
+    recovery = _Recovery(context, node, witness, archives, local_checkpoint, serve)
+    await retry_until_available(recovery.admit_store)
+    return witness
+
+
+class _Recovery:
+    def __init__(
+        self,
+        context: NodeContext,
+        node: Node,
+        witness: Witness,
+        archives: ArchiveStore,
+        local_checkpoint: LocalCheckpoint,
+        serve: Serve,
+    ) -> None:
+        self._local_checkpoint = local_checkpoint
+        self._context = context
+        self._registry = context.registry
+        self._node = node
+        self._witness = witness
+        self._copies = witness.copies
+        self._archives = archives
+        self._serve = serve
+        self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
+        self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
+
+    async def admit_store(self) -> None:
+        registry, header = self._registry, self._copies.header
+        cluster = await registry.store.get(CLUSTER_ID_KEY)
+        if await registry.has_generation_changed():
+            raise NodeRestartError("the metadata store changed during the start")
+        is_same_cluster = cluster is not None and cluster.value == header.cluster_id
+        if is_same_cluster and registry.generation.number > header.generation.number:
+            if registry.generation.state == "recovering":
+                await self._take_part()
+                raise NodeRestartError("the recovery of the metadata store has ended")
+            if registry.generation.state == "current":
+                try:
+                    await self._adopt_generation()
+                except StorageFullError as error:
+                    logger.warning("the start waits for disk space: %s", error)
+                    raise UnavailableError(str(error)) from None
+                raise NodeRestartError("the metadata store has been recovered")
+        if is_same_cluster:
+            await self._detect_old_disk()
+        try:
+            await self._witness.require_healthy()
+        except StaleMetadataError as error:
+            if not self._context.settings.recover_metadata:
+                raise ConfigurationError(str(error)) from None
+            await self._begin_generation()
+            raise NodeRestartError("a recovery of the metadata store has begun") from None
+        await self._update_header(epoch_before_start=self._witness.get_stored_epoch())
+
+    async def _detect_old_disk(self) -> None:
+        await self._context.directory.refresh()
+        await self._update_header(completeness=self._get_completeness())
+
+    async def _update_header(self, **changes: object) -> None:
+        header = replace(self._copies.header, **changes)
+        if header != self._copies.header:
+            with suppress(StorageFullError):
+                await self._copies.write(header)
+
+    def _get_completeness(self) -> Completeness:
+        node = self._context.directory.nodes.get(self._node.name, self._node)
+        header, epoch = self._copies.header, self._witness.get_stored_epoch()
+        if self._local_checkpoint.is_old_disk(node.epoch):
+            return "partial"
+        if header.is_complete and 0 < epoch < node.epoch and epoch != header.epoch_before_start:
+            return "outdated"
+        return header.completeness
+
+    async def _begin_generation(self) -> None:
+        store, header = self._registry.store, self._copies.header
+        cluster, entry = await store.get(CLUSTER_ID_KEY), await store.get(GENERATION_KEY)
+        found = decode_generation(entry)
+        if cluster and cluster.value != header.cluster_id:
+            cluster = await self._erase_new_cluster(cluster, entry)
+        elif found.number > header.generation.number and found.state != "stale":
+            return  # another node was first
+        generation = Generation(
+            number=max(found.number, header.generation.number) + 1,
+            generation_id=self._context.rng.randbytes(8),
+            state="recovering",
+            last_forced_number=max(found.last_forced_number, header.generation.last_forced_number),
+        )
+        logger.warning("beginning recovery %d of the metadata store", generation.number)
+        await store.commit(
+            {CLUSTER_ID_KEY: get_revision(cluster), GENERATION_KEY: get_revision(entry)},
+            {
+                CLUSTER_ID_KEY: header.cluster_id,
+                GENERATION_KEY: encode_value(generation),
+                format_generation_key(generation): b"",
+            },
+        )
+
+    async def _erase_new_cluster(self, cluster: Entry, generation: Entry | None) -> Entry:
+        """Delete the nodes of a cluster that an empty disk has founded on the emptied store.
+
+        Each transaction writes a random cluster ID, so that those nodes can commit nothing more.
+        Returns the last such entry.
+        """
+        store = self._registry.store
+        if generation or (await store.list_prefix(RUNS_PREFIX, limit=1)).entries:
+            raise ConfigurationError(
+                f"the metadata store belongs to cluster {cluster.value.hex()}, and the data "
+                f"directory to cluster {self._copies.header.cluster_id.hex()}; check the metadata "
+                "URLs"
+            )
+        while entries := (
+            await store.list_prefix(NODES_PREFIX, limit=MAX_TRANSACTION_NODES)
+        ).entries:
+            cluster_id = self._context.rng.randbytes(16)
+            writes = {**dict.fromkeys(entry.key for entry in entries), CLUSTER_ID_KEY: cluster_id}
+            revision = await store.commit({CLUSTER_ID_KEY: cluster.revision}, writes)
+            if revision is None:
+                raise UnavailableError("another node has changed the metadata store's cluster ID")
+            cluster = Entry(CLUSTER_ID_KEY, cluster_id, revision)
+        return cluster
+
+    async def _take_part(self) -> None:
+        for node in self._copies.nodes.values():
+            await self._registry.merge_node(node)
+        loop = asyncio.get_running_loop()
+        join_deadline = loop.time() + JOIN_SECONDS
+        reported = ""
+        await self._context.directory.refresh()
+        async with self._serve({ListCopies: self._list_copies}):
+            while True:
+                try:
+                    self._witness.raise_fatal_error()
+                    if await self._registry.has_generation_changed():
+                        return
+                    await self._publish_addresses()
+                    await self._rebuild_if_first(may_omit_nodes=loop.time() > join_deadline)
+                except UnavailableError as error:
+                    if str(error) != reported:
+                        logger.warning("the recovery is waiting: %s", reported := str(error))
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _publish_addresses(self) -> None:
+        """Another node's merge can replace them, if it has seen a later epoch of this node."""
+        stored, revision = await self._registry.read_node(self._node.name)
+        node = replace(
+            stored or Node(name=self._node.name, url=""),
+            addresses=self._node.addresses,
+            protocol_version=self._node.protocol_version,
+        )
+        if node != stored:
+            await self._registry.commit_node(node, revision, {}, {})
+
+    async def _list_copies(self, request: ListCopies) -> CopyPage:
+        runs = await self._witness.list_runs(request.after, request.limit)
+        return CopyPage(runs, self._get_completeness(), self._witness.layout)
+
+    async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
+        context, settings = self._context, self._context.settings
+        requests = dict.fromkeys(await context.directory.refresh(), ListCopies("", 0))
+        pages = await call_replicas(context.transport, requests, CopyPage, PROBE_TIMEOUT_SECONDS)
+        # A node merges its copies of the entries before it responds, so this list has them all.
+        nodes = await context.directory.refresh()
+        is_first = min(pages, default=None) == settings.name or settings.allow_missing_nodes
+        if nodes.keys() != requests.keys() or not is_first:
+            return
+        names = {name for name, node in nodes.items() if node.membership != "removed"}
+        replica_count = get_replication_factor(settings, nodes.values())
+        unknown_count = max(replica_count - len(names), 0)
+        have_all_joined = names <= pages.keys() and not unknown_count
+        if not (have_all_joined or may_omit_nodes):
+            return
+        # A start on a full disk also outdates it, so that alone does not stop a recovery.
+        accepted = ("complete", "outdated") if have_all_joined else ("complete",)
+        missing = names - {name for name, page in pages.items() if page.completeness in accepted}
+        removed = nodes.keys() - names
+        stored_layout, _ = await self._registry.read_layout()
+        self._layouts = _select_layouts([page.layout for page in pages.values()], stored_layout)
+        try:
+            for layout in self._layouts:
+                if not layout.has_homes:
+                    self._require_few_missing(len(missing) + unknown_count, replica_count, missing)
+                for group in layout.list_groups() if layout.has_homes else layout.groups:
+                    absent = set(group.names) - (names - missing)  # removed ones too
+                    self._require_few_missing(len(absent), len(group.names), absent)
+            await self._rebuild_store(sorted(pages), missing, removed)
+        except MissingWitnessError as error:
+            if have_all_joined:
+                raise ConfigurationError(str(error)) from None
+            raise
+
+    def _require_few_missing(self, count: int, replica_count: int, missing: set[str]) -> None:
+        if count > replica_count // 2:
+            self._require_permission(
+                f"{count} nodes are down or have incomplete disks ({', '.join(sorted(missing))}), "
+                f"which can be a majority of a group of {replica_count}; start them on their "
+                "latest disks, or add --allow-missing-nodes to give up what only they hold"
+            )
+
+    def _require_permission(self, problem: str) -> None:
+        if not self._context.settings.allow_missing_nodes:
+            raise MissingWitnessError(problem)
+        self._is_forced = True
+
+    async def _rebuild_store(self, names: list[str], missing: set[str], removed: set[str]) -> None:
+        sources: dict[str, AsyncIterator[Run]] = {
+            name: _iterate_pages(functools.partial(self._fetch_page, name)) for name in names
+        }
+        sources[STORE_SOURCE] = self._registry.iterate_runs()
+        epochs: Counter[str] = Counter()
+        replica_names: set[str] = set()
+        changes: list[tuple[Run, Run | None]] = []
+        size = 0
+        async for copies in _join_runs(sources):
+            stored = copies.pop(STORE_SOURCE, None)
+            run = self._choose_value(stored, copies, missing, removed)
+            for stream in run.streams:
+                epochs |= Counter(stream.epochs)
+                replica_names.update(stream.replicas)
+            if run is not stored:
+                run_size = len(encode_value(run)) * (1 + run.is_active)
+                if len(changes) == MAX_TRANSACTION_RUNS or size + run_size > MAX_TRANSACTION_BYTES:
+                    await self._restore_runs(changes)
+                    changes, size = [], 0
+                changes.append((run, stored))
+                size += run_size
+        await self._restore_runs(changes)
+        for node in await self._registry.list_nodes():
+            if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
+                await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
+        await self._register_unknown_nodes(replica_names)
+        generation = replace(self._registry.generation, state="current")
+        if self._is_forced:
+            generation = replace(generation, last_forced_number=generation.number)
+        layout = encode_value(self._layouts[0]) if self._layouts[0].version else None
+        writes = {GENERATION_KEY: encode_value(generation), LAYOUT_KEY: layout}
+        await self._registry.commit({}, writes)
+        logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))
+
+    def _choose_value(
+        self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
+    ) -> Run:
+        run = choose_run(stored, copies, missing | removed, self._layouts) if copies else stored
+        if run is None and self._context.settings.allow_missing_nodes:
+            run, self._is_forced = choose_run(stored, copies, (), self._layouts), True
+        if run is None:
+            run_id = next(iter(copies.values())).run_id
+            raise MissingWitnessError(
+                f"the nodes {', '.join(copies)} disagree about run {run_id!r}; "
+                f"start {', '.join(sorted(missing | removed))} on their disks"
+            )
+        if missing and not self._layouts[0].has_homes:
+            # Runs that no responding node has seen may have as few replicas as this one.
+            replicas = run.primary_stream.replicas
+            missing_count = len(missing) + len(removed.intersection(replicas))
+            self._require_few_missing(missing_count, len(replicas), missing)
+        if missing and self._is_forced:
+            run = mark_lost_disks(run, missing | removed)
+        return run
+
+    async def _fetch_page(self, name: str, after: str) -> list[Run]:
+        timeout_seconds = self._context.settings.request_timeout_seconds
+        request = ListCopies(after, PAGE_SIZE)
+        call = self._context.transport.call(Endpoint(name), request, CopyPage, timeout_seconds)
+        return (await call).runs
+
+    async def _restore_runs(self, changes: list[tuple[Run, Run | None]]) -> None:
+        if changes and not await self._registry.restore_runs(changes):
+            raise UnavailableError("another node has changed the runs in the metadata store")
+
+    async def _register_unknown_nodes(self, names: set[str]) -> None:
+        """Store as removed the replicas that the store lacks. Each rejoins if it starts."""
+        directory = self._context.directory
+        nodes = directory.nodes if names <= directory.nodes.keys() else await directory.refresh()
+        for name in sorted(names - nodes.keys()):
+            node = Node(name=name, url="", membership="removed", membership_version=1)
+            await self._registry.commit_node(node, 0, {}, {})
+
+    async def _adopt_generation(self) -> None:
+        """Make the disk agree with a recovered store, whose revisions are unrelated to its own."""
+        if own_node := self._copies.nodes.get(self._node.name):
+            await self._registry.merge_node(own_node)
+        last_forced_number = self._registry.generation.last_forced_number
+        is_given_up = self._copies.header.generation.number < last_forced_number
+        conflicts: list[Run] = []
+        if await self._copies.list_runs("", 1) or (is_given_up and self._archives.sizes):
+            own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
+            sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
+            async for values in _join_runs(sources):
+                stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
+                if own and not includes_run(stored, own):
+                    if not await self._reconcile_copy(own, stored, is_given_up=is_given_up):
+                        conflicts.append(own)
+                elif is_given_up and stored and self._has_archive_of_open_stream(stored):
+                    conflicts.append(stored)  # the disk has lost its copy of the seal
+        if conflicts:
+            raise ConfigurationError(self._describe_conflicts(conflicts))
+        header = replace(
+            self._copies.header,
+            generation=self._registry.generation,
+            layout=(await self._registry.read_layout())[0],
+            anchor=None,
+            late_anchor=None,
+            noticed_revision=0,
+        )
+        await self._copies.write(header, nodes={})
+
+    async def _reconcile_copy(self, own: Run, stored: Run | None, *, is_given_up: bool) -> bool:
+        """Make the store and the disk agree on a run. Returns False if that could lose records."""
+        await self._register_unknown_nodes({name for s in own.streams for name in s.replicas})
+        if stored is None:
+            await self._restore_runs([(own, None)])
+            return True
+        has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
+        if (is_given_up or has_other_seal) and not stored.is_deleted:
+            node, _ = await self._registry.read_node(self._node.name)
+            was_replaced = node is not None and (
+                node.membership == "removed" or self._local_checkpoint.is_old_disk(node.epoch)
+            )
+            if (merged := merge_returning_copy(own, stored, was_replaced=was_replaced)) is None:
+                return False
+            if merged != stored:
+                logger.warning("adding this disk's value of run %s to the store", own.run_id)
+                if (stored := await self._registry.replace_run(merged, stored)) is None:
+                    raise UnavailableError(f"another node has changed run {own.run_id!r}")
+        else:  # no majority had `own`, so no client was told of it; or the run is deleted
+            logger.warning("replacing this disk's value of run %s by the store's", own.run_id)
+            digests = {stream.stream_id: stream.record_set_digest for stream in stored.streams}
+            for stream in own.streams:
+                if stream.record_set_digest != digests.get(stream.stream_id):
+                    await self._archives.remove(stream.stream_id)
+        previous = (await self._copies.read_copies([own.run_id]))[own.run_id]
+        change = (previous, self._witness.build_copy(stored, None))
+        await self._copies.write(self._copies.header, [change])
+        return True
+
+    def _has_archive_of_open_stream(self, run: Run) -> bool:
+        streams = () if run.is_deleted else run.streams
+        return any(not s.is_final and self._archives.has_file(s.stream_id) for s in streams)
+
+    def _describe_conflicts(self, runs: list[Run]) -> str:
+        archives, named_runs = self._archives, runs[:MAX_NAMED_CONFLICTS]
+        paths = [
+            archives.disk.get_absolute_path(archives.get_path(stream.stream_id))
+            for run in named_runs
+            for stream in run.streams
+            if archives.has_file(stream.stream_id)
+        ]
+        return (
+            f"the cluster went on without this disk, which holds another state of {len(runs)} "
+            f"runs ({', '.join(run.run_id for run in named_runs)}) and may have the only copy of "
+            f"their records (archives: {', '.join(paths) or 'none'}). Keep this directory and "
+            "start the node on an empty one, or save those archives and delete those runs"
+        )
+
+
+def _select_layouts(witnessed: list[Layout], stored: Layout) -> list[Layout]:
+    """Return the layouts that no other includes, the highest version first.
+
+    That of a stale store counts only if it includes those of all disks.
+    """
+    if all(map(stored.includes, witnessed)):
+        return [stored]
+    selected: list[Layout] = []
+    for layout in sorted(witnessed, key=lambda layout: layout.layout_id, reverse=True):
+        if not any(later.includes(layout) for later in selected):
+            selected.append(layout)
+    return selected
+
+
+async def _iterate_pages(read_page: Callable[[str], Awaitable[list[Run]]]) -> AsyncIterator[Run]:
+    after = ""
+    while runs := await read_page(after):
+        for run in runs:
+            yield run
+        after = runs[-1].run_id
+
+
+async def _join_runs(sources: Mapping[str, AsyncIterator[Run]]) -> AsyncIterator[dict[str, Run]]:
+    """Yield the values of each run by source. Every source is in run ID order."""
+    heap: list[tuple[str, str, Run]] = []
+    advanced_names = list(sources)
+    while True:
+        for name in advanced_names:
+            if run := await anext(sources[name], None):
+                heapq.heappush(heap, (run.run_id, name, run))
+        if not heap:
+            return
+        run_id = heap[0][0]
+        values: dict[str, Run] = {}
+        while heap and heap[0][0] == run_id:
+            _, name, values[name] = heapq.heappop(heap)
+        advanced_names = list(values)
+        yield values

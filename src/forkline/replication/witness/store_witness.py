@@ -1,0 +1,441 @@
+"""A replica as the witness of the metadata store: it refuses a store that has lost a write."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager, suppress
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from forkline.concurrency import Coalescer
+from forkline.context import NodeContext
+from forkline.errors import StorageFullError, UnavailableError
+from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, get_slot
+from forkline.metadata.history import includes_node, includes_run
+from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
+from forkline.metadata.registry import (
+    CLUSTER_ID_KEY,
+    GENERATION_KEY,
+    LAYOUT_KEY,
+    NODES_PREFIX,
+    RUNS_PREFIX,
+    decode_generation,
+    get_revision,
+)
+from forkline.replication.witness.listing_index import IndexPage
+from forkline.replication.witness.witness_messages import StaleMetadataError
+from forkline.replication.witness.witness_store import (
+    ClockReading,
+    Completeness,
+    RunCopy,
+    WitnessDamagedError,
+    WitnessStore,
+)
+from forkline.schema import RunFilter
+
+UPTIME_SAVE_SECONDS = 60.0
+# A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
+MAX_UPTIME_STEP_SECONDS = 2.0
+RECOVERY_HINT = (
+    "put the newer store back, or restart the nodes with --recover-metadata to rebuild it from "
+    "their disks"
+)
+
+logger = logging.getLogger(__name__)
+
+
+class Witness:
+    """Stores the layout, every node's entry, and the runs of which this node is a home or replica.
+
+    Invariants:
+        All copies come from one history of the store: before each write, the store must still
+        include the anchor, which is the newest write that this node has stored.
+        A copy is replaced only by a value that includes it, so no run is sealed twice.
+        The same holds for the layout.
+
+    Calls that overlap share one comparison with the store and one fsync.
+    """
+
+    def __init__(self, context: NodeContext, copies: WitnessStore) -> None:
+        self.copies = copies
+        self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
+        self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
+        self._context = context
+        self._registry = context.registry
+        self._name = context.settings.name
+        self._pending_runs: list[Run] = []
+        self._pending_fields: dict[str, object] = {}  # of the header
+        self._is_check_pending = False
+        self.has_all_runs = False  # whether this process has found or made its copies complete
+        self.is_admitted = False  # whether its home group has checked the store for this process
+        self._epoch = 0
+        # No value that has taken a run off this disk is newer, unless its notice is still to come.
+        self._departure_revision = copies.header.noticed_revision
+        self._commits = Coalescer(self._commit_group)
+        self._fatal_error: Exception | None = None
+        self._uptime_seconds = copies.header.uptime_seconds
+        self._uptime_read_at = asyncio.get_running_loop().time()
+
+    @property
+    def layout(self) -> Layout:
+        return self.copies.header.layout
+
+    @property
+    def may_vote(self) -> bool:
+        """Whether the disk has every value for which this node has voted in its home group."""
+        is_refilled = self.has_all_runs and self.is_admitted
+        return is_refilled or self.copies.header.completeness == "complete"
+
+    async def adopt_layout(self, layout_id: LayoutId) -> bool:
+        """Store the store's layout if a caller has read a later one. Returns whether it is that."""
+        if layout_id != self.layout.layout_id and layout_id.version >= self.layout.version:
+            self._is_check_pending = True
+            await self._commits.get(None)
+        return layout_id == self.layout.layout_id
+
+    async def record_runs(self, runs: Iterable[Run]) -> list[str]:
+        """Wait until the disk holds `runs` or later values. Returns the IDs of the latter.
+
+        Raises:
+            StaleMetadataError: the store is behind this node's disk.
+        """
+        get_copy = self.copies.get_cached_copy
+        new_runs = [run for run in runs if not (copy := get_copy(run.run_id)) or copy.run != run]
+        if not (new_runs or self.refusal):
+            return []
+        self._pending_runs += new_runs
+        latest = await self._commits.get(None)
+        return [run.run_id for run in new_runs if latest[run.run_id].version > run.version]
+
+    async def observe_runs(self, runs: Iterable[Run]) -> None:
+        """Like `record_runs`, but a full disk is no error: deleting runs must free it."""
+        with suppress(StorageFullError):
+            await self.record_runs(runs)
+
+    async def adopt_epoch(self, epoch: int) -> None:
+        """Take note of the epoch that this process has begun. The next check stores it."""
+        if epoch <= self.get_stored_epoch():
+            with suppress(UnavailableError):
+                await self._refuse(f"it has given out epoch {epoch} twice", {})
+            raise NodeRestartError("the metadata store was replaced during the start")
+        self._epoch = epoch
+
+    def get_stored_epoch(self) -> int:
+        return _get_epoch(self.copies.nodes, self._name)
+
+    async def update_header(self, **fields: object) -> None:
+        """Store `fields`, after all runs that have been recorded."""
+        self._pending_fields |= fields
+        await self._commits.get(None)
+
+    async def mark_incomplete(self) -> None:
+        """The disk has provably lost writes, so it counts as empty until it is filled again."""
+        if self.copies.header.is_complete:
+            try:
+                await self.update_header(completeness="partial")
+            except StorageFullError:  # the next write stores it
+                self.copies.header = replace(self.copies.header, completeness="partial")
+            finally:
+                self.raise_fatal_error()
+
+    async def check_store(self) -> None:
+        """Compare the store with the disk now, and record the nodes' entries."""
+        self._is_check_pending = True
+        with suppress(StorageFullError):
+            await self._commits.get(None)
+
+    async def require_stored(self, copy: Run) -> None:
+        """Mark the store as stale if it lacks `copy`. The anchors can miss that."""
+        current = await self._registry.find_run(copy.run_id)
+        if not includes_run(current, copy):
+            with self._defer_fatal_errors():
+                await self._refuse_run(current, copy)
+
+    async def require_healthy(self) -> None:
+        """Like `check_store`, and raise any error after which the process must exit."""
+        try:
+            await self.check_store()
+        finally:
+            self.raise_fatal_error()
+
+    def raise_fatal_error(self) -> None:
+        if self._fatal_error:
+            raise self._fatal_error
+
+    async def iterate_and_record_runs(self) -> AsyncIterator[Run]:
+        """Yield every run of the store. At the end, the disk has a copy of each of this node's."""
+        # With a complete copy, the comparison goes on when the disk is full.
+        record = self.observe_runs if self.copies.header.is_complete else self.record_runs
+        slots = self.build_slot_flags()
+        async for page in self._registry.iterate_pages(lambda _: True):
+            await record(page)
+            for run in page:
+                yield run
+        await self.check_store()  # a stale store's list would be incomplete
+        self.has_all_runs = True
+        with suppress(StorageFullError):
+            await self.update_header(copied_slots=slots)
+
+    async def copy_slots(self) -> None:
+        """Make the disk hold the runs of which the layout makes this node a home."""
+        slots = self.build_slot_flags()
+        async for page in self._registry.iterate_pages(lambda run_id: slots[get_slot(run_id)] > 0):
+            await self.record_runs(page)
+        await self.check_store()
+        await self.update_header(copied_slots=slots)
+
+    def build_slot_flags(self) -> bytes:
+        """Return the layout's counterpart of `WitnessHeader.copied_slots`."""
+        slots = self.layout.list_slots(self._name)
+        return bytes(slot in slots for slot in range(SLOT_COUNT))
+
+    async def read_copy(self, run_id: str) -> RunCopy | None:
+        with self._defer_fatal_errors():
+            return await self.copies.read_copy(run_id)
+
+    async def list_runs(self, after: str, limit: int) -> list[Run]:
+        with self._defer_fatal_errors():
+            return await self.copies.list_runs(after, limit)
+
+    async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
+        with self._defer_fatal_errors():
+            return await self.copies.search_copies(run_filter, after, limit)
+
+    def read_clocks(self) -> ClockReading:
+        now = asyncio.get_running_loop().time()
+        self._uptime_seconds += min(now - self._uptime_read_at, MAX_UPTIME_STEP_SECONDS)
+        self._uptime_read_at = now
+        return ClockReading(self._uptime_seconds, self._context.get_unix_time())
+
+    def build_copy(self, run: Run, previous: RunCopy | None) -> RunCopy | None:
+        """Return what replaces `previous` on this node's disk."""
+        if not run.has_replica(self._name):
+            return RunCopy(run, None) if self.layout.is_home(self._name, run.run_id) else None
+        if run.result is None:
+            return RunCopy(run, None)
+        return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
+
+    async def _commit_group(self, _: None) -> dict[str, Run]:
+        runs, self._pending_runs = self._pending_runs, []
+        fields, self._pending_fields = self._pending_fields, {}
+        is_check, self._is_check_pending = self._is_check_pending or bool(self.refusal), False
+        try:
+            with self._defer_fatal_errors():
+                return await self._compare_and_write(runs, fields, is_check)
+        except StaleMetadataError as error:
+            if self.refusal is None:
+                logger.error("%s", error)
+            self.refusal = error
+            raise
+
+    @contextmanager
+    def _defer_fatal_errors(self) -> Iterator[None]:
+        """The caller may be a peer's request, which cannot end the process."""
+        try:
+            self.raise_fatal_error()
+            yield
+        except (OSError, WitnessDamagedError, NodeRestartError) as error:
+            self._fatal_error = error
+            raise UnavailableError(f"{self._name} is restarting: {error}") from None
+
+    async def _compare_and_write(
+        self, runs: list[Run], fields: dict[str, object], is_check: bool
+    ) -> dict[str, Run]:
+        """Return the latest value of each of `runs`."""
+        stored = await self.copies.read_copies(dict.fromkeys(run.run_id for run in runs))
+        latest = {run_id: copy.run for run_id, copy in stored.items()}
+        for run in runs:
+            if run.run_id not in latest or includes_run(run, latest[run.run_id]):
+                latest[run.run_id] = run
+            else:
+                await self._require_outdated(run, latest[run.run_id], stored.get(run.run_id))
+        latest |= await self._find_departed_runs([r for k, r in latest.items() if k not in stored])
+        copies = {key: self.build_copy(run, stored.get(key)) for key, run in latest.items()}
+        changes = [
+            (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
+        ]
+        nodes = None
+        if is_check:
+            nodes, layout = await self._compare_store()
+            fields = {**fields, "layout": layout}
+        elif changes:
+            await self._require_anchors()
+        if changes or fields:
+            await self._write(changes, latest.values(), nodes, fields)
+        for run_id, copy in copies.items():
+            if copy is None:
+                self._departure_revision = max(self._departure_revision, latest[run_id].revision)
+            is_polled = latest[run_id].is_active and latest[run_id].has_replica(self._name)
+            self.copies.cache_copy(run_id, copy, is_polled=is_polled)
+            for listener in self.listeners if copy != stored.get(run_id) else ():
+                listener(latest[run_id])
+        return latest
+
+    async def _find_departed_runs(self, first_values: list[Run]) -> dict[str, Run]:
+        """Return the store's value of each run that has left this node since its `first_values`.
+
+        The disk drops its copy of such a run, and no notice would correct a delayed value.
+        """
+        name = self._name
+        runs = {
+            run.run_id: run
+            for run in first_values
+            if run.revision <= self._departure_revision
+            and run.has_replica(name)
+            and not self.layout.is_home(name, run.run_id)
+        }
+        return {
+            current.run_id: current
+            for current in (await self._registry.find_runs(list(runs)) if runs else ())
+            if not current.has_replica(name) and includes_run(current, runs[current.run_id])
+        }
+
+    async def _write(
+        self,
+        changes: list[tuple[RunCopy | None, RunCopy | None]],
+        runs: Iterable[Run],
+        nodes: dict[str, Node] | None,
+        fields: dict[str, object],
+    ) -> None:
+        stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
+        changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
+        anchor, late_anchor = stored.anchor, stored.late_anchor
+        if changed := sorted(
+            (r for r in runs if r.run_id in changed_ids), key=lambda r: r.revision
+        ):
+            is_late = len(changed) > 1 or (anchor and changed[0].revision <= anchor.revision)
+            late_anchor = changed[0] if is_late else None
+            anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
+        header = replace(
+            stored,
+            anchor=anchor,
+            late_anchor=late_anchor,
+            completeness=self._judge_completeness(nodes or {}),
+        )
+        header = replace(header, **fields)
+        nodes = None if nodes == self.copies.nodes else nodes
+        is_due = uptime_seconds > stored.uptime_seconds + UPTIME_SAVE_SECONDS
+        if changes or nodes or is_due or header != stored:
+            await self.copies.write(replace(header, uptime_seconds=uptime_seconds), changes, nodes)
+
+    def _judge_completeness(self, nodes: Mapping[str, Node]) -> Completeness:
+        if self.has_all_runs and self.may_vote:
+            return "complete"
+        own, stored = nodes.get(self._name), self.copies.nodes.get(self._name)
+        # The node may have been removed and added again, and quorums have not counted it since.
+        has_rejoined = own and stored and own.membership_version > stored.membership_version + 1
+        header = self.copies.header
+        return "outdated" if has_rejoined and header.is_complete else header.completeness
+
+    async def _require_outdated(self, run: Run, latest: Run, stored: RunCopy | None) -> None:
+        """Raise unless `run`, which does not include `latest`, was merely read before it."""
+        current = await self._registry.find_run(run.run_id)
+        if stored and not includes_run(current, stored.run):
+            await self._refuse_run(current, stored.run)
+        if not (includes_run(current, latest) and includes_run(latest, run)):
+            raise UnavailableError(f"two values of run {run.run_id!r} contradict each other")
+
+    async def _require_anchors(self) -> None:
+        """These reads suffice: a store of another cluster or history does not have the anchors."""
+        header = self.copies.header
+        anchors = [run for run in (header.anchor, header.late_anchor) if run]
+        if not anchors:
+            await self._require_generation()
+        reads = [self._registry.find_run(anchor.run_id) for anchor in anchors]
+        for anchor, current in zip(anchors, await asyncio.gather(*reads), strict=True):
+            if not _includes_anchor(current, anchor):
+                await self._refuse_run(current, anchor)
+
+    async def _compare_store(self) -> tuple[dict[str, Node], Layout]:
+        """Raise unless the store includes everything on the disk. Returns its nodes and layout."""
+        layout_read = asyncio.ensure_future(self._registry.read_layout())
+        listing = asyncio.ensure_future(self._registry.list_nodes())
+        # Concurrently, because confirmations wait for this.
+        checks = (self._require_generation(), self._require_anchors())
+        for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):
+            if isinstance(outcome, BaseException):
+                raise outcome
+        nodes = {node.name: node for node in listing.result()}
+        for name, witnessed in () if nodes == self.copies.nodes else self.copies.nodes.items():
+            if not includes_node(nodes.get(name), witnessed):
+                await self._refuse_node(witnessed)
+        layout, revision = layout_read.result()
+        if not layout.includes(self.layout):
+            await self._refuse(f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision})
+        if _get_epoch(nodes, self._name) < self._epoch:
+            raise NodeRestartError("the metadata store was replaced during the start")
+        if self.refusal:
+            logger.info("the metadata store includes this node's disk again")
+            self.refusal = None
+        for name in [name for name, node in nodes.items() if node.shutdown_marker]:
+            nodes[name] = replace(nodes[name], shutdown_marker=None)
+        return nodes, layout
+
+    async def _require_generation(self) -> dict[str, int]:
+        """Raise unless the store has the disk's generation. Returns the revision of that key."""
+        store, own = self._registry.store, self.copies.header.generation
+        cluster, entry = await asyncio.gather(store.get(CLUSTER_ID_KEY), store.get(GENERATION_KEY))
+        if cluster is None or cluster.value != self.copies.header.cluster_id:
+            raise self._build_refusal("it is empty, or belongs to another cluster")
+        generation = decode_generation(entry)
+        if generation.state == "stale":
+            raise StaleMetadataError(generation.reason)
+        if generation.number > own.number:
+            raise NodeRestartError("the metadata store has been recovered")
+        evidence = {GENERATION_KEY: get_revision(entry)}
+        if generation != own:
+            await self._mark_stale(f"it lacks recovery {own.number}", evidence)
+        return evidence
+
+    async def _refuse_node(self, witnessed: Node) -> NoReturn:
+        current, revision = await self._registry.read_node(witnessed.name)
+        if includes_node(current, witnessed):
+            raise UnavailableError("the metadata store changed while it was compared with the disk")
+        reason = f"it lacks a start or a drain of node {witnessed.name!r}"
+        await self._refuse(reason, {NODES_PREFIX + witnessed.name: revision})
+
+    async def _refuse_run(self, current: Run | None, witnessed: Run) -> NoReturn:
+        evidence = {RUNS_PREFIX + witnessed.run_id: current.revision if current else 0}
+        await self._refuse(
+            f"it has {_describe_run(current)} of run {witnessed.run_id!r}, "
+            f"and the disk has {_describe_run(witnessed)}",
+            evidence,
+        )
+
+    async def _refuse(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
+        await self._mark_stale(reason, {**await self._require_generation(), **evidence})
+
+    async def _mark_stale(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
+        """Make every other process refuse the store too.
+
+        Comparing the revisions in `evidence` excludes that a member merely served a stale read.
+        """
+        error = self._build_refusal(reason)
+        generation = replace(self.copies.header.generation, state="stale", reason=str(error))
+        if await self._registry.store.commit(evidence, {GENERATION_KEY: encode_value(generation)}):
+            raise error
+        raise UnavailableError("the metadata store changed while it was compared with the disk")
+
+    def _build_refusal(self, reason: str) -> StaleMetadataError:
+        return StaleMetadataError(
+            f"the metadata store is behind the disk of node {self._name!r}: {reason}; "
+            f"{RECOVERY_HINT}"
+        )
+
+
+def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
+    return nodes[name].epoch if name in nodes else 0
+
+
+def _includes_anchor(current: Run | None, anchor: Run) -> bool:
+    """A restored store can repeat the anchor's change, but not at the anchor's revision."""
+    if current is None or not includes_run(current, anchor):
+        return False
+    revisions = (current.revision, *current.earlier_revisions)
+    distance = current.version - anchor.version
+    return distance >= len(revisions) or revisions[distance] == anchor.revision
+
+
+def _describe_run(run: Run | None) -> str:
+    return f"version {run.version} ({run.state}, revision {run.revision})" if run else "no value"

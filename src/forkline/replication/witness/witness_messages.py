@@ -1,0 +1,123 @@
+"""Requests about a replica's copy of the metadata, and their replies."""
+
+import msgspec
+
+from forkline.errors import UnavailableError
+from forkline.metadata.group_layout import Layout, LayoutId
+from forkline.metadata.model import Node, Run
+from forkline.replication.replica_messages import QuorumReply
+from forkline.replication.witness.listing_index import IndexPage
+from forkline.replication.witness.witness_store import Completeness
+from forkline.rpc.transport import Request
+from forkline.schema import RunFilter
+
+
+class StaleMetadataError(UnavailableError):
+    """The metadata store lacks a write that a node has witnessed. Clients see `unavailable`."""
+
+    code = "stale_metadata"
+
+
+class HomeReply(QuorumReply, frozen=True):
+    has_layout: bool  # False: the node has stored another layout, and the reply is no vote
+
+
+class WitnessRuns(Request, frozen=True):
+    """Store `runs` durably. Reply: `WitnessReply`. Fails if the store is behind the disk."""
+
+    runs: list[Run]
+    replicas: tuple[str, ...]
+    layout_id: LayoutId | None = None  # None: `replicas` are those of a stream, not a home group
+
+
+class WitnessReply(HomeReply, frozen=True):
+    outdated_run_ids: list[str]  # the node has later values of these
+
+
+class CheckStore(Request, frozen=True):
+    """Adopt `epochs`, and fail if a new comparison finds the store behind the node's disk.
+
+    Reply: whether the node may vote in its home group.
+    """
+
+    epochs: dict[str, int]
+
+
+class AuditHome(Request, frozen=True):
+    """Like `CheckStore`, as a vote of a home group. Reply: `HomeReply`."""
+
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+
+
+class CopySlots(Request, frozen=True):
+    """Copy the node's slots from the store. Reply: `HomeReply`. Fails until they are copied."""
+
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+
+
+class ReadCopy(Request, frozen=True):
+    """Reply: `CopyReply`. Needs no metadata store if the node has stored the layout."""
+
+    run_id: str
+    needs_sweep: bool  # fail unless this process has compared every run with its disk
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+    needs_copy: bool = False  # fail without one, so that the quorum is of other nodes
+
+
+class CopyReply(HomeReply, frozen=True):
+    run: Run | None
+
+
+class SearchCopies(Request, frozen=True):
+    """Like `AuditHome`, and search the copies after the position `after`. Reply: `SearchReply`."""
+
+    run_filter: RunFilter
+    after: str
+    limit: int
+    replicas: tuple[str, ...]
+    layout_id: LayoutId
+
+
+class SearchReply(HomeReply, frozen=True):
+    page: IndexPage
+    anchor: Run | None  # as in `WitnessHeader`
+
+
+class RecallRun(Request, frozen=True):
+    """Find a sealed or deleted run on the nodes' disks. Reply: `Recollection`."""
+
+    run_id: str
+
+
+class RecallOpenRun(Request, frozen=True):
+    """Find an open run that a majority of its home group has stored. Reply: `Recollection`."""
+
+    run_id: str
+
+
+class Recollection(msgspec.Struct, frozen=True):
+    run: Run
+    nodes: list[Node]  # its replicas
+
+
+class CheckExpiry(Request, frozen=True):
+    """Reply: `QuorumReply`. Fails unless the replica's own clocks say that retention has ended."""
+
+    run_id: str
+    replicas: tuple[str, ...]
+
+
+class ListCopies(Request, frozen=True):
+    """Reply: `CopyPage`. Served only during a recovery of the metadata store."""
+
+    after: str
+    limit: int
+
+
+class CopyPage(msgspec.Struct, frozen=True):
+    runs: list[Run]  # in run ID order
+    completeness: Completeness
+    layout: Layout

@@ -1,0 +1,222 @@
+"""A node's durable copy of its part of the metadata store.
+
+Keys of the table:
+
+    header                   `WitnessHeader`
+    nodes                    every `Node` of the cluster
+    runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
+    expiry/UPTIME/RUN_ID     empty; the replica's sealed, unpinned runs in the order of their seals
+    i/ and t/                see `forkline.replication.witness.listing_index`
+"""
+
+import functools
+import logging
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Literal, TypeVar
+
+import msgspec
+
+from forkline.call_batching import CallBatcher
+from forkline.errors import CorruptDataError
+from forkline.metadata.group_layout import Layout
+from forkline.metadata.model import Generation, Node, Run
+from forkline.replication.witness.listing_index import IndexPage, list_index_keys, search_index
+from forkline.schema import RunFilter
+from forkline.storage.disk import Disk
+from forkline.storage.sorted_table import SortedTable
+
+T = TypeVar("T")
+# partial: the table has yet to be filled with every run of this node, or the disk is provably old.
+# outdated: the table has missed an epoch or a removal of the node, as a full disk does too.
+Completeness = Literal["partial", "outdated", "complete"]
+
+WITNESS_FILE_NAME = "witness.sqlite3"
+FORMAT_VERSION = 2  # version 1 has no layout and no listing index
+MAX_RECENT_COPIES = 4096
+MIGRATION_PAGE_SIZE = 5000
+HEADER_KEY = "header"
+NODES_KEY = "nodes"
+COPIES_PREFIX = "runs/"
+EXPIRY_PREFIX = "expiry/"
+PREFIX_END = "\x7f"  # sorts after every character of a run ID
+
+logger = logging.getLogger(__name__)
+
+
+class WitnessFormatError(Exception):
+    """A later release wrote the table. Restarting cannot help."""
+
+
+class WitnessDamagedError(Exception):
+    """The table was damaged and has been discarded. The replica process must restart."""
+
+
+class ClockReading(msgspec.Struct, frozen=True, array_like=True):
+    """The two independent clocks of one node."""
+
+    uptime_seconds: float  # how long replica processes have run on this disk, in total
+    unix_time: float
+
+
+class RunCopy(msgspec.Struct, frozen=True, array_like=True):
+    run: Run
+    seal_seen_at: ClockReading | None  # when this node, as a replica, first stored the run's seal
+
+
+class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    cluster_id: bytes
+    generation: Generation
+    layout: Layout = Layout()
+    # The copy with the highest revision. A store that has this write has every earlier one.
+    anchor: Run | None = None
+    # The oldest copy of the last write, if it arrived with or after a newer one: it could be from
+    # another history, such as a snapshot that was in use for a while.
+    late_anchor: Run | None = None
+    completeness: Completeness = "partial"
+    # This disk's newest own epoch when its last start began. While it has no later one, that start
+    # explains a higher epoch in the store.
+    epoch_before_start: int = 0
+    uptime_seconds: float = 0.0
+    noticed_revision: int = 0  # as in `NoticeCursor`; 0: the disk must be compared with all runs
+    copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
+
+    @property
+    def is_complete(self) -> bool:
+        return self.completeness != "partial"
+
+
+class WitnessStore:
+    """`header` and `nodes` are the durable values. One task at a time may call `write`."""
+
+    def __init__(self, disk: Disk, table: SortedTable, header: WitnessHeader) -> None:
+        self.header = header
+        self.nodes: dict[str, Node] = {}
+        self._disk = disk
+        self._table = table
+        self._reads = CallBatcher(self._read_each)
+        # Durable copies by run ID: those that each poll compares, and the last others in use.
+        self._active_copies: dict[str, RunCopy] = {}
+        self._recent_copies: dict[str, RunCopy] = {}
+
+    async def load(self) -> bool:
+        """Replace `header` and `nodes` by the stored ones. Returns whether there are any."""
+        values = await self._run(self._read_values, (HEADER_KEY, NODES_KEY))
+        if HEADER_KEY not in values:
+            return False
+        version = msgspec.msgpack.decode(values[HEADER_KEY])["format_version"]
+        if version > FORMAT_VERSION:
+            raise WitnessFormatError(
+                f"{self._disk.get_absolute_path(WITNESS_FILE_NAME)} has format version {version}, "
+                f"expected at most {FORMAT_VERSION}"
+            )
+        header = msgspec.msgpack.decode(values[HEADER_KEY], type=WitnessHeader)
+        self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
+        if NODES_KEY in values:
+            self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
+        if version == 1:
+            await self._index_copies()
+        return True
+
+    async def _index_copies(self) -> None:
+        after = ""
+        while runs := await self.list_runs(after, MIGRATION_PAGE_SIZE):
+            await self._run(self._table.write, {k: b"" for r in runs for k in list_index_keys(r)})
+            after = runs[-1].run_id
+        await self.write(self.header)
+
+    def get_cached_copy(self, run_id: str) -> RunCopy | None:
+        return self._active_copies.get(run_id) or self._recent_copies.get(run_id)
+
+    def cache_copy(self, run_id: str, copy: RunCopy | None, *, is_polled: bool) -> None:
+        """Remember the durable copy of a run. Only the task that may call `write` calls this."""
+        self._active_copies.pop(run_id, None)
+        self._recent_copies.pop(run_id, None)
+        if copy is not None:
+            (self._active_copies if is_polled else self._recent_copies)[run_id] = copy
+        if len(self._recent_copies) > MAX_RECENT_COPIES:
+            del self._recent_copies[next(iter(self._recent_copies))]
+
+    async def read_copy(self, run_id: str) -> RunCopy | None:
+        return self.get_cached_copy(run_id) or await self._reads.call(run_id)
+
+    async def _read_each(self, run_ids: Sequence[str]) -> list[RunCopy | None]:
+        return list(map((await self.read_copies(run_ids)).get, run_ids))
+
+    async def read_copies(self, run_ids: Collection[str]) -> dict[str, RunCopy]:
+        copies = {run_id: copy for run_id in run_ids if (copy := self.get_cached_copy(run_id))}
+        if keys := [COPIES_PREFIX + run_id for run_id in run_ids if run_id not in copies]:
+            copies |= _decode_copies(await self._run(self._read_values, keys))
+        return copies
+
+    async def list_runs(self, after: str, limit: int) -> list[Run]:
+        """Return the first `limit` runs whose IDs sort after `after`."""
+        start, end = f"{COPIES_PREFIX}{after}\x01", COPIES_PREFIX + PREFIX_END
+        values = await self._run(self._table.scan, start, end, limit)
+        return [copy.run for copy in _decode_copies(values).values()]
+
+    async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
+        return await self._run(search_index, self._table, run_filter, after, limit)
+
+    async def list_sealed_before(self, uptime_seconds: float, after: str, limit: int) -> list[str]:
+        """Return the index keys, after the key `after`, of unpinned runs with an earlier seal."""
+        start = f"{after or EXPIRY_PREFIX}\x01"
+        end = _format_expiry_key(max(uptime_seconds, 0), "")
+        return list(await self._run(self._table.scan, start, end, limit))
+
+    async def write(
+        self,
+        header: WitnessHeader,
+        changes: Iterable[tuple[RunCopy | None, RunCopy | None]] = (),
+        nodes: dict[str, Node] | None = None,
+    ) -> None:
+        """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
+        values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
+        for previous, copy in changes:
+            old_keys, new_keys = _list_empty_keys(previous), _list_empty_keys(copy)
+            values |= {key: b"" if key in new_keys else None for key in sorted(old_keys ^ new_keys)}
+            if changed := copy or previous:
+                encoded = msgspec.msgpack.encode(copy) if copy else None
+                values[COPIES_PREFIX + changed.run.run_id] = encoded
+        if nodes is not None:
+            values[NODES_KEY] = msgspec.msgpack.encode(nodes)
+        await self._run(self._table.write, values)
+        self.header = header
+        self.nodes = self.nodes if nodes is None else nodes
+
+    def _read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
+        values: dict[str, bytes] = {}
+        for key in keys:
+            values |= self._table.scan(key, f"{key}\x01", 1)
+        return values
+
+    async def _run(self, operation: Callable[..., T], *arguments: object) -> T:
+        try:
+            return await self._disk.run(functools.partial(operation, *arguments))
+        except CorruptDataError as error:
+            logger.error("discarding the node's copy of the metadata: %s", error)
+            await self._disk.run(self._table.discard)
+            raise WitnessDamagedError(str(error)) from error
+
+
+def get_indexed_run_id(expiry_key: str) -> str:
+    return expiry_key.rpartition("/")[2]
+
+
+def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
+    return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
+
+
+def _list_empty_keys(copy: RunCopy | None) -> set[str]:
+    if copy is None:
+        return set()
+    run = copy.run
+    keys = set(list_index_keys(run))
+    if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):
+        keys.add(_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id))
+    return keys
+
+
+def _decode_copies(values: Mapping[str, bytes]) -> dict[str, RunCopy]:
+    copies = (msgspec.msgpack.decode(value, type=RunCopy) for value in values.values())
+    return {copy.run.run_id: copy for copy in copies}

@@ -1,0 +1,39 @@
+"""The entry point of an ingress process."""
+
+import asyncio
+import socket
+
+from forkline.context import NodeContext
+from forkline.reduce.client import ReducerClient
+from forkline.server.application import Application
+from forkline.server.http.http_limits import derive_limits
+from forkline.server.http.http_server import HttpServer
+from forkline.server.metrics import Metrics
+from forkline.server.routes import ROUTES
+from forkline.service.cluster_service import ClusterService
+from forkline.service.run_service import RunService
+from forkline.tls import create_server_context
+
+
+async def run_ingress(
+    context: NodeContext, listener: socket.socket, metrics_fd: int, slot: int, stop: asyncio.Event
+) -> None:
+    """Serve the HTTP API until `stop` is set, then finish the requests in progress.
+
+    Args:
+        context: The node's settings and its access to the cluster.
+        listener: A bound socket on the HTTP port.
+        metrics_fd: The node's counter file, from `create_counter_file`.
+        slot: This process's index among the node's ingress processes.
+        stop: Set to shut down.
+    """
+    settings = context.settings
+    metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
+    runs = RunService(context, ReducerClient(context))
+    application = Application(settings, runs, ClusterService(context), metrics)
+    tls_context = create_server_context(settings.tls)
+    if tls_context is not None:
+        # Only the process that issued a ticket could resume its session, and most clients never do.
+        tls_context.num_tickets = 0
+    server = HttpServer(application, derive_limits(settings), metrics, listener, tls_context)
+    await server.serve_requests(stop, settings.request_timeout_seconds)

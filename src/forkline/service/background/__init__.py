@@ -1,0 +1,1 @@
+"""The replica process, and the transitions that it makes without a client."""

@@ -1,0 +1,163 @@
+"""Transitions that no client is waiting for: automatic and abandoned seals, and evacuations."""
+
+import asyncio
+import functools
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from forkline.concurrency import Jobs, repeat_forever
+from forkline.errors import RunIncompleteError, UnavailableError
+from forkline.metadata.model import Run, Stream, get_run_id
+from forkline.replication.archive_manager import get_turn
+from forkline.replication.metadata_poller import MetadataPoller
+from forkline.replication.replica import Replica
+from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
+from forkline.service.lifecycle import Lifecycle
+from forkline.service.scaling.run_mover import RunMover
+from forkline.service.scaling.run_size import count_stored_records
+
+INTERVAL_SECONDS = 0.25
+TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
+# The first late stream of a run is closed after this long, and each later one after twice as long.
+LATE_STREAM_SECONDS = 30.0
+MAX_LATE_STREAM_SECONDS = 86_400.0
+METADATA_COMPACTION_SECONDS = 300.0
+MAX_CONCURRENT_EVACUATIONS = 16
+
+
+class Maintenance:
+    def __init__(
+        self, lifecycle: Lifecycle, replica: Replica, poller: MetadataPoller, jobs: Jobs[str]
+    ) -> None:
+        self._lifecycle = lifecycle
+        self._context = lifecycle.context
+        self._replica = replica
+        self._poller = poller
+        self._jobs = jobs
+        self._seen_since: dict[str, float] = {}  # of open late streams, on the monotonic clock
+        self._due_since: dict[str, float] = {}
+        # The stored records and the run's placement version at the last refused seal.
+        self._incomplete_counts: dict[str, tuple[int, int]] = {}
+        self._mover = RunMover(lifecycle)
+        self._evacuation_slots = asyncio.Semaphore(MAX_CONCURRENT_EVACUATIONS)
+        self._leaving_names: set[str] = set()  # the draining and removed nodes
+        # Includes every run that is due, or can become so without a change of its value or batches.
+        self._watched_ids = dict.fromkeys(poller.active_runs)
+        self._store_version = 0
+        poller.listeners.append(self._watch_run)
+
+    def _watch_run(self, run: Run) -> None:
+        self._watched_ids[run.run_id] = None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(repeat_forever(self._close_due_streams, INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._compact_metadata, METADATA_COMPACTION_SECONDS))
+
+    async def _close_due_streams(self) -> None:
+        now = asyncio.get_running_loop().time()
+        due_since = {}
+        runs = self._take_watched_runs()
+        for run, stream in ((r, s) for r in runs for s in self._poller.list_logged_streams(r)):
+            state = self._replica.streams.states.get(stream.stream_id)
+            if state and state.is_fenced and stream.state == "open":
+                # A restored store can have lost a fence that no disk had witnessed yet.
+                stream = replace(stream, state="fenced", is_evacuated=state.is_evacuated)
+            if run.state == "sealed" and not stream.is_final:
+                self._watch_run(run)
+            if not self._is_due(run, stream):
+                continue
+            self._watch_run(run)
+            due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
+            # Whoever fenced the stream has the first turn.
+            turn = get_turn(stream, self._replica.name) + (stream.state == "fenced")
+            if now - due_since[stream.stream_id] >= turn * TURN_SECONDS:
+                self._jobs.start(stream.stream_id, functools.partial(self._close, run, stream))
+        self._due_since = due_since
+        for values in self._incomplete_counts, self._seen_since:
+            for stream_id in [key for key in values if key not in self._replica.streams.states]:
+                del values[stream_id]
+
+    def _take_watched_runs(self) -> list[Run]:
+        store, table = self._replica.store, self._replica.streams
+        stream_ids = [*store.list_changed_streams(self._store_version), *table.take_new_fences()]
+        run_ids = self._watched_ids | dict.fromkeys(map(get_run_id, stream_ids))
+        nodes = self._context.directory.nodes.values()
+        leaving_names = {node.name for node in nodes if node.membership != "member"}
+        if not leaving_names <= self._leaving_names:
+            run_ids |= dict.fromkeys(self._poller.active_runs)
+        self._leaving_names = leaving_names
+        self._watched_ids, self._store_version = {}, store.version
+        return list(filter(None, map(self._poller.active_runs.get, run_ids)))
+
+    def _is_due(self, run: Run, stream: Stream) -> bool:
+        if stream.state != "open":
+            return stream.state == "fenced"
+        if stream.kind == "roster":  # only its writer knows when it is complete
+            return False
+        if not self._leaving_names.isdisjoint(stream.replicas):
+            return True
+        if run.state == "sealed":
+            lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
+            now = asyncio.get_running_loop().time()
+            age_seconds = max(
+                self._context.get_unix_time() - stream.opened_at,  # counts across restarts
+                now - self._seen_since.setdefault(stream.stream_id, now),
+            )
+            return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
+        # Repair brings every acknowledged record to this replica, so its count is a safe trigger.
+        # Of several streams, the one that changes last triggers a check that sees them all.
+        record_count = self._replica.store.get_record_count(stream.stream_id)
+        return (
+            run.config.auto_seal
+            and run.config.expected_workers is not None
+            and (record_count >= run.config.expected_workers or run.placement_version > 0)
+            and (record_count, run.placement_version)
+            != self._incomplete_counts.get(stream.stream_id)
+        )
+
+    async def _close(self, run: Run, stream: Stream) -> None:
+        is_leaving = stream.state == "open" and not self._leaving_names.isdisjoint(stream.replicas)
+        if stream.kind == "records" and (stream.is_evacuated or is_leaving):
+            async with self._evacuation_slots:
+                await self._mover.evacuate_stream(run.run_id, stream.stream_id)
+        elif run.state != "open" or stream.state != "open":
+            await self._lifecycle.close_stream(run.run_id, stream.stream_id)
+        else:
+            record_count = self._replica.store.get_record_count(stream.stream_id)
+            with suppress(RunIncompleteError):
+                if await self._may_be_complete(run):
+                    await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
+            self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
+
+    async def _may_be_complete(self, run: Run) -> bool:
+        if not run.placement_version:
+            return True
+        counts = await count_stored_records(self._context, run, STATUS_TIMEOUT_SECONDS)
+        if None in counts:
+            raise UnavailableError(f"no majority has counted a stream of run {run.run_id!r}")
+        return sum(filter(None, counts)) >= (run.config.expected_workers or 0)
+
+    async def _compact_metadata(self) -> None:
+        """The nodes take turns, since each compaction reads the whole store."""
+        context, registry = self._context, self._context.registry
+        names = sorted(context.directory.nodes.keys() - context.directory.list_removed_names())
+        turn = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
+        if names and names[turn % len(names)] == self._replica.name:
+            await registry.store.compact()
+            for name in context.directory.list_removed_names():
+                await self._discard_notices(name)
+
+    async def _discard_notices(self, node_name: str) -> None:
+        """A removed node that rejoins finds no cursor, and so compares all runs with its disk."""
+        registry = self._context.registry
+        cursor, revision = await registry.read_notice_cursor(node_name)
+        if (await self._context.directory.refresh())[node_name].membership != "removed":
+            return
+        if cursor:
+            await registry.commit_notice_cursor(node_name, None, revision)
+        while (notices := (await registry.list_notices(node_name, ""))[0]) and not (
+            await registry.read_notice_cursor(node_name)
+        )[0]:
+            await registry.clear_notices(node_name, notices, 0)

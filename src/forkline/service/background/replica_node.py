@@ -1,0 +1,135 @@
+"""Everything that a replica process does, on whatever disk and network it is given."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
+
+from msgspec.structs import replace
+
+from forkline.concurrency import Jobs, limit_duration, retry_until_available, wait_unless_stopped
+from forkline.context import NodeContext
+from forkline.errors import SupersededError, UnavailableError
+from forkline.metadata.model import Node, NodeRestartError
+from forkline.replication.archive_manager import Archiver
+from forkline.replication.reconciler import Reconciler
+from forkline.replication.recovery.checkpoints import Checkpointer
+from forkline.replication.recovery.hosts import Host
+from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.recovery.startup import begin_epoch, load_storage, mark_superseded
+from forkline.replication.reducers import Reducers
+from forkline.replication.replica import Replica
+from forkline.replication.witness.handoff import Handoffs
+from forkline.replication.witness.metadata_recovery import open_witness
+from forkline.replication.witness.store_witness import Witness
+from forkline.replication.witness.witness_messages import StaleMetadataError
+from forkline.replication.witness.witness_service import WitnessService
+from forkline.rpc.transport import Handlers
+from forkline.service.background.maintenance import Maintenance
+from forkline.service.background.retention import Retention
+from forkline.service.lifecycle import Lifecycle
+from forkline.service.scaling.balancer import Balancer
+from forkline.service.scaling.load_meter import LoadMeter
+from forkline.service.scaling.placer import Placer
+from forkline.service.scaling.run_size import RunSizeService
+from forkline.storage.log import Log
+from forkline.storage.sorted_table import SortedTable
+
+SHUTDOWN_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+async def run_replica_node(
+    context: NodeContext,
+    host: Host,
+    node: Node,
+    log: Log,
+    witness_table: SortedTable,
+    reducers: Reducers,
+    serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
+    stop: asyncio.Event,
+) -> None:
+    """Recover, then answer peers inside `serve` until `stop` is set.
+
+    Any exception means that the process must exit: its memory may no longer match its disk.
+
+    Raises:
+        SupersededError: another process has the node's name. This one must not be restarted.
+    """
+    directory_id, store, archives = await load_storage(context, log)
+    node = replace(node, directory_id=directory_id)
+    local_checkpoint = LocalCheckpoint(log.disk)
+    await local_checkpoint.load(host)
+    opening = open_witness(context, node, witness_table, archives, local_checkpoint, serve)
+    if (witness := await wait_unless_stopped(opening, stop)) is None:
+        return
+    replica, checkpointer = await begin_epoch(
+        context, host, node, store, archives, witness, local_checkpoint
+    )
+    try:
+        async with asyncio.TaskGroup() as group:
+            writer = group.create_task(log.run_writer())
+            workers = [
+                group.create_task(checkpointer.run()),
+                group.create_task(_serve_and_maintain(replica, host, witness, reducers, serve)),
+            ]
+            await stop.wait()
+            for worker in workers:
+                worker.cancel()
+            await asyncio.wait(workers)
+            await _end_epoch(log, checkpointer)
+            writer.cancel()
+    except ExceptionGroup:
+        try:
+            replica.require_current_epoch()
+        except SupersededError:
+            await mark_superseded(log.disk)
+            raise
+        raise
+
+
+async def _end_epoch(log: Log, checkpointer: Checkpointer) -> None:
+    try:
+        async with limit_duration(SHUTDOWN_TIMEOUT_SECONDS, "writing the final checkpoint"):
+            await log.close()
+            await checkpointer.write_checkpoint(is_final=True)
+    except UnavailableError as error:
+        logger.warning("the next start will recover from peers: %s", error)
+
+
+async def _load_first_metadata(reconciler: Reconciler) -> None:
+    """Only the beginning of a start can report a stale store, or begin its recovery."""
+    try:
+        await reconciler.load_metadata()
+    except StaleMetadataError as error:
+        raise NodeRestartError(f"the metadata store changed during the start: {error}") from None
+
+
+async def _serve_and_maintain(
+    replica: Replica,
+    host: Host,
+    witness: Witness,
+    reducers: Reducers,
+    serve: Callable[[Handlers], AbstractAsyncContextManager[object]],
+) -> None:
+    lifecycle = Lifecycle(replica.context, reducers)
+    async with asyncio.TaskGroup() as group:
+        archiver = Archiver(replica, lifecycle.quorums, lifecycle.runs, reducers)
+        reconciler = Reconciler(replica, archiver, witness, group)
+        retention = Retention(lifecycle, replica, witness)
+        await retry_until_available(lambda: _load_first_metadata(reconciler))
+        homes = lifecycle.runs.homes
+        handoffs = Handoffs(homes, replica, witness, Jobs(group))
+        services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
+        meters = (
+            LoadMeter(replica, reconciler.poller, host),
+            RunSizeService(replica, reconciler.poller),
+        )
+        parts = (replica, reconciler, retention, handoffs, *meters, *services)
+        async with serve(dict(item for part in parts for item in part.get_handlers().items())):
+            group.create_task(handoffs.run())
+            group.create_task(retention.run())
+            group.create_task(Balancer(lifecycle, Jobs(group)).run())
+            group.create_task(Maintenance(lifecycle, replica, reconciler.poller, Jobs(group)).run())
+            await reconciler.run()

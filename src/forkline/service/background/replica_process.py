@@ -1,0 +1,54 @@
+"""The replica process on a real disk and real sockets."""
+
+import asyncio
+import socket
+import sys
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+
+from forkline.context import NodeContext, serve_peers
+from forkline.metadata.model import Node
+from forkline.reduce.client import ReducerClient
+from forkline.replication.recovery.hosts import Host
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.rpc.peer_connection import WIRE_VERSION
+from forkline.rpc.transport import REPLICA_ROLE, Handlers
+from forkline.service.background.replica_node import run_replica_node
+from forkline.storage.disk import LocalDisk
+from forkline.storage.log import Log
+from forkline.storage.sorted_table import SqliteTable
+
+# The log's writer thread needs the GIL between a write and its fsync.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+async def run_replica(
+    context: NodeContext,
+    listener: socket.socket,
+    addresses: dict[str, tuple[str, int]],
+    host: Host,
+    stop: asyncio.Event,
+) -> None:
+    """Register this node with `addresses`, and serve its log until `stop` is set."""
+    settings = context.settings
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    address = settings.advertised_host
+    authority = f"[{address}]:{settings.port}" if ":" in address else f"{address}:{settings.port}"
+    url = f"{'https' if settings.tls else 'http'}://{authority}"
+    node = Node(
+        name=settings.name,
+        url=url,
+        zone=settings.zone,
+        addresses=addresses,
+        protocol_version=WIRE_VERSION,
+    )
+
+    @asynccontextmanager
+    async def serve(handlers: Handlers) -> AsyncIterator[None]:
+        with closing(await serve_peers(context, REPLICA_ROLE, listener, handlers)):
+            yield
+
+    log = Log(LocalDisk(settings.data_directory), context.rng)
+    with closing(SqliteTable(Path(settings.data_directory, WITNESS_FILE_NAME))) as table:
+        await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)

@@ -1,0 +1,78 @@
+"""Deleting sealed runs after `retention_seconds`, in a way that no single clock can cause.
+
+A majority of a run's replicas must each find that the period has passed since it stored the seal,
+both on its wall clock and in the time that its process has been running. No timestamp of another
+node counts, and neither does a wall clock alone, which the nodes of one machine share.
+"""
+
+import asyncio
+import logging
+
+from forkline.concurrency import repeat_forever
+from forkline.errors import ForklineError, UnavailableError
+from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import QuorumReply
+from forkline.replication.witness.store_witness import Witness
+from forkline.replication.witness.witness_messages import CheckExpiry
+from forkline.replication.witness.witness_store import get_indexed_run_id
+from forkline.rpc.transport import Handlers
+from forkline.service.lifecycle import Lifecycle
+
+MAX_INTERVAL_SECONDS = 3600.0
+VOTE_TIMEOUT_SECONDS = 0.5
+PAGE_SIZE = 32
+
+logger = logging.getLogger(__name__)
+
+
+class Retention:
+    def __init__(self, lifecycle: Lifecycle, replica: Replica, witness: Witness) -> None:
+        self._lifecycle = lifecycle
+        self._replica = replica
+        self._witness = witness
+        self._retention_seconds = lifecycle.context.settings.retention_seconds
+
+    def get_handlers(self) -> Handlers:
+        return {CheckExpiry: self.check_expiry}
+
+    async def run(self) -> None:
+        if self._retention_seconds is not None:
+            interval_seconds = min(self._retention_seconds / 4, MAX_INTERVAL_SECONDS)
+            await repeat_forever(self._delete_expired_runs, interval_seconds)
+
+    async def check_expiry(self, request: CheckExpiry) -> QuorumReply:
+        if not await self._has_expired(request.run_id):
+            raise UnavailableError(f"{self._replica.name} retains run {request.run_id!r}")
+        return QuorumReply(self._replica.get_epochs(request.replicas))
+
+    async def _has_expired(self, run_id: str) -> bool:
+        copy = await self._witness.read_copy(run_id)
+        if self._retention_seconds is None or copy is None or copy.seal_seen_at is None:
+            return False
+        now, then = self._witness.read_clocks(), copy.seal_seen_at
+        ages = (now.uptime_seconds - then.uptime_seconds, now.unix_time - then.unix_time)
+        return min(ages) >= self._retention_seconds
+
+    async def _delete_expired_runs(self) -> None:
+        assert self._retention_seconds is not None
+        cutoff = self._witness.read_clocks().uptime_seconds - self._retention_seconds
+        after = ""
+        while keys := await self._witness.copies.list_sealed_before(cutoff, after, PAGE_SIZE):
+            await asyncio.gather(*(self._delete_if_expired(get_indexed_run_id(k)) for k in keys))
+            after = keys[-1]
+
+    async def _delete_if_expired(self, run_id: str) -> None:
+        if not await self._has_expired(run_id):
+            return
+        try:
+            run = await self._lifecycle.runs.read_run(run_id)
+            await self._witness.observe_runs([run])
+            if run.is_deleted or run.is_pinned:
+                return
+            stream = run.primary_stream
+            vote = CheckExpiry(run_id, stream.replicas)
+            await self._lifecycle.quorums.gather(stream, vote, QuorumReply, VOTE_TIMEOUT_SECONDS)
+            logger.info("deleting run %s: its retention period has ended", run_id)
+            await self._lifecycle.delete_run(run_id, pin_version=run.pin_version)
+        except ForklineError as error:
+            logger.debug("run %s is retained for now: %s", run_id, error)

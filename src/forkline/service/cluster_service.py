@@ -1,0 +1,234 @@
+"""Cluster health and membership."""
+
+import asyncio
+import contextlib
+from typing import Literal
+
+from msgspec.structs import replace
+
+from forkline.concurrency import Coalescer
+from forkline.context import NodeContext, describe_other_protocol
+from forkline.errors import ConflictError, NotFoundError, UnavailableError
+from forkline.metadata.group_layout import Layout
+from forkline.metadata.model import Node, Run, get_replication_factor
+from forkline.replication.recovery.blockers import (
+    advise_start,
+    describe_obstacle,
+    find_removed_quorum,
+    format_runs,
+    group_obstacles,
+)
+from forkline.replication.replica_messages import GetStatus, ListObstacles, Obstacle, StartScrub
+from forkline.replication.witness.confirmation import StoreAudit
+from forkline.replication.witness.handoff import describe_handoff
+from forkline.replication.witness.store_witness import RECOVERY_HINT
+from forkline.rpc.peer_connection import WIRE_VERSION
+from forkline.rpc.transport import Endpoint, R, Request, call_replicas
+from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
+
+STATUS_TIMEOUT_SECONDS = 0.5
+METADATA_TIMEOUT_SECONDS = 2.0
+
+
+async def broadcast(
+    context: NodeContext, node_names: list[str], request: Request, reply_type: type[R]
+) -> dict[str, R]:
+    """Return the replies of those replicas that answer promptly."""
+    requests = dict.fromkeys(node_names, request)
+    return await call_replicas(context.transport, requests, reply_type, STATUS_TIMEOUT_SECONDS)
+
+
+async def collect_obstacles(
+    context: NodeContext, node_names: list[str]
+) -> list[tuple[str, Obstacle]]:
+    """Return each stream ID that a node reports as blocked, with that node's reason."""
+    replies = await broadcast(context, node_names, ListObstacles(), dict[str, Obstacle])
+    return [item for obstacles in replies.values() for item in obstacles.items()]
+
+
+class ClusterService:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._audit = StoreAudit(context)
+        self._contact_checks = Coalescer(self._require_contact)
+
+    async def get_status(self) -> ClusterStatus:
+        is_metadata_available, layout = True, Layout()
+        try:
+            async with asyncio.timeout(METADATA_TIMEOUT_SECONDS):
+                await self._context.directory.refresh()
+                layout, _ = await self._context.registry.read_layout()
+        except (UnavailableError, TimeoutError):
+            is_metadata_available = False
+        nodes = self._list_nodes()
+        request = GetStatus(tuple(sorted(self._context.directory.list_removed_names())))
+        replicas = await broadcast(
+            self._context, [node.name for node in nodes], request, ReplicaStatus
+        )
+        statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
+        refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
+        problems = refusals[:1] + await self._describe_obstacles(replicas)
+        problems += filter(None, map(_describe_problem, nodes, statuses))
+        replication_factor = get_replication_factor(self._context.settings, nodes)
+        if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
+            problems.append(
+                f"only {member_count} of the {replication_factor} nodes that the replication "
+                "factor needs have joined, so no run can be created; start more nodes"
+            )
+        problems += describe_handoff(self._context, layout) if is_metadata_available else []
+        is_metadata_available &= not refusals
+        is_ready = all(status.state == "ready" for status in statuses)
+        return ClusterStatus(
+            nodes=statuses,
+            problems=problems,
+            replication_factor=replication_factor,
+            is_metadata_available=is_metadata_available,
+            is_healthy=is_metadata_available and is_ready and not problems,
+        )
+
+    async def get_local_status(self) -> ReplicaStatus:
+        """Return the status of this node's replica, without the metadata store."""
+        endpoint = Endpoint(self._context.settings.name)
+        return await self._context.transport.call(
+            endpoint, GetStatus(), ReplicaStatus, METADATA_TIMEOUT_SECONDS
+        )
+
+    async def check_ready(self) -> None:
+        """Raise `UnavailableError` unless this node's replica counts toward every quorum."""
+        status = await self.get_local_status()
+        if status.metadata_error:
+            raise UnavailableError(
+                f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
+            )
+        if not status.has_metadata_copy:
+            raise UnavailableError("the node is still copying the metadata to its disk")
+        if count := status.recovering_run_count:
+            # The message is served without a token, so it names no run.
+            hint = "; see `forkline cluster status`" if status.blocked_run_count else ""
+            raise UnavailableError(
+                f"the node is still recovering {count} runs{hint}",
+                damaged_run_count=status.damaged_run_count,
+            )
+        await self._contact_checks.get(None)
+
+    async def set_draining(self, name: str, is_draining: bool) -> None:
+        """Stop or resume placing runs on the node. A draining node hands over all of them."""
+        await self._get_node(name)
+        await self._set_membership(name, "draining" if is_draining else "member")
+
+    async def remove_node(self, name: str) -> None:
+        """Forget a stopped node. The other replicas restore the copies of its archives."""
+        await self._get_node(name)
+        if await broadcast(self._context, [name], GetStatus(), ReplicaStatus):
+            raise ConflictError(f"node {name!r} is running; drain and stop it first")
+        await self._set_membership(name, "removed")
+
+    async def start_scrub(self) -> None:
+        """Have every reachable node verify its checksums and repair what fails."""
+        await self._context.directory.refresh()
+        names = [node.name for node in self._list_nodes()]
+        await broadcast(self._context, names, StartScrub(), object)
+
+    async def _require_contact(self, _: None) -> None:
+        context = self._context
+        with contextlib.suppress(UnavailableError, TimeoutError):  # refreshes an old directory
+            await asyncio.wait_for(
+                context.directory.get_node(context.settings.name), STATUS_TIMEOUT_SECONDS
+            )
+        await context.liveness.require_contact([node.name for node in self._list_nodes()])
+
+    async def _describe_obstacles(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
+        groups = group_obstacles(await collect_obstacles(self._context, list(replicas)))
+        return [describe_obstacle(obstacle, stream_ids) for obstacle, stream_ids in groups.items()]
+
+    def _list_nodes(self) -> list[Node]:
+        nodes = sorted(self._context.directory.nodes.items())
+        return [node for _, node in nodes if node.membership != "removed"]
+
+    async def _get_node(self, name: str) -> Node:
+        node = (await self._context.directory.refresh()).get(name)
+        if node is None or node.membership == "removed":
+            raise NotFoundError(f"the cluster has no node {name!r}")
+        return node
+
+    async def _set_membership(
+        self, name: str, membership: Literal["member", "draining", "removed"]
+    ) -> None:
+        registry = self._context.registry
+        active_runs = (await registry.list_active_runs())[0] if membership == "removed" else []
+
+        def change_membership(nodes: dict[str, Node]) -> Node:
+            if name not in nodes:
+                raise UnavailableError(f"the metadata store has lost node {name!r}")
+            if nodes[name].membership == "removed":  # since the caller's check
+                return nodes[name]
+            others = [n for n in nodes.values() if n.name != name and n.membership == "member"]
+            replication_factor = get_replication_factor(self._context.settings, others)
+            if membership != "member" and len(others) < replication_factor:
+                raise ConflictError(
+                    f"without node {name!r}, {len(others)} nodes would be left for replication "
+                    f"factor {replication_factor}; add a node first"
+                )
+            _require_remaining_majorities(name, active_runs, nodes)
+            node = replace(nodes[name], membership=membership)
+            has_joined = (nodes[name].membership, membership) == ("draining", "member")
+            return replace(node, member_since=self._context.get_unix_time()) if has_joined else node
+
+        await registry.modify_membership(change_membership)
+        await self._audit.require_majority()  # the nodes store the change as they compare
+
+    def _describe_node(self, node: Node, replica: ReplicaStatus | None) -> NodeStatus:
+        state: Literal["ready", "recovering", "storage_full", "unreachable"] = "ready"
+        if replica is None:
+            state = "unreachable"
+        elif replica.free_bytes < self._context.settings.reserved_disk_bytes:
+            state = "storage_full"
+        elif replica.recovering_run_count or not replica.has_metadata_copy:
+            state = "recovering"
+        return NodeStatus(
+            name=node.name,
+            url=node.url,
+            zone=node.zone,
+            epoch=node.epoch,
+            state=state,
+            is_draining=node.membership == "draining",
+            replica=replica,
+        )
+
+
+def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, Node]) -> None:
+    """A stream moves only once it is archived, and cannot get there without a majority."""
+    removed_names = {name, *(node.name for node in nodes.values() if node.membership == "removed")}
+    run_ids = [
+        run.run_id
+        for run in runs
+        if any(
+            name in obstacle.removed_nodes and run.get_stream(stream_id).state != "archived"
+            for stream_id, obstacle in find_removed_quorum(run, removed_names).items()
+        )
+    ]
+    if run_ids:
+        raise ConflictError(
+            f"without node {name!r}, {format_runs(run_ids)} would have no majority of nodes left. "
+            "Start the node, on an empty directory if its disk is lost, and seal those runs; or "
+            "delete them. `forkline cluster status` then shows whether a loss must be accepted"
+        )
+
+
+def _describe_problem(node: Node, status: NodeStatus) -> str | None:
+    if (replica := status.replica) is None:
+        if node.protocol_version != WIRE_VERSION:
+            return describe_other_protocol(node)
+        return f"no reply from {advise_start([node.name])}"
+    if status.state == "storage_full":
+        return f"node {node.name} is short of disk space: enlarge it, or run `forkline runs delete`"
+    if replica.recovering_run_count > replica.blocked_run_count:
+        return f"node {node.name} is recovering {replica.recovering_run_count} runs from its peers"
+    if replica.missing_archive_count:
+        return (
+            f"node {node.name} lacks the archives of {replica.missing_archive_count} runs, and "
+            "copies them while a peer that holds them is up; its log names a run that none holds"
+        )
+    if not replica.has_checked_archives:
+        return f"node {node.name} is still checking its archives"
+    return None

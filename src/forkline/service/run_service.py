@@ -1,0 +1,289 @@
+"""The run operations of the HTTP API, each with a deadline."""
+
+import json
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from types import MappingProxyType
+from typing import TypeVar
+
+import msgspec
+
+from forkline.concurrency import Coalescer, retry_while_unavailable
+from forkline.context import NodeContext
+from forkline.documents import resolve_pooling_options
+from forkline.errors import ConflictError, RunIncompleteError, UnavailableError
+from forkline.metadata.model import Run
+from forkline.pooling.reference_intervals import compute_reference_intervals
+from forkline.records.formats.batch import pack_batch
+from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.score_policy import ScorePolicy
+from forkline.replication.quorum import DamagedMajorityError
+from forkline.replication.quorum_reader import StaleStreamError, select_final
+from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
+from forkline.results import Explanation, Result
+from forkline.rpc.liveness import IsolatedError
+from forkline.schema import (
+    AcceptedLosses,
+    LossAcceptance,
+    PoolingOptions,
+    RunConfig,
+    RunFilter,
+    RunInfo,
+    RunPage,
+    RunRestoration,
+)
+from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.service.losses import accept_losses
+from forkline.service.progress import describe_new_run, describe_runs
+from forkline.service.restoration import restore_run
+from forkline.service.roster import RosterWriter, require_stored_roster
+from forkline.service.run_listing import find_runs
+from forkline.service.submissions import Submissions, build_score_policy
+
+T = TypeVar("T")
+# Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
+Overrides = Mapping[str, object]
+NO_OVERRIDES: Overrides = MappingProxyType({})
+
+
+class RunService:
+    def __init__(self, context: NodeContext, reducers: Reducers) -> None:
+        self._context = context
+        self._reducers = reducers
+        self._lifecycle = Lifecycle(context, reducers)
+        self._submissions = Submissions(self._lifecycle, pack_batch)
+        self._roster_writer = RosterWriter(self._lifecycle)
+        self._result_reads = Coalescer(self._read_result)
+        self.submit = self._submissions.submit
+        self.send_appends = self._submissions.send_appends
+        self.get_append_delay = self._submissions.get_append_delay
+        self.moved_urls: Mapping[str, str] = self._submissions.moved_urls
+
+    async def create_run(
+        self, run_id: str, config: RunConfig, roster_records: Sequence[bytes] = ()
+    ) -> tuple[RunInfo, bool]:
+        """Return the run, and whether this call created it."""
+        now = self._context.get_unix_time()
+
+        async def create_run() -> Run:
+            run = await self._lifecycle.create_run(run_id, config, now)
+            return await self._roster_writer.store_roster(run, roster_records)
+
+        run = await self._retry(create_run)
+        self._submissions.remember_run(run)
+        is_new = run.created_at == now
+        if is_new and run.state == "open":
+            return await describe_new_run(self._context, run), True
+        [info] = await describe_runs(self._context, self._reducers, [run])
+        return info, is_new
+
+    async def get_run(self, run_id: str) -> RunInfo:
+        runs = self._lifecycle.runs
+        run, is_confirmed = await self._retry(lambda: runs.inspect_or_recall(run_id))
+        if run.is_deleted and not is_confirmed:
+            run = await self._retry(lambda: runs.read_run(run_id))
+        require_live(run)
+        if is_confirmed:
+            self._submissions.remember_run(run)
+        [info] = await describe_runs(self._context, self._reducers, [run])
+        return info
+
+    async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
+        confirmed_runs, registry = self._lifecycle.runs, self._context.registry
+        runs, next_cursor = await self._retry(
+            lambda: find_runs(confirmed_runs, registry, run_filter, limit, cursor)
+        )
+        descriptions = await describe_runs(self._context, self._reducers, runs)
+        return RunPage(runs=descriptions, next_cursor=next_cursor)
+
+    async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> RunInfo:
+        run = await self._retry(lambda: self._lifecycle.edit_labels(run_id, changes))
+        [info] = await describe_runs(self._context, self._reducers, [run])
+        return info
+
+    async def count_late_records(self, run_id: str) -> int:
+        async def count_records() -> int:
+            selections = await self._select_export(run_id, late=True)
+            counts = [await self._reducers.count_records(selection) for selection in selections]
+            return sum(count.record_count for count in counts)
+
+        return await self._retry(count_records)
+
+    async def get_score_policy(self, run_id: str) -> ScorePolicy:
+        run = self._submissions.open_runs.get(run_id)
+        return build_score_policy(
+            run or await self._retry(lambda: self._lifecycle.read_run(run_id))
+        )
+
+    async def get_roster(self, run_id: str) -> bytes:
+        async def read_roster() -> bytes:
+            run = _require_roster(await self._lifecycle.read_result_run(run_id))
+            assert run.roster_stream is not None
+            return await self._reducers.read_roster(select_final(run, run.roster_stream))
+
+        return await self._retry(read_roster)
+
+    async def get_missing_workers(self, run_id: str, limit: int | None) -> bytes:
+        async def find_missing_workers() -> bytes:
+            async with self._select_records(run_id) as (run, selection):
+                _require_roster(run)
+                return await self._reducers.find_missing_workers(selection, limit)
+
+        return await self._retry(find_missing_workers)
+
+    async def get_result(
+        self, run_id: str, include_record_ids: bool, overrides: Overrides = NO_OVERRIDES
+    ) -> bytes:
+        key = run_id, include_record_ids, json.dumps(dict(overrides))
+        return await self._retry(lambda: self._result_reads.get(key))
+
+    async def seal(self, run_id: str, allow_incomplete: bool) -> bytes:
+        async def seal_run() -> Run:
+            async with self._select_records(run_id) as (run, selection):
+                if run.result:
+                    return run
+                try:
+                    return await self._lifecycle.seal_selected(selection, allow_incomplete)
+                except RunIncompleteError:
+                    await self._lifecycle.read_result_run(run_id)  # a cached run may be deleted
+                    raise
+
+        run = await self._retry(seal_run)
+        self._submissions.remember_run(run)
+        assert run.result is not None
+        return run.result
+
+    async def get_explanation(self, run_id: str, overrides: Overrides = NO_OVERRIDES) -> bytes:
+        async def explain_run() -> bytes:
+            async with self._select_records(run_id) as (run, selection):
+                options = resolve_pooling_options([run.config], overrides)
+                body = await self._reducers.compute_explanation(selection, _get_state(run), options)
+            return complete_explanation(body, run, options)
+
+        return await self._retry(explain_run)
+
+    async def compare_runs(self, run_id_a: str, run_id_b: str, overrides: Overrides) -> bytes:
+        async def compare_runs() -> bytes:
+            async with (
+                self._select_records(run_id_a) as (run_a, a),
+                self._select_records(run_id_b) as (run_b, b),
+            ):
+                options = resolve_pooling_options([run_a.config, run_b.config], overrides)
+                for selection in a, b:
+                    if not (selection.stream.is_final or selection.has_records):
+                        raise RunIncompleteError(f"run {selection.run_id!r} has no records")
+                return await self._reducers.compute_comparison(a, b, options)
+
+        return await self._retry(compare_runs)
+
+    async def select_export(self, run_id: str, late: bool) -> list[Selection]:
+        """Fix the content of an export of the run's records, or of its late records."""
+        return await self._retry(lambda: self._select_export(run_id, late))
+
+    async def export_records(self, selections: list[Selection]) -> AsyncGenerator[bytes, None]:
+        """Yield the records of `selections` as NDJSON: the same lines in every call."""
+        for selection in selections:
+            async for page in self._reducers.export_records(selection):
+                yield page
+
+    async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
+        await self._retry(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
+
+    async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
+        run = await self._retry(lambda: restore_run(self._lifecycle, run_id, restoration))
+        self._submissions.forget_run(run.run_id)
+
+    async def delete_run(self, run_id: str) -> None:
+        await self._retry(lambda: self._lifecycle.delete_run(run_id))
+        self._submissions.forget_run(run_id)
+
+    async def accept_losses(self, request: LossAcceptance) -> AcceptedLosses:
+        return await self._retry(lambda: accept_losses(self._lifecycle, request))
+
+    async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
+        settings = self._context.settings
+        return await retry_while_unavailable(
+            attempt,
+            settings.request_timeout_seconds,
+            timeout_seconds=settings.reduce_timeout_seconds,
+            final_errors=(IsolatedError, DamagedMajorityError),
+        )
+
+    @asynccontextmanager
+    async def _select_records(self, run_id: str) -> AsyncIterator[tuple[Run, Selection]]:
+        """Enclose a reduce of the run's current records."""
+        run, selection = await self._read_selection(run_id)
+        if run.result and selection.roster:
+            missing_count = msgspec.json.decode(run.result, type=Progress).missing_worker_count
+            selection = msgspec.structs.replace(selection, sealed_missing_count=missing_count)
+        try:
+            yield run, selection
+        except UnavailableError:
+            if selection.roster or selection.others:  # an archive may have moved since the caching
+                self._submissions.forget_run(run_id)
+            raise
+
+    async def _read_selection(self, run_id: str) -> tuple[Run, Selection]:
+        """Return the run and its records. A read that meets a fence waits for the seal."""
+        if run := self._submissions.open_runs.get(run_id):
+            try:
+                return run, await self._lifecycle.select_records(run)
+            except StaleStreamError:
+                self._submissions.forget_run(run_id)
+            except UnavailableError:
+                # The run may have been sealed, and its result needs no replica.
+                current = await self._lifecycle.read_result_run(run_id)
+                if (current.state, current.placement_version) == ("open", run.placement_version):
+                    raise
+        run = await self._lifecycle.read_result_run(run_id)
+        self._submissions.remember_run(run)
+        if run.state == "sealing":
+            run = await self._lifecycle.close_records(run_id)
+        return run, await self._lifecycle.select_records(run)
+
+    async def _select_export(self, run_id: str, late: bool) -> list[Selection]:
+        if not late:
+            return [(await self._read_selection(run_id))[1]]
+        run = await self._lifecycle.read_run(run_id)
+        return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
+
+    async def _read_result(self, key: tuple[str, bool, str]) -> bytes:
+        run_id, include_record_ids, overrides = key
+        async with self._select_records(run_id) as (run, selection):
+            options = resolve_pooling_options([run.config], json.loads(overrides))
+            is_default = options == run.config.get_pooling_options()
+            result = (is_default and run.result) or await self._reducers.compute_result(
+                selection,
+                _get_state(run),
+                None if is_default else options,
+                allows_superset=not include_record_ids,
+            )
+        if not include_record_ids:
+            return result
+        raw_ids = await self._reducers.list_record_ids(selection)
+        record_ids = msgspec.json.encode(raw_ids.hex(" ", RECORD_ID_SIZE).split())
+        return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
+
+
+def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:
+    """Add the sealed result and its reference intervals, if `body` has another result."""
+    if not run.result or options != run.config.get_pooling_options():
+        return body
+    explanation = msgspec.json.decode(body, type=Explanation)
+    sealed = msgspec.json.decode(run.result, type=Result)
+    if sealed == explanation.result:
+        return body
+    references = compute_reference_intervals(sealed)
+    return msgspec.json.encode(
+        msgspec.structs.replace(explanation, sealed_result=sealed, reference_intervals=references)
+    )
+
+
+def _get_state(run: Run) -> ResultState:
+    return "sealed" if run.result else "provisional"
+
+
+def _require_roster(run: Run) -> Run:
+    if run.roster_stream is None:
+        raise ConflictError(f"run {run.run_id!r} was created without a roster of worker IDs")
+    return require_stored_roster(run)
