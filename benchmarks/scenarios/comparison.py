@@ -54,14 +54,14 @@ def check_missing_worker(client: Client, run_id: str, worker_id: str) -> None:
 def wait_until_archived(client: Client) -> None:
     """Wait until only the archives hold the records, and the reducers have dropped the indexes."""
 
-    def is_settled() -> bool:
+    def is_archived() -> bool:
         replicas = [node.replica for node in client.get_cluster_status().nodes]
         return all(
             item and not (item.open_run_count or item.pending_run_count) for item in replicas
         )
 
     time.sleep(index_cache.ARCHIVED_STREAM_EXPIRY_SECONDS + 1)
-    wait_until(is_settled, "the archives", timeout_seconds=1800)
+    wait_until(is_archived, "the archives", timeout_seconds=1800)
 
 
 def measure_size(client: Client, size: int, options: argparse.Namespace) -> None:

@@ -38,12 +38,12 @@ def copy_batches(batches: BatchSet) -> BatchSet:
 def unite_batches(batch_sets: Iterable[BatchSet]) -> BatchSet:
     union: BatchSet = {}
     for batches in batch_sets:
-        union = _combine(union, batches, lambda in_left, in_right: in_left or in_right)
+        union = _combine_sets(union, batches, lambda in_left, in_right: in_left or in_right)
     return union
 
 
 def subtract_batches(left: BatchSet, right: BatchSet) -> BatchSet:
-    return _combine(left, right, lambda in_left, in_right: in_left and not in_right)
+    return _combine_sets(left, right, lambda in_left, in_right: in_left and not in_right)
 
 
 def iterate_ranges(batches: BatchSet) -> Iterator[tuple[bytes, int, int]]:
@@ -61,7 +61,9 @@ def iterate_batches(batches: BatchSet) -> Iterator[tuple[bytes, int]]:
             yield origin, sequence
 
 
-def _combine(left: BatchSet, right: BatchSet, is_member: Callable[[int, int], object]) -> BatchSet:
+def _combine_sets(
+    left: BatchSet, right: BatchSet, is_member: Callable[[int, int], object]
+) -> BatchSet:
     combined: BatchSet = {}
     for origin in sorted(left.keys() | right.keys()):
         left_bounds, right_bounds = left.get(origin, []), right.get(origin, [])

@@ -112,11 +112,11 @@ class Coalescer(Generic[K, T]):
 
     async def get(self, key: K) -> T:
         if key not in self._queued:
-            self._queued[key] = asyncio.create_task(self._run(key))
+            self._queued[key] = asyncio.create_task(self._run_task(key))
             self._queued[key].add_done_callback(discard_outcome)
         return await asyncio.shield(self._queued[key])
 
-    async def _run(self, key: K) -> T:
+    async def _run_task(self, key: K) -> T:
         if key in self._running:
             await asyncio.wait([self._running[key]])
         self._running[key] = self._queued.pop(key)
@@ -146,7 +146,7 @@ class Jobs(Generic[K]):
         """Raises `UnavailableError` if the group has ended: a peer's request can outlive it."""
         if key in self._keys:
             return
-        coroutine = self._run(key, job)
+        coroutine = self._run_task(key, job)
         try:
             self._group.create_task(coroutine)
         except RuntimeError:
@@ -154,7 +154,7 @@ class Jobs(Generic[K]):
             raise UnavailableError("the process is stopping") from None
         self._keys.add(key)
 
-    async def _run(self, key: K, job: Callable[[], Awaitable[object]]) -> None:
+    async def _run_task(self, key: K, job: Callable[[], Awaitable[object]]) -> None:
         try:
             await job()
         except ForklineError as error:

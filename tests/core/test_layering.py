@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -43,3 +44,11 @@ def test_each_part_imports_only_from_earlier_layers():
         if imported != part and layer_indexes[imported] >= layer_indexes[part]
     ]
     assert violations == []
+
+
+def test_file_names_and_public_class_names_are_unique():
+    paths = [path for path in PACKAGE_DIRECTORY.rglob("*.py") if not path.name.startswith("__")]
+    counts = Counter(path.name for path in paths)
+    for path in paths:
+        counts.update(re.findall(r"^class ([A-Z]\w*)", path.read_text(), re.MULTILINE))
+    assert [name for name, count in counts.items() if count > 1] == []

@@ -87,9 +87,9 @@ def last_epoch():
 
 
 def import_log(log, **options):
-    notices = []
-    (stored,) = read_records(log.location, ImportOptions(**options), notices.append)
-    return Record.from_stored(stored), notices
+    diagnostics = []
+    (stored,) = read_records(log.location, ImportOptions(**options), diagnostics.append)
+    return Record.from_stored(stored), diagnostics
 
 
 def open_logs(*logs, **options):
@@ -116,11 +116,11 @@ def edit_log(log, edit):
 def test_epochs_are_repeats_with_the_mean_of_the_log(write_log, log_format):
     samples = make_samples(["C", "I"], ["C", "C"], ["N", "P"], [True, "0.25"])
     log = write_log(samples, log_format, epochs=2)
-    record, notices = import_log(log)
+    record, diagnostics = import_log(log)
     assert record.estimate == pytest.approx(get_accuracy(log))
     repeats = sorted(item["scripted"] for item in record.scores.values())
     assert repeats == [[0, 0.5], [1, 0], [1, 0.25], [1, 1]]
-    assert notices == []
+    assert diagnostics == []
 
 
 def test_resaved_json_log_gives_the_same_record(write_log):
@@ -305,8 +305,8 @@ def test_clusters_range_and_metadata_are_declared(write_log):
     )
     expected = {"metric": "scripted", "cluster_by": "passage", "score_range": {"scripted": (0, 1)}}
     assert open_logs(log).get_pooling_arguments() == expected
-    record, (notice,) = import_log(log)
-    assert "cluster_by='passage'" in notice
+    record, (diagnostic,) = import_log(log)
+    assert "cluster_by='passage'" in diagnostic
     assert sorted(record.tags.values(), key=str)[::2] == [
         {"passage": "0", "task": "reading"},
         {"passage": "1", "task": "reading"},
@@ -393,10 +393,12 @@ def test_sample_whose_text_is_randomized_needs_a_choice(write_log, sample_id):
 def test_errored_and_unscored_samples_count_as_in_the_log_and_are_null(write_log):
     samples = make_samples(["C"], ["C"], ["ungraded"], [math.nan], [ERROR])
     log = write_log(samples, fail_on_error=False)
-    record, notices = import_log(log)
+    record, diagnostics = import_log(log)
     assert record.estimate == pytest.approx(get_accuracy(log)) == 2 / 3
     assert record.metadata["left_out_count"] == 2
-    assert [notice.removeprefix(f"{log.location}: 1 of 5 samples ") for notice in notices] == [
+    assert [
+        diagnostic.removeprefix(f"{log.location}: 1 of 5 samples ") for diagnostic in diagnostics
+    ] == [
         "have a label with no numeric meaning, and count as they do in the log: 3 (epoch 1)",
         "have no score and count as missing: 4 (epoch 1)",
         "errored and count as missing: 5 (epoch 1)",

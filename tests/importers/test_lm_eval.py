@@ -141,11 +141,11 @@ def test_every_mean_metric_is_imported_with_tags(write_samples):
     answers = [{"a": value, "b": 1, "c": value} for value in (0, 1, 1, 1)]
     aggregations = {"a": "mean", "b": "mean", "c": "median"}
     path, _ = write_samples(answers, aggregations=aggregations, documents=documents)
-    notices = []
-    files = FileSet([path], ImportOptions(metric="b"), notices.append)
+    diagnostics = []
+    files = FileSet([path], ImportOptions(metric="b"), diagnostics.append)
     (record,) = map(Record.from_stored, files.iterate_records())
     assert (record.metrics, files.get_pooling_arguments()) == (["a", "b"], {"metric": "b"})
-    assert "metric 'c' is not imported" in notices[0]
+    assert "metric 'c' is not imported" in diagnostics[0]
     first_hash = json.loads(path.read_text().splitlines()[0])["doc_hash"]
     assert record.tags[first_hash] == {"subject": "a", "task": "scripted"}
 
@@ -207,10 +207,10 @@ def test_corpus_level_metric_is_refused(write_values, metric, values, aggregatio
 @pytest.mark.parametrize("aggregation", ["mean", "nanmean"])
 def test_sample_without_a_score_is_null_unless_it_is_skipped(write_values, aggregation):
     path, _ = write_values([1, math.nan, 0], aggregation)
-    notices = []
-    record = import_samples(path, notices.append)
+    diagnostics = []
+    record = import_samples(path, diagnostics.append)
     assert {item["m"] for item in record.scores.values()} == {1, None, 0}
-    assert notices == [f"{path}: 1 of 3 samples have no m and count as missing, by doc_id: 1"]
+    assert diagnostics == [f"{path}: 1 of 3 samples have no m and count as missing, by doc_id: 1"]
     assert len(import_samples(path, score_values={"nan": None}).scores) == 2
 
 

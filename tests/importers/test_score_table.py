@@ -119,11 +119,11 @@ def test_rows_of_different_models_are_not_pooled(open_table):
 
 
 def test_row_without_a_score_is_null(tmp_path):
-    path, notices = tmp_path / "scores.csv", []
+    path, diagnostics = tmp_path / "scores.csv", []
     path.write_text("test,worker,score\na,w,1\nb,w,\nc,v,N/A\nd,w,skipped\n")
-    files = FileSet([path], ImportOptions(score_values={"skipped": None}), notices.append)
+    files = FileSet([path], ImportOptions(score_values={"skipped": None}), diagnostics.append)
     assert [record.scores for record in list_records(files)] == [{"a": 1, "b": None}, {"c": None}]
-    assert (files.gaps, notices) == (
+    assert (files.gaps, diagnostics) == (
         [],
         [f"{path}: rows have no score and count as missing: line 3, line 4"],
     )

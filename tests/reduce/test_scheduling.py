@@ -83,7 +83,9 @@ def test_waiting_polls_share_the_newest_selection_that_includes_their_own(tmp_pa
     merger = PollMerger()
 
     async def poll(own_bounds):
-        async with merger.take_turn("run", cluster.select({ORIGINS[0]: own_bounds})) as selection:
+        async with merger.acquire_slot(
+            "run", cluster.select({ORIGINS[0]: own_bounds})
+        ) as selection:
             await asyncio.sleep(0)
             return selection.batches[ORIGINS[0]]
 

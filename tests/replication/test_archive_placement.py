@@ -11,7 +11,7 @@ from forkline.replication.archive_placement import choose_new_replica, list_stay
 STREAM_COUNT = 2000
 
 
-def settle_stream(stream, nodes):
+def reconcile_stream(stream, nodes):
     for _ in range(10):
         name = choose_new_replica(stream, nodes)
         replicas = (*stream.replicas, name) if name else list_staying_replicas(stream, nodes)
@@ -32,10 +32,10 @@ def test_new_nodes_take_equal_shares_and_nothing_else_moves(new_count, zone_coun
         replicas = tuple(nodes)[3 * (index % 2) :][:3]
         epochs = dict.fromkeys(replicas, 1)
         stream = Stream(stream_id=f"{index}#0", replicas=replicas, epochs=epochs, opened_at=1.0)
-        settled = settle_stream(stream, nodes).replicas
+        settled = reconcile_stream(stream, nodes).replicas
         assert len(settled) == 3
         assert all(name in replicas or nodes[name].member_since for name in settled)
         assert len({nodes[name].zone for name in settled}) == zone_count
-        assert settle_stream(replace(stream, opened_at=3.0), nodes).replicas == replicas
+        assert reconcile_stream(replace(stream, opened_at=3.0), nodes).replicas == replicas
         counts.update(settled)
     assert list(counts.values()) == pytest.approx([3 * STREAM_COUNT / len(nodes)] * len(nodes), 0.1)

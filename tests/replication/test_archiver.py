@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream
-from forkline.replication.archive_manager import Archiver
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.disk import LocalDisk
 
@@ -21,7 +21,9 @@ def test_scrub_and_concurrent_report_count_one_damaged_archive_once(tmp_path):
     archives = ArchiveStore(LocalDisk(str(tmp_path)))
     archives.sizes[archives.get_path(STREAM.stream_id)] = 1
     replica = SimpleNamespace(context=None, archives=archives)
-    archiver = Archiver(replica, None, None, SimpleNamespace(verify_archive=fail_verification))
+    archiver = ArchiveManager(
+        replica, None, None, SimpleNamespace(verify_archive=fail_verification)
+    )
 
     async def verify_twice():
         await asyncio.gather(archiver.verify_archive(STREAM), archiver.verify_archive(STREAM))

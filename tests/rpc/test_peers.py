@@ -6,17 +6,17 @@ import socket
 import pytest
 
 from forkline.errors import RunSealedError, UnavailableError
-from forkline.rpc.peer_connection import FRAME_HEADER, Connection, derive_key
+from forkline.rpc.peer_connection import FRAME_HEADER, PeerConnection, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
-from forkline.rpc.transport import Endpoint, Request
+from forkline.rpc.transport import Endpoint, PeerRequest
 
 ENDPOINT = Endpoint("node-0")
 KEY = derive_key("secret", b"cluster", ENDPOINT)
 servers = {}  # by address
 
 
-class Echo(Request, frozen=True):
+class Echo(PeerRequest, frozen=True):
     data: bytes
 
 
@@ -107,7 +107,7 @@ def test_a_peer_with_another_key_is_refused(client_key):
         asyncio.run(call_echo(b"data", client_key))
 
 
-class FuzzingConnection(Connection):
+class FuzzingConnection(PeerConnection):
     def __init__(self, payload):
         super().__init__(KEY, is_server=False)
         self.closed = asyncio.Event()

@@ -61,7 +61,7 @@ def require_refusal(error: ForklineError) -> None:
 
 
 @dataclass(frozen=True)
-class Knowledge:
+class ClientView:
     """What clients have been told about a run. A request must reflect what preceded its start."""
 
     is_created: bool = False
@@ -78,7 +78,7 @@ class Knowledge:
 @dataclass
 class RunChecker:
     forked_names: Set[str]
-    known: Knowledge = Knowledge()
+    known: ClientView = ClientView()
     expected_workers: int | None = None
     submitted: set[bytes] = field(default_factory=set)
     may_be_deleted: bool = False
@@ -112,7 +112,7 @@ class RunChecker:
     def has_tombstone(self) -> bool:
         return "deleted" in self.stored_states
 
-    def learn(self, **changes: object) -> None:
+    def update_view(self, **changes: object) -> None:
         self.known = replace(self.known, **changes)
 
     def handle_store_replacement(self, run: Run | None) -> None:
@@ -137,9 +137,9 @@ class RunChecker:
             self.is_result_published = False
         if is_forgotten:
             self.abandoned_records[self.created_at] = known.records
-            self.known, self.created_at, self.late_streams = Knowledge(), None, frozenset()
+            self.known, self.created_at, self.late_streams = ClientView(), None, frozenset()
             return
-        self.learn(
+        self.update_view(
             is_sealed=known.is_sealed and run.state in ("sealed", "deleted"),
             is_deleted=known.is_deleted and run.is_deleted,
             is_pinned=known.is_pinned and run.is_pinned,
@@ -151,10 +151,10 @@ class RunChecker:
         facts = _list_late_streams(run)
         return [record for record, streams in self.late_record_streams.items() if streams <= facts]
 
-    def _learn_late_records(self, records: Collection[bytes]) -> None:
+    def _record_late_records(self, records: Collection[bytes]) -> None:
         for record in records:
             self.late_record_streams.setdefault(record, self.late_streams)
-        self.learn(late_records=self.known.late_records.union(records))
+        self.update_view(late_records=self.known.late_records.union(records))
 
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
@@ -163,9 +163,9 @@ class RunChecker:
         self.check_accepted_losses(run)
         self.late_streams |= _list_late_streams(run)
         if self.committed_seals is not None:  # a returning disk puts its late streams back
-            self._learn_late_records(self._list_kept_late_records(run))
+            self._record_late_records(self._list_kept_late_records(run))
         if records := self.abandoned_records.pop(run.created_at, None):  # its disks have returned
-            self.learn(records=self.known.records | records)
+            self.update_view(records=self.known.records | records)
         if self.committed_seals is not None:
             self.committed_seals |= {run.result: run} if run.result else {}
             return
@@ -187,21 +187,21 @@ class RunChecker:
             self._check_seal(run, run.result)
             self.first_seal = run
 
-    def check_creation(self, before: Knowledge, info: RunInfo, is_new: bool) -> None:
+    def check_creation(self, before: ClientView, info: RunInfo, is_new: bool) -> None:
         require(not (is_new and before.implies_creation()), "201 for a run that existed")
         require(self.created_at in (None, info.created_at), "the ID was created twice")
         self.check_not_deleted(before)
         self.created_at = info.created_at
-        self.learn(is_created=True)
+        self.update_view(is_created=True)
 
-    def excuse_lost_changes(self, before: Knowledge) -> Knowledge:
+    def excuse_lost_changes(self, before: ClientView) -> ClientView:
         """Return what a sealed reply must reflect while its home group may have no majority."""
         if self.committed_seals is None or not self.stored or self.stored.state != "sealed":
             return before
         is_pinned = before.is_pinned and self.stored.is_pinned
         return replace(before, is_deleted=False, is_pinned=is_pinned)
 
-    def check_description(self, before: Knowledge, info: RunInfo) -> None:
+    def check_description(self, before: ClientView, info: RunInfo) -> None:
         require(info.state in self.stored_states, f"the run was never {info.state}")
         if before.is_created:
             require(info.created_at == self.created_at, "a description of a second creation")
@@ -210,7 +210,7 @@ class RunChecker:
             require(info.state == "sealed" or not before.is_sealed, "a sealed run was reopened")
             require(info.is_pinned or not before.is_pinned, "a pin was lost")
 
-    def is_due_in_list(self, before: Knowledge, state: RunState | None) -> bool:
+    def is_due_in_list(self, before: ClientView, state: RunState | None) -> bool:
         """Whether the run matched the filter `state` for the whole time of a listing."""
         if state == "deleted":
             return before.is_deleted
@@ -223,24 +223,24 @@ class RunChecker:
         if self.sealed_result is not None:
             kept = set(records) - self.forfeited
             require_subset(kept, self.sealed_records, "200 for records outside the sealed set")
-        self.learn(records=self.known.records.union(records))
+        self.update_view(records=self.known.records.union(records))
 
     def check_late_verdict(self, records: Collection[bytes], late_record_ids: list[str]) -> None:
         if self.sealed_result is None and self.committed_seals:  # checked once a result is told
             late_records = {r for r in records if r[:RECORD_ID_SIZE].hex() in late_record_ids}
             self.check_acknowledged(set(records) - late_records)
-            self.learn(is_sealed=True)
-            self._learn_late_records(late_records)
+            self.update_view(is_sealed=True)
+            self._record_late_records(late_records)
             return
         require(self.sealed_result is not None, "409 run_sealed before the seal")
         late_records = set(records) - self.sealed_records
         expected_ids = [record_id.hex() for record_id in list_record_ids(late_records)]
         is_exact = late_records and sorted(late_record_ids) == expected_ids
         require(is_exact, "late_record_ids disagrees with the sealed set")
-        self.learn(is_sealed=True)
-        self._learn_late_records(late_records)
+        self.update_view(is_sealed=True)
+        self._record_late_records(late_records)
 
-    def check_records(self, before: Knowledge, records: list[bytes]) -> None:
+    def check_records(self, before: ClientView, records: list[bytes]) -> None:
         """Check the content of a result, an explanation or an export."""
         require(len(set(records)) == len(records), "a read holds a record twice")
         require_subset(records, self.submitted, "a read holds records that no client sent")
@@ -251,9 +251,9 @@ class RunChecker:
             require_subset(kept, self.sealed_records, "a read exceeds the sealed set")
         if before.is_sealed:
             require_subset(self.sealed_records, records, "a read after the seal lacks records")
-        self.learn(records=self.known.records.union(records))
+        self.update_view(records=self.known.records.union(records))
 
-    def check_document(self, before: Knowledge, encoded: bytes) -> Document:
+    def check_document(self, before: ClientView, encoded: bytes) -> Document:
         document = msgspec.json.decode(encoded, type=Document)
         if document.state == "sealed":
             self._publish_result(encoded)
@@ -266,29 +266,29 @@ class RunChecker:
             self.check_not_deleted(before)
             is_same = encoded.startswith((self.sealed_result or b"none}").removesuffix(b"}"))
             require(is_same, "a sealed reply differs from the committed result")
-            self.learn(is_sealed=True)
+            self.update_view(is_sealed=True)
         else:
             require(not before.is_sealed, "a provisional result after a sealed one")
         return document
 
-    def check_late_export(self, before: Knowledge, records: list[bytes]) -> None:
+    def check_late_export(self, before: ClientView, records: list[bytes]) -> None:
         self.check_not_deleted(before)
         require(len(set(records)) == len(records), "a late record was exported twice")
         require_subset(records, self.submitted, "late records that no client sent")
         kept = before.late_records - self.forfeited_late
         require_subset(kept, records, "the export lacks durable late records")
         require(self.sealed_records.isdisjoint(records), "a sealed record was exported as late")
-        self._learn_late_records(records)
+        self._record_late_records(records)
 
-    def check_not_deleted(self, before: Knowledge) -> None:
+    def check_not_deleted(self, before: ClientView) -> None:
         require(not before.is_deleted, "a request succeeded after the run was deleted")
 
-    def check_error(self, before: Knowledge, error: ForklineError) -> None:
+    def check_error(self, before: ClientView, error: ForklineError) -> None:
         if isinstance(error, RunNotFoundError):
             require(not before.implies_creation(), "404 for a created run")
         elif isinstance(error, RunDeletedError):
             require(self.has_tombstone, "410 for a run that is not deleted")
-            self.learn(is_deleted=True)
+            self.update_view(is_deleted=True)
         elif isinstance(error, RunIncompleteError):
             kept = before.records - self.forfeited
             require(not self.is_complete(kept), "409 run_incomplete for a complete run")
@@ -330,7 +330,7 @@ class RunChecker:
         if document.lost_disks:
             require(self.has_loss_notice, "a loss that no operator accepted")
         else:
-            require_subset(expected, document.records, "records are lost without a notice")
+            require_subset(expected, document.records, "records are lost without a notification")
 
     def _check_seal(self, run: Run, result: bytes) -> None:
         document = msgspec.json.decode(result, type=Document)
@@ -373,7 +373,7 @@ class Checker:
             checker.handle_store_replacement(entry and decode_value(entry.value, Run))
 
     def check_listing(
-        self, before: Mapping[str, Knowledge], state: RunState | None, infos: list[RunInfo]
+        self, before: Mapping[str, ClientView], state: RunState | None, infos: list[RunInfo]
     ) -> None:
         """Check all pages of a list of the runs in `state`."""
         run_ids = {info.run_id for info in infos}
@@ -382,7 +382,9 @@ class Checker:
             is_match = info.state == state if state else info.state != "deleted"
             require(is_match, f"a list with {state=} holds a run that is {info.state}")
             with attribute_violations(info.run_id):
-                self.runs[info.run_id].check_description(before.get(info.run_id, Knowledge()), info)
+                self.runs[info.run_id].check_description(
+                    before.get(info.run_id, ClientView()), info
+                )
         for run_id, known in before.items():
             is_due = self.runs[run_id].is_due_in_list(known, state)
             with attribute_violations(run_id):

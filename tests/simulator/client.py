@@ -10,13 +10,13 @@ from forkline.metadata.group_layout import Names
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.run_service import RunService
 from forkline.service.scaling.run_mover import RunMover
-from tests.simulator.checker import Knowledge, attribute_violations, require
+from tests.simulator.checker import ClientView, attribute_violations, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
 from tests.simulator.old_disks import list_unfilled_names
 from tests.simulator.reducers import split_records
 
-Operation = Callable[[RunService, Knowledge], Awaitable[None]]
+Operation = Callable[[RunService, ClientView], Awaitable[None]]
 
 
 class RunClient:
@@ -33,21 +33,21 @@ class RunClient:
         self._cluster = cluster
 
     def create_run(self, machine: Machine) -> asyncio.Future[str]:
-        async def create_run(runs: RunService, before: Knowledge) -> None:
+        async def create_run(runs: RunService, before: ClientView) -> None:
             info, is_new = await runs.create_run(self.run_id, self.config, self._roster_records)
             self.checker.check_creation(before, info, is_new)
 
         return self._start_request(machine, create_run)
 
     def get_run(self, machine: Machine) -> asyncio.Future[str]:
-        async def get_run(runs: RunService, before: Knowledge) -> None:
+        async def get_run(runs: RunService, before: ClientView) -> None:
             info = await runs.get_run(self.run_id)
             self.checker.check_description(self._excuse(before), info)
 
         return self._start_request(machine, get_run)
 
     def submit(self, machine: Machine, records: list[bytes]) -> asyncio.Future[str]:
-        async def submit(runs: RunService, before: Knowledge) -> None:
+        async def submit(runs: RunService, before: ClientView) -> None:
             self.checker.submitted.update(records)
             try:
                 await runs.submit(self.run_id, list(records))
@@ -59,21 +59,21 @@ class RunClient:
         return self._start_request(machine, submit, [record[:4].hex() for record in records])
 
     def get_result(self, machine: Machine, include_record_ids: bool = False) -> asyncio.Future[str]:
-        async def get_result(runs: RunService, before: Knowledge) -> None:
+        async def get_result(runs: RunService, before: ClientView) -> None:
             result = await runs.get_result(self.run_id, include_record_ids)
             self.checker.check_document(self._excuse(before), result)
 
         return self._start_request(machine, get_result)
 
     def get_explanation(self, machine: Machine) -> asyncio.Future[str]:
-        async def get_explanation(runs: RunService, before: Knowledge) -> None:
+        async def get_explanation(runs: RunService, before: ClientView) -> None:
             explanation = await runs.get_explanation(self.run_id)
             self.checker.check_document(self._excuse(before), explanation)
 
         return self._start_request(machine, get_explanation)
 
     def seal(self, machine: Machine, allow_incomplete: bool = False) -> asyncio.Future[str]:
-        async def seal(runs: RunService, before: Knowledge) -> None:
+        async def seal(runs: RunService, before: ClientView) -> None:
             self.checker.may_be_incomplete |= allow_incomplete
             result = await runs.seal(self.run_id, allow_incomplete)
             self.checker.check_document(self._excuse(before), result)
@@ -82,24 +82,24 @@ class RunClient:
         return self._start_request(machine, seal)
 
     def export_records(self, machine: Machine, late: bool = False) -> asyncio.Future[str]:
-        async def export_records(runs: RunService, before: Knowledge) -> None:
+        async def export_records(runs: RunService, before: ClientView) -> None:
             check = self.checker.check_late_export if late else self.checker.check_records
             check(before, await read_export(runs, self.run_id, late=late))
 
         return self._start_request(machine, export_records, "late" * late)
 
     def pin_run(self, machine: Machine) -> asyncio.Future[str]:
-        async def pin_run(runs: RunService, before: Knowledge) -> None:
+        async def pin_run(runs: RunService, before: ClientView) -> None:
             await runs.set_pinned(self.run_id, True)
             self.checker.check_not_deleted(before)
-            self.checker.learn(is_pinned=True)
+            self.checker.update_view(is_pinned=True)
 
         return self._start_request(machine, pin_run)
 
     def route_run(self, machine: Machine, groups: Sequence[Names]) -> asyncio.Future[str]:
         """Act as the balancer."""
 
-        async def route_run(runs: RunService, before: Knowledge) -> None:
+        async def route_run(runs: RunService, before: ClientView) -> None:
             run = await runs._lifecycle.read_run(self.run_id)
             if run.state == "open":
                 await RunMover(runs._lifecycle).route_run(run, groups)
@@ -110,7 +110,7 @@ class RunClient:
     def evacuate_stream(self, machine: Machine) -> asyncio.Future[str]:
         """Act as the replicas of a draining node."""
 
-        async def evacuate_stream(runs: RunService, before: Knowledge) -> None:
+        async def evacuate_stream(runs: RunService, before: ClientView) -> None:
             run = await runs._lifecycle.read_run(self.run_id)
             stream_id = self._cluster.rng.choice(run.record_streams).stream_id
             await RunMover(runs._lifecycle).evacuate_stream(self.run_id, stream_id)
@@ -118,15 +118,15 @@ class RunClient:
         return self._start_request(machine, evacuate_stream)
 
     def delete_run(self, machine: Machine) -> asyncio.Future[str]:
-        async def delete_run(runs: RunService, before: Knowledge) -> None:
+        async def delete_run(runs: RunService, before: ClientView) -> None:
             self.checker.may_be_deleted = True
             await runs.delete_run(self.run_id)
-            self.checker.learn(is_deleted=True)
+            self.checker.update_view(is_deleted=True)
 
         return self._start_request(machine, delete_run)
 
     def accept_loss(self, machine: Machine) -> asyncio.Future[str]:
-        async def accept_loss(runs: RunService, before: Knowledge) -> None:
+        async def accept_loss(runs: RunService, before: ClientView) -> None:
             self.checker.may_have_loss = self.checker.may_lose_logs = True
             with contextlib.suppress(ConflictError):  # the replicas have yet to report the damage
                 await runs.accept_losses(LossAcceptance(run_ids=[self.run_id]))
@@ -134,7 +134,7 @@ class RunClient:
 
         return self._start_request(machine, accept_loss)
 
-    def _excuse(self, before: Knowledge) -> Knowledge:
+    def _excuse(self, before: ClientView) -> ClientView:
         """A restored store's sealed run is served while no majority of its home group can vote."""
         cluster = self._cluster
         if not cluster.metadata.was_replaced:
@@ -149,7 +149,7 @@ class RunClient:
         self, machine: Machine, operation: Operation, detail: object = ""
     ) -> asyncio.Future[str]:
         async def run_request(ingress: Ingress) -> str:
-            before = get_knowledge(self._cluster, self.run_id)
+            before = get_client_view(self._cluster, self.run_id)
             try:
                 await operation(ingress.runs, before)
             except RunSealedError as error:
@@ -169,7 +169,7 @@ class RunClient:
         return start_request(self._cluster, machine, run_attributed, name, description)
 
 
-def get_knowledge(cluster: Cluster, run_id: str) -> Knowledge:
+def get_client_view(cluster: Cluster, run_id: str) -> ClientView:
     """Return what a request that starts now must reflect."""
     known = cluster.checker.runs[run_id].known
     if cluster.has_old_process():

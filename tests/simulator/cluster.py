@@ -337,7 +337,7 @@ class Machine:
             asyncio._set_running_loop(self._cluster.controller)
         raise AssertionError("the GetStatus handler must not suspend")
 
-    def is_settled(self) -> bool:
+    def has_recovered(self) -> bool:
         """Whether the replica reports that it has nothing left to recover, copy or compare."""
         status = self.get_status()
         return status is not None and not (

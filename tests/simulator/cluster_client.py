@@ -6,8 +6,8 @@ from collections.abc import Awaitable, Callable
 from forkline.errors import ForklineError, RunDeletedError
 from forkline.schema import RunFilter, RunInfo
 from forkline.service.run_service import RunService
-from tests.simulator.checker import Knowledge, attribute_violations, require, require_refusal
-from tests.simulator.client import get_knowledge, read_export, start_request
+from tests.simulator.checker import ClientView, attribute_violations, require, require_refusal
+from tests.simulator.client import get_client_view, read_export, start_request
 from tests.simulator.cluster import Cluster, Ingress, Machine
 
 DEFAULT_FILTER = RunFilter()
@@ -32,9 +32,9 @@ class ClusterClient:
         """Send the requests of `forkline cluster backup`, and check what it would have stored."""
 
         async def write_backup(ingress: Ingress) -> str:
-            before, run_ids = self._get_knowledge(), set()
+            before, run_ids = self._get_client_view(), set()
             for info in await self._read_list(ingress.runs, DEFAULT_FILTER, 100):
-                known = before.get(info.run_id, Knowledge())
+                known = before.get(info.run_id, ClientView())
                 with attribute_violations(info.run_id):
                     try:
                         await self._save_run(ingress.runs, info, known)
@@ -71,7 +71,7 @@ class ClusterClient:
     async def _read_list(
         self, runs: RunService, run_filter: RunFilter, limit: int
     ) -> list[RunInfo]:
-        before = self._get_knowledge()
+        before = self._get_client_view()
         page = await runs.list_runs(run_filter, limit, None)
         infos = list(page.runs)
         while page.next_cursor:
@@ -80,7 +80,7 @@ class ClusterClient:
         self._cluster.checker.check_listing(before, run_filter.state, infos)
         return infos
 
-    async def _save_run(self, runs: RunService, info: RunInfo, before: Knowledge) -> None:
+    async def _save_run(self, runs: RunService, info: RunInfo, before: ClientView) -> None:
         run_id, checker = info.run_id, self._cluster.checker.runs[info.run_id]
         if info.state != "sealed":
             checker.check_records(before, await read_export(runs, run_id, late=False))
@@ -92,9 +92,9 @@ class ClusterClient:
         late_records = await read_export(runs, run_id, late=True) if info.has_late_records else []
         checker.check_late_export(before, late_records)
 
-    def _get_knowledge(self) -> dict[str, Knowledge]:
+    def _get_client_view(self) -> dict[str, ClientView]:
         return {
-            run_id: get_knowledge(self._cluster, run_id) for run_id in self._cluster.checker.runs
+            run_id: get_client_view(self._cluster, run_id) for run_id in self._cluster.checker.runs
         }
 
     def _start_request(

@@ -93,7 +93,7 @@ class DamageBudget:
 
     def _is_repaired(self, node_name: str) -> bool:
         machine = self._cluster.nodes.get(node_name)
-        if self.is_cumulative or machine is None or not machine.is_settled():
+        if self.is_cumulative or machine is None or not machine.has_recovered():
             return False
         if any(_has_lost_copy(self._cluster, node_name, s) for s in self._list_streams(node_name)):
             return False  # the replica has yet to hear of a stream that names an old epoch

@@ -62,7 +62,7 @@ class MissingNodesOperator:
                 if client.run_id in map(get_run_id, stream_ids):
                     self._cluster.record_event("given_up_batches", client.run_id)
                     await client.delete_run(machine)
-                    machine.kill_replica()  # no notice reaches a node outside the new run
+                    machine.kill_replica()  # no notification reaches a node outside the new run
                     machine.start()
 
     def check_only_copies(self) -> None:

@@ -14,7 +14,7 @@ from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.model import Node
-from forkline.rpc.transport import Endpoint, Handlers, R, RefusedConnectionError, Request
+from forkline.rpc.transport import Endpoint, Handlers, PeerRequest, R, RefusedConnectionError
 from tests.simulator.disk import resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 
@@ -22,7 +22,7 @@ _get_decoder = functools.cache(msgspec.msgpack.Decoder)
 
 
 @functools.cache
-def _get_request_decoder(request_types: tuple[type[Request], ...]) -> Any:
+def _get_request_decoder(request_types: tuple[type[PeerRequest], ...]) -> Any:
     return msgspec.msgpack.Decoder(functools.reduce(operator.or_, request_types))
 
 
@@ -113,7 +113,7 @@ class Server:
         if self.loop.is_alive:
             self.loop.create_task(self._answer(call, self._decoder.decode(body)))
 
-    async def _answer(self, call: _Call, request: Request) -> None:
+    async def _answer(self, call: _Call, request: PeerRequest) -> None:
         self._network.notify(f"receive {call.kind}", self.loop.name)
         try:
             is_error, reply = False, await self.handlers[type(request)](request)
@@ -147,7 +147,7 @@ class SimulatedTransport:
         self._servers: dict[Endpoint, Server] = {}  # the established connections
 
     def call(
-        self, endpoint: Endpoint, request: Request, reply_type: type[R], timeout_seconds: float
+        self, endpoint: Endpoint, request: PeerRequest, reply_type: type[R], timeout_seconds: float
     ) -> asyncio.Future[R]:
         future: asyncio.Future[R] = self.loop.create_future()
         future.add_done_callback(discard_outcome)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import msgspec
 
 from forkline.metadata.history import Fact
-from forkline.metadata.model import Node, NoticeCursor, decode_value
+from forkline.metadata.model import Node, NotificationCursor, decode_value
 from forkline.metadata.registry import (
     CURSORS_PREFIX,
     GENERATION_KEY,
@@ -76,12 +76,12 @@ class OldDiskOracle:
             if value := writes.get(CHECKPOINTS_PREFIX + name):  # an epoch begins
                 label = cluster.volume_labels[decode_value(value, Checkpoint).process.pid]
                 earlier = {k: v for k, v in cluster.metadata.entries.items() if k not in writes}
-                self._judge_volume(label, {**earlier, **replaced})
+                self._classify_volume(label, {**earlier, **replaced})
                 self._epoch_labels[name] = label
         if GENERATION_KEY in writes and cluster.metadata.is_in_order():  # a recovery ends
             for machine in cluster.machines:
                 if machine.file_system.label in self._starts:
-                    self._judge_volume(machine.file_system.label, cluster.metadata.entries)
+                    self._classify_volume(machine.file_system.label, cluster.metadata.entries)
 
     def is_undetectable(self, run_id: str) -> bool:
         """Whether a quorum may have answered for the run without a fact, through a fork."""
@@ -110,7 +110,7 @@ class OldDiskOracle:
                     return True
         return False
 
-    def _judge_volume(self, label: str, entries: Mapping[str, Entry]) -> None:
+    def _classify_volume(self, label: str, entries: Mapping[str, Entry]) -> None:
         start = self._starts[label]
         if self._epoch_labels.get(start.node_name, label) != label and not self._has_evidence(
             start, entries
@@ -134,13 +134,13 @@ class OldDiskOracle:
             for prefix, value_type in (
                 (NODES_PREFIX, Node),
                 (CHECKPOINTS_PREFIX, Checkpoint),
-                (CURSORS_PREFIX, NoticeCursor),
+                (CURSORS_PREFIX, NotificationCursor),
             )
         )
         generation = decode_generation(entries.get(GENERATION_KEY))
         if header.generation == generation and (
             (checkpoint and not reaches_checkpoint(volume, checkpoint))
-            or (cursor and 0 < header.noticed_revision < cursor.revision)
+            or (cursor and 0 < header.notified_revision < cursor.revision)
         ):
             return True
         if node and node.epoch > slot.claimed_epoch:

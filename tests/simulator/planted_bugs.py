@@ -15,7 +15,7 @@ from forkline.metadata.model import Run
 from forkline.metadata.registry import Registry
 from forkline.reduce.local_storage import LocalStorage
 from forkline.replication import quorum_reader
-from forkline.replication.archive_manager import Archiver
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import Epochs
 from forkline.replication.reconciler import Reconciler
@@ -163,7 +163,7 @@ def witness_without_fencing() -> Patch:
 @register_bug
 def reopen_retired_stream() -> Patch:
     def get_state(original, table, stream_id, revision):
-        return original(table, stream_id, max(revision, table.horizon + 1))
+        return original(table, stream_id, max(revision, table.applied_revision + 1))
 
     return wrap_method(StreamTable, "get_state", get_state)
 
@@ -180,18 +180,18 @@ def skip_recovery() -> Patch:
 
 @register_bug
 def recover_from_one_peer() -> Patch:
-    def find_obstacle(original, stream, items, *arguments):
+    def find_blocker(original, stream, items, *arguments):
         return None if items else original(stream, items, *arguments)
 
-    return wrap_method(repair, "find_obstacle", find_obstacle)
+    return wrap_method(repair, "find_blocker", find_blocker)
 
 
 @register_bug
 def recover_from_damaged_majority() -> Patch:
-    def find_obstacle(original, stream, items, peers, lost_nodes):
+    def find_blocker(original, stream, items, peers, lost_nodes):
         return None if peers <= items.keys() else original(stream, items, peers, lost_nodes)
 
-    return wrap_method(repair, "find_obstacle", find_obstacle)
+    return wrap_method(repair, "find_blocker", find_blocker)
 
 
 @register_bug
@@ -280,7 +280,7 @@ def hide_accepted_loss() -> Patch:
 @register_bug
 @contextmanager
 def recover_without_loss_notice() -> Iterator[None]:
-    async def answer_survey(original, replica, request):
+    async def list_streams(original, replica, request):
         reply = await original(replica, request)
         items = {key: replace(item, accepted_losses={}) for key, item in reply.items.items()}
         return replace(reply, items=items)
@@ -290,7 +290,7 @@ def recover_without_loss_notice() -> Iterator[None]:
         original(repairer, replace(run, streams=streams))
 
     with (
-        wrap_method(Replica, "answer_survey", answer_survey),
+        wrap_method(Replica, "list_streams", list_streams),
         wrap_method(repair.Repairer, "track_run", track_run),
     ):
         yield
@@ -303,7 +303,9 @@ def place_runs_on_unrecovered_disks() -> Patch:
 
 @register_bug
 def never_rebuild_archives() -> Patch:
-    return mock.patch.object(Archiver, "_guess_manifest", side_effect=UnavailableError("planted"))
+    return mock.patch.object(
+        ArchiveManager, "_guess_manifest", side_effect=UnavailableError("planted")
+    )
 
 
 @register_bug
@@ -312,12 +314,12 @@ def seal_without_reading_epochs() -> Patch:
 
 
 @register_bug
-def count_superseded_survey() -> Patch:
-    async def survey_peers(original, repairer, streams):
+def count_superseded_peer_listing() -> Patch:
+    async def list_peer_streams(original, repairer, streams):
         repairer._replica.epochs.is_current = lambda *_: True
         return await original(repairer, streams)
 
-    return wrap_method(repair.Repairer, "_survey_peers", survey_peers)
+    return wrap_method(repair.Repairer, "_list_peer_streams", list_peer_streams)
 
 
 @register_bug
@@ -383,7 +385,7 @@ def archive_on_one_replica() -> Patch:
     async def confirm_archived(original, archiver, run, stream):
         await original(archiver, run, replace(stream, replicas=(archiver._replica.name,)))
 
-    return wrap_method(Archiver, "_confirm_archived", confirm_archived)
+    return wrap_method(ArchiveManager, "_confirm_archived", confirm_archived)
 
 
 @register_bug

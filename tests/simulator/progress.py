@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from forkline.errors import CorruptDataError, ForklineError
 from forkline.metadata.model import Node, Stream, decode_value
-from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX
+from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
@@ -59,7 +59,7 @@ async def retire_node(cluster: Cluster, machine: Machine) -> None:
     name = machine.node_name
     if len(cluster.nodes) < MAX_NODE_COUNT:
         successor = cluster.add_node()
-        await wait_until_resolved(lambda: None if successor.is_settled() else "a new node")
+        await wait_until_resolved(lambda: None if successor.has_recovered() else "a new node")
     await wait_for_status(cluster)
     await run_operation(cluster, ClusterService.set_draining, name, True)
     await wait_until_resolved(
@@ -231,7 +231,7 @@ async def read_cluster(cluster: Cluster, clients: list[RunClient]) -> None:
 
 
 def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str | None:
-    for prefix in (ACTIVE_PREFIX, NOTICES_PREFIX):
+    for prefix in (ACTIVE_PREFIX, NOTIFICATIONS_PREFIX):
         if entries := cluster.metadata.list_prefix(prefix).entries:
             return f"the metadata store holds {entries[0].key}"
     streams = list_streams(cluster)
@@ -251,7 +251,7 @@ def list_nodes(cluster: Cluster, membership: str) -> list[str]:
 
 
 def _find_disk_problem(machine: Machine, streams: list[Stream], allow_damage: bool) -> str | None:
-    if not machine.is_settled():
+    if not machine.has_recovered():
         return f"{machine.host} reports {machine.get_status()}"
     files = machine.file_system.files
     if segment_paths := [path for path in files if path.endswith(".segment")]:

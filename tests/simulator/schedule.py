@@ -16,7 +16,13 @@ Fault = Callable[[Machine], None]
 # Protocol steps at which a triggered fault strikes the machine that takes the step.
 TRIGGER_EVENTS = (
     *("receive Append", "reply Append", "reply ListBatches", "reply StoreBatches"),
-    *("send ListBatches", "send StoreBatches", "send Locate", "send Survey", "send FetchBatches"),
+    *(
+        "send ListBatches",
+        "send StoreBatches",
+        "send Locate",
+        "send ListStreams",
+        "send FetchBatches",
+    ),
     *("send ReadArchive", "reply CheckArchive", "send ApplyRun", "commit"),
     *("send WitnessRuns", "reply WitnessRuns", "send ListCopies"),
     *("receive ComputeDocument", "reply ComputeDocument", "reply ReadExport", "send BuildArchive"),
@@ -239,7 +245,7 @@ class FaultSchedule:
         self._faults.block(sources, [m.replica_name for m in targets], duration_seconds, kind)
 
     def _hide_fences(self, targets: list[Machine], *more_kinds: str) -> None:
-        kinds = ("WitnessRuns", "ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun")
+        kinds = ("WitnessRuns", "ListBatches", "StoreBatches", "Locate", "ListStreams", "ApplyRun")
         for kind in (*kinds, *more_kinds):
             self._block_requests(targets, kind, 0.5)
 

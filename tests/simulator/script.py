@@ -60,7 +60,7 @@ class Script:
             self.cluster.network.unblock(blockage)
 
     def disable_repair(self, *sources: Machine) -> Blockage:
-        return self.block("Survey", sources=list(sources))
+        return self.block("ListStreams", sources=list(sources))
 
     async def restart(self, machine: Machine, *, wipe: bool = False) -> None:
         machine.kill_node()

@@ -32,13 +32,13 @@ Scenario = Callable[[Cluster], Awaitable[None]]
 
 # Sizes and delays of background work, reduced so that a run's whole life fits into seconds.
 REDUCED_CONSTANTS = {
-    (archive_manager, "BUILD_TURN_SECONDS"): 0.3,
+    (archive_manager, "BUILD_TAKEOVER_SECONDS"): 0.3,
     (batch_store, "COMPACTION_DELAY_SECONDS"): 0.3,
     (batch_store, "IDLE_SEGMENT_SECONDS"): 0.1,
     (client, "ARCHIVE_TIMEOUT_SECONDS"): 1.0,
     (metadata_recovery, "MAX_TRANSACTION_RUNS"): 2,
     (metadata_recovery, "PAGE_SIZE"): 2,
-    (log, "SPARE_LIFETIME_SECONDS"): 1.0,
+    (log, "RECYCLED_LIFETIME_SECONDS"): 1.0,
     (maintenance, "LATE_STREAM_SECONDS"): 0.2,
     (maintenance, "MAX_LATE_STREAM_SECONDS"): 0.4,
     (maintenance, "METADATA_COMPACTION_SECONDS"): 0.5,
@@ -53,7 +53,7 @@ SHORT_DELAYS = {
     (archive_manager, "CHECK_TIMEOUT_SECONDS"): 0.3,
     (client, "MAX_EXPORT_SILENCE_SECONDS"): 0.3,
     (handoff, "STEP_TIMEOUT_SECONDS"): 0.3,
-    (handoff, "TURN_SECONDS"): 0.05,
+    (handoff, "TAKEOVER_SECONDS"): 0.05,
     (liveness, "PING_TIMEOUT_SECONDS"): 0.3,
     (local_storage, "REPLICA_TIMEOUT_SECONDS"): 0.3,
     (checkpoints, "INTERVAL_SECONDS"): 0.12,
@@ -64,8 +64,8 @@ SHORT_DELAYS = {
     (metadata_recovery, "POLL_INTERVAL_SECONDS"): 0.03,
     (metadata_recovery, "PROBE_TIMEOUT_SECONDS"): 0.1,
     (witness_service, "COPY_TIMEOUT_SECONDS"): 0.2,
-    (maintenance, "TURN_SECONDS"): 0.2,
-    (repair, "SURVEY_TIMEOUT_SECONDS"): 0.3,
+    (maintenance, "TAKEOVER_SECONDS"): 0.2,
+    (repair, "LISTING_TIMEOUT_SECONDS"): 0.3,
     (replica, "FETCH_TIMEOUT_SECONDS"): 0.4,
     (replica_node, "SHUTDOWN_TIMEOUT_SECONDS"): 1.0,
     (startup, "PROBE_TIMEOUT_SECONDS"): 0.05,
@@ -104,8 +104,8 @@ def run_seed(
     page_size = rng.choice((2, 1000))
     constants = {
         (archive_manager, "COPY_CHUNK_BYTES"): rng.choice((256, 2**22)),
-        (registry, "NOTICE_PAGE_SIZE"): page_size,
-        (metadata_poller, "NOTICE_PAGE_SIZE"): page_size,
+        (registry, "NOTIFICATION_PAGE_SIZE"): page_size,
+        (metadata_poller, "NOTIFICATION_PAGE_SIZE"): page_size,
         (log, "PAGE_SIZE"): 64,
         (batch_store, "MIN_LIVE_FRACTION"): rng.choice((0.1, 0.25)),
         (batch_store, "READ_BYTES"): rng.choice((100, 2**22)),

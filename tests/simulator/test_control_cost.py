@@ -9,7 +9,12 @@ from unittest import mock
 from msgspec.structs import replace
 
 from forkline.errors import LimitExceededError
-from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX, RUNS_PREFIX
+from forkline.metadata.registry import (
+    ACTIVE_PREFIX,
+    NODES_PREFIX,
+    NOTIFICATIONS_PREFIX,
+    RUNS_PREFIX,
+)
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
 from forkline.service.scaling.load_forecast import LoadForecast
@@ -28,7 +33,7 @@ def record_listed_prefixes(cluster: Cluster) -> Iterator[set[str]]:
     prefixes, list_prefix = set(), cluster.metadata.list_prefix
 
     def record_prefix(prefix, *arguments):
-        prefixes.add(NOTICES_PREFIX if prefix.startswith(NOTICES_PREFIX) else prefix)
+        prefixes.add(NOTIFICATIONS_PREFIX if prefix.startswith(NOTIFICATIONS_PREFIX) else prefix)
         return list_prefix(prefix, *arguments)
 
     with mock.patch.object(cluster.metadata, "list_prefix", record_prefix):
@@ -47,16 +52,16 @@ async def finish_runs(cluster: Cluster, clients: list[RunClient]) -> None:
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
 
 
-def test_idle_nodes_list_no_runs_and_survey_no_streams():
+def test_idle_nodes_list_no_runs_and_no_streams():
     async def steps(script: Script) -> None:
         cluster = script.cluster
         clients = await open_runs(cluster, 6)
         await asyncio.sleep(4)
-        cluster.triggers["send Survey"] = lambda _: surveys.append(True)
+        cluster.triggers["send ListStreams"] = lambda _: surveys.append(True)
         surveys = []
         with record_listed_prefixes(cluster) as prefixes:
             await asyncio.sleep(5)
-        assert (prefixes, surveys) == ({NOTICES_PREFIX}, [])
+        assert (prefixes, surveys) == ({NOTIFICATIONS_PREFIX}, [])
         await finish_runs(cluster, clients)
         assert surveys
 
@@ -76,13 +81,13 @@ def test_list_and_restart_do_not_scan_the_store():
             await asyncio.sleep(2)
             run_filter = RunFilter(state="deleted", order="newest")
             assert await ClusterClient(cluster).list_runs(home[0], run_filter) == "ok"
-        assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTICES_PREFIX}
+        assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX}
         assert home[0] in list_holders(cluster, client.run_id)
 
     run_script(steps, node_count=6)
 
 
-def test_disk_from_before_cleared_notices_is_filled_from_the_store():
+def test_disk_from_before_cleared_notifications_is_filled_from_the_store():
     async def steps(script: Script) -> None:
         cluster, machine = script.cluster, script.cluster.machines[0]
         snapshot = machine.file_system.take_snapshot()

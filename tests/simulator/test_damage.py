@@ -31,7 +31,7 @@ from tests.simulator.script import (
 )
 
 CHECKPOINT_SECONDS = 0.3  # longer than the checkpoint interval of five simulated nodes
-SETTLE_SECONDS = 1.5
+CONVERGENCE_SECONDS = 1.5
 EMPTY_VOLUME = Volume({}, "empty", "empty")
 
 
@@ -66,7 +66,7 @@ async def swap_volumes(
     for machine, volume in zip(machines, volumes, strict=True):
         machine.file_system.mount_volume(volume)
         machine.start()
-    await asyncio.sleep(SETTLE_SECONDS)
+    await asyncio.sleep(CONVERGENCE_SECONDS)
     return previous_volumes
 
 
@@ -289,7 +289,7 @@ def test_accepted_loss_is_in_every_result_and_covers_no_later_damage():
         script.unblock(*script.cluster.network.blockages)
         assert await script.client.accept_loss(a) == "ok"
         assert script.checker.stored.streams[0].accepted_losses.keys() == {a.node_name, b.node_name}
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await script.client.get_result(c) == "ok"  # from the run in its cache
         assert await script.client.submit(c, [OTHER_RECORD]) == "ok"
         volumes = await empty_disks([a, b])
@@ -310,7 +310,7 @@ def test_replica_that_recovers_thanks_to_an_accepted_loss_learns_of_it():
         script.block("ListBatches", targets=[a])
         script.disable_repair(a)
         assert await script.client.accept_loss(a) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await script.client.get_result(c) == "ok"
 
     check_race(steps, "recover_without_loss_notice")
@@ -321,7 +321,7 @@ def test_loss_cannot_be_accepted_for_a_run_that_only_waits_for_a_node():
         a, b, c = script.list_replicas()
         c.lose_power()
         await script.restart(a, wipe=True)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         await script.client.accept_loss(b)
         assert script.checker.stored.streams[0].accepted_losses == {}
         c.start()
@@ -335,7 +335,7 @@ def test_late_records_on_a_damaged_majority_are_refused_and_the_result_is_served
     async def steps(script):
         a, b, c = script.list_replicas()
         assert await script.client.seal(a) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         script.block("FetchBatches", sources=[c])
         script.block("Append", targets=[c])
         assert await script.client.submit(a, [RECORD]) == "run_sealed"
@@ -352,7 +352,7 @@ def test_status_reports_archives_that_no_node_holds():
     async def steps(script):
         replicas = script.list_replicas()
         assert await script.client.seal(replicas[0]) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await read_problems(script) == []
         volumes = await empty_disks(replicas)
         assert [" lacks the archives of 1 " in p for p in await read_problems(script)] == [True] * 3
@@ -366,11 +366,11 @@ def test_archive_that_is_removed_under_a_running_node_is_reported_and_restored()
     async def steps(script):
         a, _, _ = script.list_replicas()
         assert await script.client.seal(a) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         downloads = script.block("ReadArchive")
         [path] = [path for path in a.file_system.files if path.endswith(".archive")]
         a.file_system.link({path: None})
-        await asyncio.sleep(2 * SETTLE_SECONDS)
+        await asyncio.sleep(2 * CONVERGENCE_SECONDS)
         [problem] = await read_problems(script)
         assert f"{a.node_name} lacks the archives of 1 " in problem
         script.unblock(downloads)
@@ -383,7 +383,7 @@ def test_returning_volumes_rebuild_an_archive_that_only_their_copies_held():
         replicas = script.list_replicas()
         volumes = [machine.file_system.export_volume() for machine in replicas]
         assert await script.client.seal(replicas[0]) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert script.checker.stored.streams[0].state == "archived"
         await swap_volumes(replicas, volumes)
 
@@ -403,7 +403,7 @@ def test_manifest_is_kept_until_a_majority_holds_the_archive():
         script.block("ReadArchive")
         script.block("BuildArchive", sources=[b, c])
         assert await script.client.seal(a) == "ok"
-        await asyncio.sleep(2 * SETTLE_SECONDS)
+        await asyncio.sleep(2 * CONVERGENCE_SECONDS)
         assert any(path.endswith(".archive") for path in a.file_system.files)
         await empty_disks([a])
 
@@ -435,7 +435,7 @@ def test_restarted_replica_process_serves_reads_while_a_peer_is_down():
     async def steps(script):
         a, b, c = script.list_replicas()
         await script.restart(a)  # its recovery of the run must outlive the process too
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         c.lose_power()
         for record in (RECORD, OTHER_RECORD):
             assert await script.client.submit(b, [record]) == "ok"
@@ -472,12 +472,12 @@ def test_old_majority_keeps_what_it_acknowledges_beside_its_successors(is_copy):
             copy = machine.file_system.export_volume()._replace(label="copy", inode="copy")
             successors.append(start_successor(script, machine, copy if is_copy else EMPTY_VOLUME))
         isolate_machines(script, [a, b])
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await script.client.submit(a, [RECORD]) == "ok"
         for machine in (*successors, c):
             assert await script.client.seal(machine) == "unavailable"
         script.unblock(*script.cluster.network.blockages)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert a.list_loops() == b.list_loops() == []
         for machine in (a, b):
             script.cluster.reinstate_machine(machine)
@@ -490,7 +490,7 @@ def test_clone_of_a_machine_confirms_nothing_beside_its_original():
         a, b, c = script.list_replicas()
         clone = start_successor(script, a, a.file_system.export_volume())
         isolate_machines(script, [a, b])
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         outcome = await script.client.submit(clone, [RECORD])
         assert await script.client.get_result(b) == "ok"
         assert outcome == "unavailable"
@@ -505,11 +505,11 @@ def test_old_processes_of_successive_replacements_do_not_form_a_quorum():
         for old in (a, b):
             for kind in ("get", "list", "commit"):
                 script.block(kind, sources=[old])
-            script.block("Survey", sources=[old])
+            script.block("ListStreams", sources=[old])
             successor = start_successor(script, old, EMPTY_VOLUME)
-            script.block("Survey", targets=[old])
-            await asyncio.sleep(SETTLE_SECONDS)
-            assert successor.is_settled()
+            script.block("ListStreams", targets=[old])
+            await asyncio.sleep(CONVERGENCE_SECONDS)
+            assert successor.has_recovered()
         isolate_machines(script, [a, b])
         assert await script.client.seal(successor) == "ok"
         assert await script.client.submit(a, [RECORD]) == "unavailable"
@@ -522,9 +522,9 @@ def test_recovery_does_not_count_a_superseded_process_at_its_successors_address(
         a, b, c = script.list_replicas()
         script.block("reply list", targets=[a])
         script.disable_repair(a)
-        to_old_process = script.block("Survey", targets=[a])
+        to_old_process = script.block("ListStreams", targets=[a])
         successor = start_successor(script, a, EMPTY_VOLUME)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         script.disable_repair(c)
         script.block("Append", targets=[c])
         assert await script.client.submit(successor, [RECORD]) == "ok"
@@ -539,22 +539,22 @@ def test_recovery_does_not_count_a_superseded_process_at_its_successors_address(
         await script.client.get_result(c)
         servers[successor.replica_name] = server
 
-    check_race(steps, "count_superseded_survey")
+    check_race(steps, "count_superseded_peer_listing")
 
 
 def test_superseded_process_exits_and_its_restart_leaves_the_name_to_its_successor():
     async def steps(script):
         a, _, _ = script.list_replicas()
         successor = start_successor(script, a, EMPTY_VOLUME)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert a.list_loops() == []
         assert SUPERSEDED_MARKER_PATH in a.file_system.files
         script.block("GetStatus", sources=[a])
         a.start_processes()
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         require(not script.cluster.event_counts["reinstated"], "the successor was superseded")
         assert a.list_loops() == []
-        assert successor.is_settled()
+        assert successor.has_recovered()
 
     check_race(steps, "take_the_name_back")
 
@@ -565,9 +565,9 @@ def test_replaced_machine_that_restarts_leaves_the_name_to_its_successor(is_rebo
         a, _, _ = script.list_replicas()
         (a.lose_power if is_reboot else a.kill_replica)()
         start_successor(script, a, EMPTY_VOLUME)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         a.start_processes()
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         require(not script.cluster.event_counts["reinstated"], "the successor was superseded")
         assert a.list_loops() == []
 

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.metadata.model import NoticeCursor, decode_value, encode_value
+from forkline.metadata.model import NotificationCursor, decode_value, encode_value
 from forkline.metadata.registry import CURSORS_PREFIX
 from forkline.replication.witness.handoff import Handoffs
 from forkline.schema import RunConfig
@@ -255,7 +255,7 @@ def test_empty_disk_is_filled_although_the_store_has_a_cursor_of_a_lost_epoch(ep
     async def steps(script: Script) -> None:
         a, entries = script.list_replicas()[0], script.cluster.metadata.entries
         entry = entries[CURSORS_PREFIX + a.node_name]
-        cursor = decode_value(entry.value, NoticeCursor)
+        cursor = decode_value(entry.value, NotificationCursor)
         reboot_with_volume(a, EMPTY_VOLUME)
         entries[entry.key] = entry._replace(value=encode_value(replace(cursor, epoch=epoch)))
         await asyncio.sleep(2)

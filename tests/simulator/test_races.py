@@ -114,7 +114,14 @@ def test_fence_survives_a_restart():
         a, b, c = script.list_replicas()
         script.block("CheckArchive")
         script.block("WitnessRuns", targets=[c])
-        for kind in ("ListBatches", "StoreBatches", "Locate", "Survey", "ApplyRun", "reply list"):
+        for kind in (
+            "ListBatches",
+            "StoreBatches",
+            "Locate",
+            "ListStreams",
+            "ApplyRun",
+            "reply list",
+        ):
             script.block(kind, targets=[c])
         assert await script.client.seal(b) == "ok"
         script.block("ComputeDocument", sources=[a])
@@ -210,7 +217,7 @@ def test_confirmation_from_a_superseded_epoch_does_not_count():
         submission = script.client.submit(b, [RECORD])
         await wait_one_step()
         await script.restart(a, wipe=True)
-        await progress.wait_until_resolved(lambda: None if a.is_settled() else "a recovers")
+        await progress.wait_until_resolved(lambda: None if a.has_recovered() else "a recovers")
         script.unblock(delayed)
         assert await submission == "ok"
         script.block("ListBatches", targets=[c])
@@ -280,7 +287,7 @@ def test_replacement_and_old_process_cannot_form_two_majorities():
         old, b, c = script.list_replicas()
         new = script.cluster.add_machine(old.node_name)
         script.block("reply list", targets=[old, b])
-        for kind in "Survey", "CheckStore":  # these tell the new epoch
+        for kind in "ListStreams", "CheckStore":  # these tell the new epoch
             script.block(kind, targets=[old, b])
         new.start()
         await wait_one_step()
@@ -300,8 +307,8 @@ def test_seal_does_not_count_the_fence_of_a_superseded_process():
         old, b, c = script.list_replicas()
         new = script.cluster.add_machine(old.node_name)
         script.block("reply list", targets=[old, c])
-        script.block("Survey", sources=[old, b, c])
-        recovery = script.block("Survey", sources=[new], targets=[c], is_holding=True)
+        script.block("ListStreams", sources=[old, b, c])
+        recovery = script.block("ListStreams", sources=[new], targets=[c], is_holding=True)
         script.block("Append", targets=[old, c])
         script.block("CheckStore", sources=[new])  # like a survey, it tells the new epoch
         new.start()

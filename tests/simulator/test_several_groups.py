@@ -31,8 +31,8 @@ from tests.simulator.script import (
 )
 from tests.simulator.store_faults import bring_online
 from tests.simulator.test_damage import (
+    CONVERGENCE_SECONDS,
     EMPTY_VOLUME,
-    SETTLE_SECONDS,
     empty_disks,
     isolate_machines,
     start_successor,
@@ -91,7 +91,7 @@ def test_replaced_process_cannot_hide_a_stream():
         assert await client.create_run(c) == "ok"
         start_successor(script, a, EMPTY_VOLUME)
         isolate_machines(script, [a, c])
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         await route_run(client, second[0], second)
         await client.get_run(second[0])
         await client.submit(second[0], [create_record(client.run_id, 0)])
@@ -132,10 +132,10 @@ def test_auto_seal_counts_the_union():
             assert await client.get_run(machine) == "ok"
             assert await client.submit(machine, records[:1]) == "ok"
         assert await client.submit(first[0], records[1:2]) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert client.checker.stored.state == "open"
         assert await client.submit(second[0], records[2:]) == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         require(client.checker.stored.state == "sealed", "a complete run stays open")
 
     check_race(steps, "auto_seal_by_one_stream", NODE_COUNT)
@@ -144,7 +144,7 @@ def test_auto_seal_counts_the_union():
 def test_lost_group_blocks_reads_until_its_loss_is_accepted():
     async def steps(script):
         first, second = await spread_run(script)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         volumes = await empty_disks(second)
         for request in script.client.get_result, script.client.seal:
             assert await request(first[0]) == "unavailable"
@@ -212,7 +212,7 @@ async def drain_group(script: Script, client: RunClient, machines: list[Machine]
             (m.host for m in machines if client.checker.stored.has_replica(m.node_name)), None
         )
     )
-    await asyncio.sleep(SETTLE_SECONDS)
+    await asyncio.sleep(CONVERGENCE_SECONDS)
 
 
 @pytest.mark.parametrize("is_first_version", [False, True])
@@ -231,7 +231,7 @@ def test_delayed_value_does_not_bring_back_a_run_that_has_left_the_node(is_first
             return "ok"
 
         assert await start_request(script.cluster, drained, send_delayed_value, "delayed") == "ok"
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         assert drained.get_status().open_run_count == 0
         await progress.finish_run(script.cluster, client)
 
@@ -248,11 +248,11 @@ def test_idle_ingress_finds_a_run_whose_earlier_nodes_are_gone(is_deleted):
             assert await script.client.delete_run(second[1]) == "ok"
         await progress.stop_machines(first)
         await script.client.submit(second[0], [OTHER_RECORD])
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
         outcome = await script.client.submit(second[0], [OTHER_RECORD])
         assert outcome == ("run_deleted" if is_deleted else "ok")
         bring_online(first)
-        await asyncio.sleep(SETTLE_SECONDS)
+        await asyncio.sleep(CONVERGENCE_SECONDS)
 
     run_script(steps, NODE_COUNT)
 

@@ -110,7 +110,7 @@ def test_value_from_a_snapshot_that_was_in_use_for_a_while_is_not_lost():
         client = RunClient(cluster, "new", RunConfig())
         image = cluster.metadata.take_image()
         held = script.block("WitnessRuns", is_holding=True)
-        outage = script.block("list")  # of the notices
+        outage = script.block("list")  # of the notifications
         creation = client.create_run(a)
         await asyncio.sleep(0.05)
         restore_and_catch_up(script, image)

@@ -72,7 +72,7 @@ def test_compaction_copies_an_open_stream_forward_and_frees_the_rest(tmp_path, m
             await store.compact(may_copy=True)
             assert all(path.exists() for path in mixed_paths)
             await store.log.recycle_segments(store.log.released_segments.copy())
-            await store.log.remove_spares(is_urgent=True)
+            await store.log.remove_recycled_files(is_urgent=True)
             assert await read_all(store, "open#0") == kept
             assert mixed_paths
             assert not any(path.exists() for path in mixed_paths)

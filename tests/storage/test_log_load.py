@@ -6,7 +6,7 @@ import random
 import pytest
 
 from forkline.storage.disk import LocalDisk
-from forkline.storage.log import BUSY_SPARE_LIFETIME_SECONDS, SPARE_LIFETIME_SECONDS, Log
+from forkline.storage.log import BUSY_RECYCLED_LIFETIME_SECONDS, RECYCLED_LIFETIME_SECONDS, Log
 from forkline.storage.segment import Batch
 
 
@@ -52,13 +52,13 @@ def test_log_is_congested_while_commits_take_most_of_its_time(
     run_with_log(tmp_path, steps)
 
 
-def test_spares_outlive_a_busy_log_and_are_then_removed(tmp_path):
+def test_recycled_files_stay_while_the_log_is_busy(tmp_path):
     async def steps(log):
-        async def count_spares_after(seconds, *, is_busy):
+        async def count_recycled_after(seconds, *, is_busy):
             log.disk.now += seconds
             if is_busy:
                 await commit_batch(log, 1000)
-            await log.remove_spares(is_urgent=False)
+            await log.remove_recycled_files(is_urgent=False)
             return len(list(tmp_path.glob("log/*.spare")))
 
         for _ in range(8):
@@ -67,8 +67,8 @@ def test_spares_outlive_a_busy_log_and_are_then_removed(tmp_path):
             await log.release_segment(segment)
         await log.recycle_segments(log.released_segments.copy())
         # Each new segment reuses one spare, and a busy log removes at most one more.
-        assert await count_spares_after(SPARE_LIFETIME_SECONDS, is_busy=True) == 7
-        assert await count_spares_after(BUSY_SPARE_LIFETIME_SECONDS, is_busy=True) == 5
-        assert await count_spares_after(SPARE_LIFETIME_SECONDS, is_busy=False) == 0
+        assert await count_recycled_after(RECYCLED_LIFETIME_SECONDS, is_busy=True) == 7
+        assert await count_recycled_after(BUSY_RECYCLED_LIFETIME_SECONDS, is_busy=True) == 5
+        assert await count_recycled_after(RECYCLED_LIFETIME_SECONDS, is_busy=False) == 0
 
     run_with_log(tmp_path, steps)

@@ -9,10 +9,16 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from forkline.cli.options import AllowIncompleteFlag, Connection, JsonFlag, RunId, parse_assignments
+from forkline.cli.options import (
+    AllowIncompleteFlag,
+    ConnectionOptions,
+    JsonFlag,
+    RunId,
+    parse_assignments,
+)
 from forkline.cli.output import print_result
 from forkline.cli.run_commands import Labels
-from forkline.cli.text import format_count, print_notice
+from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 
 if TYPE_CHECKING:
@@ -43,7 +49,7 @@ class Amendment:
         # Read once, because more may arrive while the sealed records are copied.
         self._late_lines = list(self._download_lines(late=True)) if add_late else []
         if add_late and not self._late_lines:
-            print_notice(f"run {run_id} has no late records")
+            print_diagnostic(f"run {run_id} has no late records")
 
     def apply(self, new_run_id: str, labels: dict[str, str], allow_incomplete: bool) -> "Result":
         """Create, fill and seal the new run, and return its result."""
@@ -134,7 +140,7 @@ class Amendment:
 def amend_run(
     run_id: RunId,
     new_run_id: Annotated[str, typer.Argument(metavar="NEW_RUN", help="The run to create.")],
-    connection: Connection,
+    connection: ConnectionOptions,
     add_late: Annotated[bool, typer.Option("--add-late", help="Add RUN's late records.")] = False,
     excluded_workers: Annotated[
         list[str] | None,

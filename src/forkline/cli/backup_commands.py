@@ -6,15 +6,15 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli.options import Connection, JsonFlag
+from forkline.cli.options import ConnectionOptions, JsonFlag
 from forkline.cli.output import print_outcome
-from forkline.cli.text import print_notice
+from forkline.cli.text import print_diagnostic
 from forkline.errors import CorruptDataError, InvalidRequestError, UnavailableError
 
 
 def back_up_cluster(
     directory: Annotated[Path, typer.Argument(file_okay=False, help="May hold earlier backups.")],
-    connection: Connection,
+    connection: ConnectionOptions,
     as_json: JsonFlag = False,
 ) -> None:
     """Copy every run, with its result, late records and pin, and the IDs of deleted runs.
@@ -27,7 +27,7 @@ def back_up_cluster(
         summary = write_backup(client, directory)
     if summary.failures:
         for run_id, reason in summary.failures.items():
-            print_notice(f"run {run_id}: {reason}", "error")
+            print_diagnostic(f"run {run_id}: {reason}", "error")
         raise UnavailableError(f"{summary.manifest_path} lacks {len(summary.failures)} runs")
     message = f"Wrote {summary.manifest_path}: {_format_counts(summary.run_counts)}."
     document = {"manifest": str(summary.manifest_path), "run_counts": summary.run_counts}
@@ -38,7 +38,7 @@ def restore_cluster(
     path: Annotated[
         Path, typer.Argument(exists=True, help="A backup's directory, or one of its manifests.")
     ],
-    connection: Connection,
+    connection: ConnectionOptions,
     as_json: JsonFlag = False,
 ) -> None:
     """Put a backup's runs into a cluster of any size. Repeating the same command is harmless."""
@@ -50,7 +50,7 @@ def restore_cluster(
         except CorruptDataError as error:
             raise InvalidRequestError(f"the backup is damaged: {error}") from None
     for run_id, reason in summary.failures.items():
-        print_notice(f"the backup lacks run {run_id}: {reason}")
+        print_diagnostic(f"the backup lacks run {run_id}: {reason}")
     message = f"Restored {summary.manifest_path}: {_format_counts(summary.run_counts)}."
     document = {
         "manifest": str(summary.manifest_path),

@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import Connection, JsonFlag, YesFlag, require_confirmation
+from forkline.cli.options import ConnectionOptions, JsonFlag, YesFlag, require_confirmation
 from forkline.cli.output import print_outcome
 from forkline.cli.text import print_json
 from forkline.errors import InvalidRequestError
@@ -13,7 +13,7 @@ from forkline.errors import InvalidRequestError
 NodeName = Annotated[str, typer.Argument(metavar="NODE", help="The node's name.")]
 
 
-def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
+def show_status(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Show every node. Exits with 1 unless all are ready and hold all their archives."""
     from forkline.cli.cluster_views import render_cluster
     from forkline.cli.terminal import print_sections
@@ -28,7 +28,7 @@ def show_status(connection: Connection, as_json: JsonFlag = False) -> None:
         raise typer.Exit(ExitCode.CHECK_FAILED)
 
 
-def drain_node(name: NodeName, connection: Connection, as_json: JsonFlag = False) -> None:
+def drain_node(name: NodeName, connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Assign a node no new runs, and move its open and sealed runs away."""
     with connection.open_client() as client:
         client.drain_node(name)
@@ -36,7 +36,7 @@ def drain_node(name: NodeName, connection: Connection, as_json: JsonFlag = False
     print_outcome(message, {"name": name, "is_draining": True}, as_json)
 
 
-def undrain_node(name: NodeName, connection: Connection, as_json: JsonFlag = False) -> None:
+def undrain_node(name: NodeName, connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Assign runs to a drained node again."""
     with connection.open_client() as client:
         client.undrain_node(name)
@@ -44,7 +44,7 @@ def undrain_node(name: NodeName, connection: Connection, as_json: JsonFlag = Fal
 
 
 def remove_node(
-    name: NodeName, connection: Connection, yes: YesFlag = False, as_json: JsonFlag = False
+    name: NodeName, connection: ConnectionOptions, yes: YesFlag = False, as_json: JsonFlag = False
 ) -> None:
     """Remove a stopped or destroyed node from the cluster."""
     require_confirmation(f"Remove node {name!r} from the cluster?", yes)
@@ -54,7 +54,7 @@ def remove_node(
 
 
 def accept_losses(
-    connection: Connection,
+    connection: ConnectionOptions,
     run_ids: Annotated[list[str] | None, typer.Argument(metavar="[RUN]...")] = None,
     all_runs: Annotated[
         bool, typer.Option("--all", help="Every run that waits for damaged disks.")
@@ -77,7 +77,7 @@ def accept_losses(
     print_outcome(message, {"run_ids": accepted_ids}, as_json)
 
 
-def start_scrub(connection: Connection, as_json: JsonFlag = False) -> None:
+def start_scrub(connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Make every node verify its stored data and repair it from peers."""
     with connection.open_client() as client:
         client.start_scrub()

@@ -9,14 +9,14 @@ import typer
 
 from forkline.cli.exit_codes import ExitCode
 from forkline.cli.options import (
-    Connection,
+    ConnectionOptions,
     ImportSelection,
     JsonFlag,
     MethodSelection,
     Where,
     check_finite,
 )
-from forkline.cli.text import escape_text, print_json, print_notice
+from forkline.cli.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
 
 if TYPE_CHECKING:
@@ -149,7 +149,7 @@ def check_run(
     options: GateOptions,
     method: MethodSelection,
     selection: ImportSelection,
-    connection: Connection,
+    connection: ConnectionOptions,
 ) -> None:
     """Gate on the interval of a sealed run, or of files, whatever their missing scores are.
 
@@ -184,7 +184,7 @@ def check_run(
         print_report(f"Forkline: {decision.upper()}", [sentence, *widening], render_summary(result))
         raise typer.Exit(EXIT_CODES[decision])
     for warning in list_warnings(result):
-        print_notice(warning, "warning")
+        print_diagnostic(warning, "warning")
     if options.as_json:
         print_json(gate.build_document(gated) | {"result": result})
     else:
@@ -199,7 +199,7 @@ def compare_runs(
     options: GateOptions,
     method: MethodSelection,
     selection: ImportSelection,
-    connection: Connection,
+    connection: ConnectionOptions,
     allow_different_tests: Annotated[
         bool,
         typer.Option(

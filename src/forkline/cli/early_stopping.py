@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from forkline.cli.gate_rule import Gate, GateInterval
 from forkline.cli.sources import RunSource, Source
-from forkline.cli.text import print_notice
+from forkline.cli.text import print_diagnostic
 from forkline.errors import ConflictError, InvalidRequestError
 
 POLL_INTERVAL_SECONDS = 1.0
@@ -46,7 +46,7 @@ def poll_open_runs(
             if is_last:
                 raise
             if not has_printed_refusal:
-                print_notice(f"no decision yet: {error}")
+                print_diagnostic(f"no decision yet: {error}")
                 has_printed_refusal = True
         time.sleep(POLL_INTERVAL_SECONDS)
         for source in runs:

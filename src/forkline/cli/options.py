@@ -82,7 +82,7 @@ FixedKinds = Annotated[
 
 
 @dataclasses.dataclass(frozen=True)
-class Connection:
+class ConnectionOptions:
     """How to reach the cluster."""
 
     url: Annotated[

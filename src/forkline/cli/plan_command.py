@@ -4,7 +4,13 @@ from typing import Annotated
 
 import typer
 
-from forkline.cli.options import Connection, ImportSelection, JsonFlag, MethodSelection, Where
+from forkline.cli.options import (
+    ConnectionOptions,
+    ImportSelection,
+    JsonFlag,
+    MethodSelection,
+    Where,
+)
 from forkline.cli.text import print_json
 
 
@@ -12,7 +18,7 @@ def plan_runs(
     names: Annotated[
         list[str], typer.Argument(metavar="RUN", help="A past run, or files as for `pool`.")
     ],
-    connection: Connection,
+    connection: ConnectionOptions,
     method: MethodSelection,
     selection: ImportSelection,
     difference: Annotated[float, typer.Option(help="The difference to detect, such as 0.02.")],

@@ -13,7 +13,7 @@ from forkline.cli.options import (
     Where,
 )
 from forkline.cli.output import print_explanation, print_result
-from forkline.cli.text import print_notice
+from forkline.cli.text import print_diagnostic
 
 
 def pool_files(
@@ -36,6 +36,6 @@ def pool_files(
         else:
             print_result(source.compute_result(arguments), as_json)
         if omission := source.describe_omitted_options(given, arguments):
-            print_notice(omission, "warning")
+            print_diagnostic(omission, "warning")
         # This command decides nothing, and its result is marked as incomplete.
         source.check_complete(allow_incomplete=True)

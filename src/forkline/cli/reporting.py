@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable
 
 from forkline.cli.exit_codes import ExitCode, get_exit_code
-from forkline.cli.text import print_notice
+from forkline.cli.text import print_diagnostic
 from forkline.errors import ForklineError, SupersededError, UnauthenticatedError, UnreachableError
 
 HINTS: dict[type[Exception], str] = {
@@ -51,14 +51,14 @@ def _report_errors(command: Callable[[], object]) -> None:
     except BrokenPipeError:
         raise
     except (ForklineError, OSError) as error:
-        print_notice(_describe_error(error), "error")
+        print_diagnostic(_describe_error(error), "error")
         for note in getattr(error, "__notes__", ()):
-            print_notice(note)
+            print_diagnostic(note)
         if hint := HINTS.get(type(error)):
-            print_notice(hint, "hint")
+            print_diagnostic(hint, "hint")
         sys.exit(get_exit_code(error))
     except SupersededError as error:
-        print_notice(str(error), "error")
+        print_diagnostic(str(error), "error")
         sys.exit(ExitCode.SUPERSEDED)
 
 

@@ -12,7 +12,7 @@ import typer
 
 from forkline.cli.options import (
     AllowIncompleteFlag,
-    Connection,
+    ConnectionOptions,
     JsonFlag,
     MethodSelection,
     RunId,
@@ -23,7 +23,7 @@ from forkline.cli.options import (
     require_confirmation,
 )
 from forkline.cli.output import print_explanation, print_outcome, print_result
-from forkline.cli.text import format_count, print_json, print_notice
+from forkline.cli.text import format_count, print_diagnostic, print_json
 from forkline.errors import ConflictError, InvalidRequestError
 
 MAX_TABLE_ROWS = 1000
@@ -60,7 +60,7 @@ def _read_roster(path: Path) -> list[str]:
 
 def create_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     method: MethodSelection,
     expected_workers: Annotated[
         int | None, typer.Option(min=1, help="Refuse to seal with fewer workers.")
@@ -102,7 +102,7 @@ def create_run(
 
 
 def list_runs(
-    connection: Connection,
+    connection: ConnectionOptions,
     state: Annotated[State | None, typer.Option(help="List only runs in this state.")] = None,
     labels: Labels = None,
     prefix: Annotated[str | None, typer.Option(help="List only run IDs that start so.")] = None,
@@ -133,7 +133,9 @@ def list_runs(
         )
         runs = list(islice(matches, limit or (None if as_json else MAX_TABLE_ROWS)))
         if next(matches, None):
-            print_notice(f"more runs match than these {len(runs):,}; raise --limit to list them")
+            print_diagnostic(
+                f"more runs match than these {len(runs):,}; raise --limit to list them"
+            )
     if as_json:
         print_json(runs)
     else:
@@ -142,7 +144,7 @@ def list_runs(
 
 def show_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     method: MethodSelection,
     where: Where = None,
     as_json: JsonFlag = False,
@@ -166,7 +168,7 @@ def show_run(
 
 def list_missing_workers(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     limit: Annotated[int | None, typer.Option(min=0, help="Default: all.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -179,16 +181,16 @@ def list_missing_workers(
     names = workers.missing_worker_ids
     sys.stdout.writelines(f"{name if name.isprintable() else ascii(name)}\n" for name in names)
     counts = f"{workers.missing_worker_count:,} of {workers.expected_workers:,}"
-    print_notice(f"{counts} workers on the roster have not reported")
+    print_diagnostic(f"{counts} workers on the roster have not reported")
     if workers.unexpected_worker_count:
         examples = ", ".join(map(repr, workers.unexpected_worker_ids[:MAX_NAMED_WORKERS]))
         workers_text = format_count(workers.unexpected_worker_count, "worker")
-        print_notice(f"{workers_text} not on the roster reported{examples and f': {examples}'}")
+        print_diagnostic(f"{workers_text} not on the roster reported{examples and f': {examples}'}")
 
 
 def watch_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     interval: Annotated[
         float, typer.Option(min=0.05, callback=check_finite, help="Seconds between polls.")
     ] = 1.0,
@@ -218,7 +220,7 @@ def watch_run(
                         print_json(result, indent=None)
                     else:
                         summary = f"{summarize_result(result)}, {result.record_count:,} records"
-                        print_notice(summary, "provisional")
+                        print_diagnostic(summary, "provisional")
                 if max_wait is not None and time.monotonic() - started_at >= max_wait:
                     raise ConflictError(f"run {run_id!r} is still {run.state} after {max_wait:g} s")
                 time.sleep(interval)
@@ -232,7 +234,7 @@ def watch_run(
 
 def seal_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -243,7 +245,7 @@ def seal_run(
 
 def explain_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     method: MethodSelection,
     where: Where = None,
     as_json: JsonFlag = False,
@@ -256,7 +258,7 @@ def explain_run(
 
 def edit_labels(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     labels: Annotated[list[str] | None, typer.Argument(metavar="[NAME=VALUE]...")] = None,
     remove: Annotated[list[str] | None, typer.Option(metavar="NAME", help="Repeatable.")] = None,
     as_json: JsonFlag = False,
@@ -268,14 +270,14 @@ def edit_labels(
     print_outcome(f"Labels of {run_id}: {run.labels}", run, as_json)
 
 
-def pin_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+def pin_run(run_id: RunId, connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Exempt a run from retention, such as the baseline of a release."""
     with connection.open_client() as client:
         client.pin_run(run_id)
     print_outcome(f"Pinned run {run_id}.", {"run_id": run_id, "is_pinned": True}, as_json)
 
 
-def unpin_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) -> None:
+def unpin_run(run_id: RunId, connection: ConnectionOptions, as_json: JsonFlag = False) -> None:
     """Let retention delete a run again, at once if its period has ended."""
     with connection.open_client() as client:
         client.unpin_run(run_id)
@@ -283,7 +285,7 @@ def unpin_run(run_id: RunId, connection: Connection, as_json: JsonFlag = False) 
 
 
 def delete_run(
-    run_id: RunId, connection: Connection, yes: YesFlag = False, as_json: JsonFlag = False
+    run_id: RunId, connection: ConnectionOptions, yes: YesFlag = False, as_json: JsonFlag = False
 ) -> None:
     """Delete a run and its records, or abort an open one. Its ID cannot be used again."""
     require_confirmation(f"Permanently delete run {run_id!r} and its records?", yes)

@@ -11,8 +11,8 @@ import msgspec
 import typer
 
 from forkline.cli.exit_codes import ExitCode
-from forkline.cli.options import Confidence, Connection, JsonFlag, MetadataOption
-from forkline.cli.text import format_count, print_json, print_notice
+from forkline.cli.options import Confidence, ConnectionOptions, JsonFlag, MetadataOption
+from forkline.cli.text import format_count, print_diagnostic, print_json
 from forkline.schema import DEFAULT_CONFIDENCE
 
 if TYPE_CHECKING:
@@ -86,7 +86,7 @@ BatchSize = Annotated[int, typer.Option(help="Records in a request. A sandbox se
 
 
 def simulate_run(
-    connection: Connection,
+    connection: ConnectionOptions,
     workload_options: WorkloadOptions,
     run_id: Annotated[str | None, typer.Option(help="A new run ID. Default: generated.")] = None,
     confidence: Confidence = None,
@@ -159,13 +159,13 @@ def run_demo(
         del os.environ[name]
     workload = workload_options.build_workload(ScoreOption.GRADED)
     traffic = Traffic(process_count=_get_process_count(processes), batch_size=batch_size)
-    print_notice(f"starting {DEMO_NODE_COUNT} nodes (the first start compiles kernels)", "demo")
+    print_diagnostic(f"starting {DEMO_NODE_COUNT} nodes (the first start compiles kernels)", "demo")
     with (
         tempfile.TemporaryDirectory(prefix="forkline-demo-") as directory,
         LocalCluster(directory, DEMO_NODE_COUNT, metadata=metadata.value) as cluster,
     ):
         job = SandboxJob(urls=cluster.urls, run_id="demo", workload=workload, traffic=traffic)
-        print_notice(
+        print_diagnostic(
             f"{format_count(workload.worker_count, 'sandbox worker')} are reporting "
             f"{format_count(workload.ids_per_record, 'test')} each; "
             f"{cluster.nodes[demo.KILLED_NODE_INDEX].name} gets SIGKILL halfway",
@@ -176,7 +176,9 @@ def run_demo(
             sealed = asyncio.run(
                 scenario.run(DEFAULT_CONFIDENCE, lambda: demo.kill_node_halfway(scenario, cluster))
             )
-        print_notice("sealed; restarting that node and pooling the same records offline", "demo")
+        print_diagnostic(
+            "sealed; restarting that node and pooling the same records offline", "demo"
+        )
         cluster.restart_node(demo.KILLED_NODE_INDEX, wait=False)
         scenario.compare_offline(sealed)
         scenario.pool_means(DEFAULT_CONFIDENCE)

@@ -13,9 +13,9 @@ from typing import Any
 import msgspec
 
 from forkline.cli.gate_rule import check_gaps
-from forkline.cli.options import Connection, ImportSelection, format_method_options
+from forkline.cli.options import ConnectionOptions, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
-from forkline.cli.text import print_notice
+from forkline.cli.text import print_diagnostic
 from forkline.client import Client
 from forkline.documents import build_pooling_options
 from forkline.errors import (
@@ -111,9 +111,9 @@ class FileSource:
     ) -> None:
         gc.set_threshold(GC_THRESHOLD)
         self.name = format_names(paths)
-        self._print_notice_once = functools.cache(print_notice)
+        self._print_diagnostic_once = functools.cache(print_diagnostic)
         self.files = FileSet(
-            paths, options, self._print_notice_once, allow_unused_options=allow_unused_options
+            paths, options, self._print_diagnostic_once, allow_unused_options=allow_unused_options
         )
         self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
         self._configs: list[RunConfig] = []
@@ -144,7 +144,7 @@ class FileSource:
         """Raise `RunIncompleteError` if there are `gaps`, unless that is allowed."""
         check_gaps(self.gaps, allow_incomplete)
         for gap in self.gaps:
-            self._print_notice_once(gap)
+            self._print_diagnostic_once(gap)
 
     def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
         """Return a sentence on the options of an exported run that were not `given` or `used`.
@@ -260,7 +260,9 @@ class RunSource:
         if not self.result.record_count:
             raise RunIncompleteError(f"run {self.name!r} has no records")
         if self.run.has_late_records:
-            print_notice(f"run {self.name} has late records; `forkline runs amend` can add them")
+            print_diagnostic(
+                f"run {self.name} has late records; `forkline runs amend` can add them"
+            )
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
@@ -273,7 +275,9 @@ class RunSource:
         """Return the run's own result, or a new one if `arguments` differ from its options."""
         if self.result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):
             # The sealed result of an earlier release counts no missing scores.
-            print_notice(f"run {self.name} was sealed by {self.result.method}, and is pooled again")
+            print_diagnostic(
+                f"run {self.name} was sealed by {self.result.method}, and is pooled again"
+            )
             return self.client.get_explanation(self.name, **arguments).result
         if arguments == get_run_arguments(self.run):
             return self.result
@@ -375,7 +379,9 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
                 f"the inputs have the metrics {format_names(sorted(names | run_names))}; choose "
                 f"with --metric, or pass --metric {DEFAULT_METRIC} if these are one metric"
             )
-        print_notice(f"the metrics {format_names(sorted(names | run_names))} are compared as one")
+        print_diagnostic(
+            f"the metrics {format_names(sorted(names | run_names))} are compared as one"
+        )
         for source in sources:
             if isinstance(source, FileSource):
                 source.files.alias_metric(min(run_names, default=DEFAULT_METRIC))
@@ -388,7 +394,7 @@ def _find_run(client: Client, name: str) -> RunInfo | None:
     except (RunNotFoundError, UnreachableError) as error:
         if Path(name).exists():
             if isinstance(error, UnreachableError):
-                print_notice(f"no cluster is reachable, so {name} is read as a file")
+                print_diagnostic(f"no cluster is reachable, so {name} is read as a file")
             return None
         if name.lower().endswith(FILE_SUFFIXES):
             raise InvalidRequestError(f"{name}: no such file, and as a run: {error}") from None
@@ -405,7 +411,7 @@ def _find_run(client: Client, name: str) -> RunInfo | None:
 @contextlib.contextmanager
 def open_sources(
     sides: Sequence[Sequence[str]],
-    connection: Connection,
+    connection: ConnectionOptions,
     selection: ImportSelection,
     arguments: dict[str, Any],
     allow_incomplete: bool,

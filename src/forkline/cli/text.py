@@ -18,7 +18,7 @@ def print_json(document: object, *, indent: int | None = 2) -> None:
     print(json.dumps(msgspec.to_builtins(document), indent=indent), flush=True)
 
 
-def print_notice(message: str, prefix: str = "note") -> None:
+def print_diagnostic(message: str, prefix: str = "note") -> None:
     """Print one line on standard error."""
     print(f"{prefix}: {escape_text(message)}", file=sys.stderr, flush=True)
 

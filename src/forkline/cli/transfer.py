@@ -13,7 +13,7 @@ import typer
 
 from forkline.cli.options import (
     AllowIncompleteFlag,
-    Connection,
+    ConnectionOptions,
     Files,
     ImportSelection,
     JsonFlag,
@@ -22,7 +22,7 @@ from forkline.cli.options import (
     format_method_options,
 )
 from forkline.cli.output import print_outcome, print_result
-from forkline.cli.text import format_count, print_notice
+from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
     ForbiddenError,
@@ -47,7 +47,7 @@ INCOMPLETE_MARKER = b"\nINCOMPLETE EXPORT: records are missing\n"
 def submit_files(
     run_id: RunId,
     files: Files,
-    connection: Connection,
+    connection: ConnectionOptions,
     method: MethodSelection,
     selection: ImportSelection,
     create: Annotated[
@@ -78,7 +78,7 @@ def submit_files(
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
             if run is None and create:
                 raise InvalidRequestError(omission)
-            print_notice(f"{omission} to a gate on run {run_id}", "warning")
+            print_diagnostic(f"{omission} to a gate on run {run_id}", "warning")
         if run is None and create:
             _create_run(client, run_id, arguments)
         _label_run(client, run_id, source, run)
@@ -155,10 +155,12 @@ def _adapt_to_run(
             continue
         options = " ".join(format_method_options({name: value}))
         if run is None:
-            print_notice(f"this token cannot read the run; it must be created with {options}")
+            print_diagnostic(f"this token cannot read the run; it must be created with {options}")
         elif name == "score_range" and name not in given:
             if run.score_range is None:
-                print_notice(f"the run has no score range; pass {options} to create or to gate it")
+                print_diagnostic(
+                    f"the run has no score range; pass {options} to create or to gate it"
+                )
         else:
             raise ConflictError(
                 f"these files are pooled with {options}, but run {run.run_id!r} has the {name} "
@@ -176,7 +178,7 @@ def _adapt_to_run(
 
 def export_run(
     run_id: RunId,
-    connection: Connection,
+    connection: ConnectionOptions,
     output: Annotated[
         Path | None,
         typer.Option(
@@ -198,11 +200,11 @@ def export_run(
     with connection.open_client() as client:
         run = client.get_run(run_id)
         if gap := describe_run_gap(run):
-            print_notice(f"{gap}, so the export is marked as incomplete")
+            print_diagnostic(f"{gap}, so the export is marked as incomplete")
         if run.has_late_records and not late:
-            print_notice(f"run {run_id} also has late records; export them with --late")
+            print_diagnostic(f"run {run_id} also has late records; export them with --late")
         if options := format_method_options(get_run_arguments(run)):
-            print_notice(f"pool the export with the run's options: {' '.join(options)}")
+            print_diagnostic(f"pool the export with the run's options: {' '.join(options)}")
         if output is None or str(output) == "-":
             _write_stream(_download_export(client, run, late), sys.stdout.buffer)
         elif output.exists() and not output.is_file():  # a pipe or a device
@@ -267,7 +269,7 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
                     if output.name.lower().endswith(TABLE_SUFFIXES):
                         with tempfile.TemporaryFile(dir=target.parent) as export:
                             count = _write_stream(chunks, export)
-                            write_score_table(export, stream, output.name, print_notice)
+                            write_score_table(export, stream, output.name, print_diagnostic)
                     else:
                         count = _write_stream(chunks, stream)
                     stream.flush()
@@ -277,7 +279,7 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
                 remaining_attempts -= 1
                 if not remaining_attempts:
                     raise
-                print_notice(f"{error}; starting again")
+                print_diagnostic(f"{error}; starting again")
         temporary_path.replace(target)
     finally:
         temporary_path.unlink(missing_ok=True)

@@ -122,7 +122,7 @@ class AsyncClient:
     async def get_roster(self, run_id: str) -> list[str]:
         """Return a run's sorted roster. Raises `ConflictError` if it has none."""
         request = ApiRequest("GET", build_run_path(run_id, "/roster"), run_id=run_id, is_long=True)
-        return (await self._fetch(request, Roster)).worker_ids
+        return (await self._fetch_document(request, Roster)).worker_ids
 
     async def get_missing_workers(self, run_id: str, *, limit: int | None = None) -> MissingWorkers:
         """Return who on a run's roster has no record, and who has one without being on it.
@@ -131,7 +131,7 @@ class AsyncClient:
             ConflictError: The run has no roster.
         """
         path = build_run_path(run_id, "/missing_workers") + build_query(limit=limit)
-        return await self._fetch(
+        return await self._fetch_document(
             ApiRequest("GET", path, run_id=run_id, is_long=True), MissingWorkers
         )
 
@@ -168,7 +168,7 @@ class AsyncClient:
         cursor = None
         while True:
             path = "/v1/runs" + build_query(**parameters, limit=RUNS_PER_PAGE, cursor=cursor)
-            page = await self._fetch(ApiRequest("GET", path), RunPage)
+            page = await self._fetch_document(ApiRequest("GET", path), RunPage)
             for run in page.runs:
                 yield run
             if (cursor := page.next_cursor) is None:
@@ -178,7 +178,7 @@ class AsyncClient:
         """Set `labels` on a run, which may be sealed. None removes a label; the others stay."""
         body = msgspec.json.encode(convert_document({"labels": labels}, RunEdit))
         request = ApiRequest("PATCH", build_run_path(run_id), body, run_id=run_id)
-        return await self._fetch(request, RunInfo)
+        return await self._fetch_document(request, RunInfo)
 
     async def delete_run(self, run_id: str) -> None:
         """Delete a run and its records permanently. Its ID cannot be used again."""
@@ -219,7 +219,7 @@ class AsyncClient:
         """Send records that are already encoded in one request. Return their record IDs."""
         path = build_run_path(run_id, "/records")
         request = ApiRequest("POST", path, batch.body, batch.content_type, run_id)
-        record_ids = (await self._fetch(request, Acknowledgement)).record_ids
+        record_ids = (await self._fetch_document(request, Acknowledgement)).record_ids
         if batch.record_count not in (None, len(record_ids)):
             raise ForklineError(
                 f"{len(record_ids)} records were acknowledged, expected {batch.record_count}"
@@ -286,7 +286,9 @@ class AsyncClient:
         """
         path = build_run_path(run_id, "/result")
         path += build_options_query(options, include="record_ids" if include_record_ids else None)
-        return await self._fetch(ApiRequest("GET", path, run_id=run_id, is_long=True), Result)
+        return await self._fetch_document(
+            ApiRequest("GET", path, run_id=run_id, is_long=True), Result
+        )
 
     async def seal(self, run_id: str, *, allow_incomplete: bool = False) -> Result:
         """Seal a run and return its result, which never changes.
@@ -298,14 +300,16 @@ class AsyncClient:
         request = ApiRequest(
             "POST", build_run_path(run_id, "/seal"), body, run_id=run_id, is_long=True
         )
-        return await self._fetch(request, Result)
+        return await self._fetch_document(request, Result)
 
     async def get_explanation(
         self, run_id: str, **options: Unpack[PoolingArguments]
     ) -> Explanation:
         """Return the causes of the interval's width."""
         path = build_run_path(run_id, "/explanation") + build_options_query(options)
-        return await self._fetch(ApiRequest("GET", path, run_id=run_id, is_long=True), Explanation)
+        return await self._fetch_document(
+            ApiRequest("GET", path, run_id=run_id, is_long=True), Explanation
+        )
 
     async def compare(
         self, run_id_a: str, run_id_b: str, **options: Unpack[PoolingArguments]
@@ -320,7 +324,9 @@ class AsyncClient:
         """
         build_run_path(run_id_b)
         path = build_run_path(run_id_a, f"/comparison/{run_id_b}") + build_options_query(options)
-        return await self._fetch(ApiRequest("GET", path, run_id=run_id_a, is_long=True), Comparison)
+        return await self._fetch_document(
+            ApiRequest("GET", path, run_id=run_id_a, is_long=True), Comparison
+        )
 
     async def export_ndjson(
         self, run_id: str, *, late: bool = False, raw: bool = False
@@ -353,7 +359,7 @@ class AsyncClient:
 
     async def get_cluster_status(self) -> ClusterStatus:
         """Return the state of every node."""
-        return await self._fetch(ApiRequest("GET", "/v1/cluster"), ClusterStatus)
+        return await self._fetch_document(ApiRequest("GET", "/v1/cluster"), ClusterStatus)
 
     async def drain_node(self, name: str) -> None:
         """Assign the node no new runs, and move its sealed runs to other nodes."""
@@ -381,15 +387,15 @@ class AsyncClient:
         acceptance = convert_document({"run_ids": run_ids, "all_runs": all_runs}, LossAcceptance)
         body = msgspec.json.encode(acceptance)
         request = ApiRequest("POST", "/v1/cluster/accept_loss", body, is_long=True)
-        return (await self._fetch(request, AcceptedLosses)).run_ids
+        return (await self._fetch_document(request, AcceptedLosses)).run_ids
 
     async def _fetch_run(self, request: ApiRequest) -> RunInfo:
-        run = await self._fetch(request, RunInfo)
+        run = await self._fetch_document(request, RunInfo)
         if self._options.use_run_nodes:
             self._get_session().nodes.add_run(run)
         return run
 
-    async def _fetch(self, request: ApiRequest, document_type: type[T]) -> T:
+    async def _fetch_document(self, request: ApiRequest, document_type: type[T]) -> T:
         reply = await self._get_session().send(request)
         try:
             return msgspec.json.decode(reply.body, type=document_type)

@@ -246,8 +246,8 @@ class BatchWindow:
         try:
             return await self._send(batch, first_index)
         finally:
-            is_prompt = time.monotonic() - started_at < TARGET_LATENCY_SECONDS
-            limit = self._window_limit + 1 if is_prompt else self._window_limit // 2
+            is_within_target = time.monotonic() - started_at < TARGET_LATENCY_SECONDS
+            limit = self._window_limit + 1 if is_within_target else self._window_limit // 2
             self._window_limit = min(max(1, limit), self._concurrency)
 
     async def _collect_oldest(self) -> None:

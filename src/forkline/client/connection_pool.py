@@ -108,14 +108,14 @@ class ConnectionPool:
         if (route := self._routes.get(url)) is None:
             route = self._routes[url] = _NodeRoute(url, self._options)
         try:
-            connection = route.take_idle_connection() or await self._connect(url, route)
+            connection = route.take_idle_connection() or await self._open_connection(url, route)
         except OSError as error:
             return classify_connect_error(url, error, route.proxy and route.proxy.name)
         if isinstance(connection, AttemptFailure):
             return connection
         on_send(url)
         try:
-            return await self._exchange(connection, url, route, request)
+            return await self._exchange_request(connection, url, route, request)
         except BaseException as error:
             connection.abort()
             if not isinstance(error, OSError):
@@ -124,7 +124,7 @@ class ConnectionPool:
                 return classify_reply(url, connection.status, connection.headers, b"")
             return classify_exchange_error(url, error)
 
-    async def _exchange(
+    async def _exchange_request(
         self, connection: NodeConnection, url: str, route: _NodeRoute, request: ApiRequest
     ) -> ApiReply | AttemptFailure:
         seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
@@ -144,7 +144,9 @@ class ConnectionPool:
             return ApiReply(url, b"".join(chunks), run_urls=run_urls)
         return classify_reply(url, connection.status, connection.headers, b"".join(chunks))
 
-    async def _connect(self, url: str, route: _NodeRoute) -> NodeConnection | AttemptFailure:
+    async def _open_connection(
+        self, url: str, route: _NodeRoute
+    ) -> NodeConnection | AttemptFailure:
         self._trim_idle_connections()
         first_hop = route.proxy.url if route.proxy else route.base
         tls_context = self._options.tls_context if first_hop.scheme == "https" else None

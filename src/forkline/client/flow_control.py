@@ -9,7 +9,9 @@ from collections import deque
 from forkline.errors import ForklineError
 
 INITIAL_BACKOFF_SECONDS = 0.05
-SLOTS_PER_SUCCESS = 0.25  # above 0.5, a window would settle where the cluster refuses a part of it
+SLOTS_PER_SUCCESS = (
+    0.25  # above 0.5, a window would converge where the cluster refuses a part of it
+)
 
 HEDGE_LATENCY_MULTIPLE = 4
 LATENCY_SMOOTHING = 0.05
@@ -83,9 +85,9 @@ class CongestionWindow:
             seconds = draw_backoff_seconds(
                 self._pause_count, min_pause_seconds, self._max_pause_seconds
             )
-            self._pause = asyncio.get_running_loop().call_later(seconds, self._resume)
+            self._pause = asyncio.get_running_loop().call_later(seconds, self._end_pause)
 
-    def _resume(self) -> None:
+    def _end_pause(self) -> None:
         self._pause = None
         self._grant_slots()
 

@@ -85,7 +85,7 @@ class NodeSelector:
                 is_due = health.traffic_fraction == 1 or self._draw_admission(health)
                 tiers[url not in run_urls if is_due else 2].append(url)
         self._rotation += 1
-        return [url for tier in tiers for url in _rotate(tier, self._rotation)]
+        return [url for tier in tiers for url in _rotate_urls(tier, self._rotation)]
 
     def has_failed_since(self, url: str, sent_at: float) -> bool:
         """Return whether the node is suspected, and failed a probe or a request after `sent_at`."""
@@ -186,7 +186,7 @@ class NodeSelector:
             self._urls.append(url)
 
     async def _fetch_run(self, url: str, run_id: str) -> RunInfo | None:
-        reply = await self._probe(url, build_run_path(run_id))
+        reply = await self._probe_url(url, build_run_path(run_id))
         try:
             return msgspec.json.decode(reply.body, type=RunInfo) if reply else None
         except ValueError:
@@ -194,22 +194,22 @@ class NodeSelector:
 
     async def _probe_liveness(self, url: str, timeout_seconds: float) -> None:
         sent_at = time.monotonic()
-        await self._probe(url, "/healthz", timeout_seconds)
+        await self._probe_url(url, "/healthz", timeout_seconds)
         if self._health[url].replied_at < sent_at:
             self.suspect(url)
 
     async def _probe_quorum(self, url: str, timeout_seconds: float) -> None:
         sent_at = time.monotonic()
-        is_ready = await self._probe(url, "/readyz", timeout_seconds)
+        is_ready = await self._probe_url(url, "/readyz", timeout_seconds)
         if not is_ready and self._health[url].served_at < sent_at:
             self.suspect(url)
 
     async def _probe_recovery(self, url: str) -> None:
         sent_at = time.monotonic()
-        if await self._probe(url, "/readyz"):
+        if await self._probe_url(url, "/readyz"):
             self.record_reply(url, sent_at)
 
-    async def _probe(
+    async def _probe_url(
         self, url: str, path: str, timeout_seconds: float = PROBE_TIMEOUT_SECONDS
     ) -> ApiReply | None:
         if reply := await self._pool.probe(url, path, timeout_seconds):
@@ -224,6 +224,6 @@ class NodeSelector:
         return True
 
 
-def _rotate(urls: list[str], count: int) -> list[str]:
+def _rotate_urls(urls: list[str], count: int) -> list[str]:
     offset = count % len(urls) if urls else 0
     return urls[offset:] + urls[:offset]

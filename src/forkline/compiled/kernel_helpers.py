@@ -47,7 +47,7 @@ def _erase_shapes(argument_types: tuple[Any, ...]) -> tuple[Any, ...]:
 
 
 @functools.cache
-def _translate(function: Any, is_inlined: bool, argument_types: tuple[Any, ...]) -> Any:
+def _translate_function(function: Any, is_inlined: bool, argument_types: tuple[Any, ...]) -> Any:
     flags = _core.compiler.Flags()
     flags.no_compile = flags.no_cpython_wrapper = flags.no_cfunc_wrapper = True
     flags.nrt, flags.error_model, flags.forceinline = False, "numpy", is_inlined
@@ -59,17 +59,17 @@ def _translate(function: Any, is_inlined: bool, argument_types: tuple[Any, ...])
     )
 
 
-def _register(function: Function, is_inlined: bool) -> Function:
+def _register_helper(function: Function, is_inlined: bool) -> Function:
     class Template(AbstractTemplate):
         key = function
 
         def generic(self, arguments: Any, _: Any) -> Any:
             argument_types = tuple(map(_widen_integer, arguments))
-            result = _translate(function, is_inlined, _erase_shapes(argument_types))
+            result = _translate_function(function, is_inlined, _erase_shapes(argument_types))
             return _core.typing.signature(result.signature.return_type, *argument_types)
 
     def generate(context: Any, builder: Any, call_signature: Any, arguments: Any) -> Any:
-        result = _translate(function, is_inlined, _erase_shapes(call_signature.args))
+        result = _translate_function(function, is_inlined, _erase_shapes(call_signature.args))
         context.add_linking_libs([result.library])
         return context.call_internal(builder, result.fndesc, result.signature, arguments)
 
@@ -80,9 +80,9 @@ def _register(function: Function, is_inlined: bool) -> Function:
 
 def compile_helper(function: Function) -> Function:
     """Let kernels call `function`. It cannot allocate or return an array."""
-    return _register(function, is_inlined=False)
+    return _register_helper(function, is_inlined=False)
 
 
 def compile_inline_helper(function: Function) -> Function:
     """Let kernels call `function`, and inline it."""
-    return _register(function, is_inlined=True)
+    return _register_helper(function, is_inlined=True)

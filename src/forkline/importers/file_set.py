@@ -21,8 +21,8 @@ from forkline.importers.file_reader import (
 )
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.imported_log import (
+    DiagnosticHandler,
     ImportedLog,
-    NoticeHandler,
     RepeatsByTest,
     check_reported_score,
     compute_mean,
@@ -61,7 +61,7 @@ class FileSet:
         self,
         paths: Iterable[str | Path],
         options: ImportOptions | None = None,
-        on_notice: NoticeHandler | None = None,
+        on_notice: DiagnosticHandler | None = None,
         *,
         allow_unused_options: bool = False,
     ) -> None:
@@ -217,8 +217,8 @@ class FileSet:
 
     def _check_logs(self) -> None:
         for log in self.logs:
-            for notice in log.notices:
-                self._on_notice(f"{log.file_name}: {notice}")
+            for diagnostic in log.diagnostics:
+                self._on_notice(f"{log.file_name}: {diagnostic}")
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
@@ -319,7 +319,9 @@ def _encode_log(
 
 
 def read_records(
-    path: str | Path, options: ImportOptions | None = None, on_notice: NoticeHandler | None = None
+    path: str | Path,
+    options: ImportOptions | None = None,
+    on_notice: DiagnosticHandler | None = None,
 ) -> Iterator[bytes]:
     """Yield the stored records of one file. `forkline.pool` accepts them as they are.
 
@@ -336,13 +338,13 @@ def read_records(
         ConflictError: A log failed before it scored a sample, or a table has several models.
         OSError: The file cannot be read.
     """
-    report_notice = on_notice or warnings.warn
-    with FileSet([path], options, report_notice) as file_set:
+    report_diagnostic = on_notice or warnings.warn
+    with FileSet([path], options, report_diagnostic) as file_set:
         for gap in file_set.gaps:
-            report_notice(gap)
+            report_diagnostic(gap)
         if (cluster_by := file_set.get_pooling_arguments().get("cluster_by")) and not (
             options and options.cluster_by
         ):
-            report_notice(f"{path}: the log declares clusters; pool it with {cluster_by=}")
+            report_diagnostic(f"{path}: the log declares clusters; pool it with {cluster_by=}")
         file_set.remove_other_metrics()
         yield from file_set.iterate_records()

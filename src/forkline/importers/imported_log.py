@@ -15,7 +15,7 @@ from forkline.records import record_limits
 if TYPE_CHECKING:
     from forkline.importers.table_repeats import TableRows
 
-NoticeHandler: TypeAlias = Callable[[str], None]
+DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
 
 MAX_AUTOMATIC_TAG_COUNT = 8
@@ -52,7 +52,7 @@ class ImportedLog:
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
-    notices: list[str] = field(default_factory=list)
+    diagnostics: list[str] = field(default_factory=list)
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID
     # Keys that identify a test in every file of a data set, and the test ID that each has here.
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
@@ -106,7 +106,7 @@ def hash_content(content: object) -> str:
 
 
 def describe_samples(sample_names: Collection[object], total_count: int, predicate: str) -> str:
-    """Return a notice such as `2 of 50 samples errored: 7, 9`."""
+    """Return a diagnostic such as `2 of 50 samples errored: 7, 9`."""
     counts = f"{len(sample_names):,} of {total_count:,}"
     return f"{counts} samples {predicate}: {format_names(sample_names)}"
 

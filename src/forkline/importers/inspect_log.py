@@ -151,7 +151,7 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
         except (InvalidRecordError, RunIncompleteError) as error:
             if source == selected:
                 raise
-            imported.notices.append(f"metric {source.metric!r} is not imported: {error}")
+            imported.diagnostics.append(f"metric {source.metric!r} is not imported: {error}")
             continue
         imported.scores[source.metric] = {test_ids[name]: item for name, item in scores.items()}
         if source == selected and (epochs := log_scores.find_partly_reduced_samples(scores)):
@@ -161,9 +161,9 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
             imported.unit_metrics.add(source.metric)
     imported.metric, imported.reducer = selected.metric, log_scores.reducer
     imported.cluster_by = log_scores.find_cluster_key()
-    imported.notices += log_scores.describe_irregular_samples()
+    imported.diagnostics += log_scores.describe_irregular_samples()
     left_out = log_scores.find_missing_samples()
-    imported.notices += [
+    imported.diagnostics += [
         describe_samples(item, planned_count, key) for key, item in left_out.items()
     ]
     imported.metadata = {

@@ -191,7 +191,7 @@ class LogScores:
         ]
 
     def describe_irregular_samples(self) -> list[str]:
-        """Return notices about the samples that count although they errored or have no number."""
+        """Describe the samples that count although they errored or have no number."""
         names_by_cause: dict[str, list[str]] = defaultdict(list)
         for sample in self._samples:
             value = self._get_value(sample, self.selected)

@@ -313,7 +313,7 @@ def import_samples(
         except (InvalidRecordError, RunIncompleteError) as error:
             if name == metric:
                 raise
-            log.notices.append(f"metric {name!r} is not imported: {error}")
+            log.diagnostics.append(f"metric {name!r} is not imported: {error}")
     _describe_tests(log, rows_by_test, results, options)
     is_scored_by_test: dict[str, bool] = defaultdict(bool)
     for test_id, repeats in log.scores[metric].items():
@@ -327,7 +327,7 @@ def import_samples(
         ]
         if names:
             predicate = f"have no {metric} and {outcome}, by doc_id"
-            log.notices.append(describe_samples(names, len(rows_by_test), predicate))
+            log.diagnostics.append(describe_samples(names, len(rows_by_test), predicate))
     left_out_count = planned_count - sum(is_scored_by_test.values())
     log.metadata = {"metric": metric, "filter": filter_name, "left_out_count": left_out_count}
     log.metadata |= {"model": log.model} if log.model else {}

@@ -122,7 +122,7 @@ class _TableImport:
             for (worker_id, lineage, model, _), scores in workers.items()
         ]
         if positions := unscored_positions[metric]:
-            logs[0].notices.append(
+            logs[0].diagnostics.append(
                 f"rows have no score and count as missing: {format_names(positions)}"
             )
         return logs

@@ -11,7 +11,7 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata import authentication, etcd_messages
-from forkline.metadata.etcd_messages import Response
+from forkline.metadata.etcd_messages import EtcdResponse
 from forkline.settings import MetadataLogin, TlsSettings
 from forkline.tls import create_client_context
 
@@ -83,7 +83,7 @@ class Endpoints:
             },
         )
 
-    async def send_hedged(self, path: str, request: msgspec.Struct) -> Response:
+    async def send_hedged(self, path: str, request: msgspec.Struct) -> EtcdResponse:
         """Send `request`, which must be safe to repeat, until one member answers.
 
         Earlier attempts stay in flight, so a paused member costs one hedge delay, and a store
@@ -92,7 +92,7 @@ class Endpoints:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + self._timeout_seconds
         first_index = self.urls.index(self.preferred_url)
-        attempts: dict[asyncio.Task[Response], str] = {}
+        attempts: dict[asyncio.Task[EtcdResponse], str] = {}
         errors: dict[str, EndpointError] = {}
         try:
             for attempt_index in itertools.count():
@@ -131,10 +131,10 @@ class Endpoints:
 
     async def _wait_for_response(
         self,
-        attempts: dict[asyncio.Task[Response], str],
+        attempts: dict[asyncio.Task[EtcdResponse], str],
         errors: dict[str, EndpointError],
         deadline: float,
-    ) -> Response | None:
+    ) -> EtcdResponse | None:
         """Wait until `deadline` for one of `attempts` to finish; move failures to `errors`."""
         finished, _ = await asyncio.wait(
             attempts,
@@ -155,10 +155,10 @@ class Endpoints:
 
     async def send_once(
         self, url: str, path: str, request: msgspec.Struct, timeout_seconds: float | None = None
-    ) -> Response:
+    ) -> EtcdResponse:
         """Send `request` to the member at `url`, without a retry."""
         minimum_revision = self._highest_revision
-        post = functools.partial(self._post, url, path, request, timeout_seconds)
+        post = functools.partial(self._post_request, url, path, request, timeout_seconds)
         token = await self._get_token(url)
         try:
             status, body = await post(token)
@@ -176,7 +176,7 @@ class Endpoints:
             self._check_header(url, response.header, minimum_revision)
         return response
 
-    async def _post(
+    async def _post_request(
         self,
         url: str,
         path: str,
@@ -204,7 +204,7 @@ class Endpoints:
             return ""
         task = self._token_requests.get(url)
         if task is None or (task.done() and task.exception()):
-            task = asyncio.create_task(self._authenticate(url, self._login))
+            task = asyncio.create_task(self._fetch_token(url, self._login))
             task.add_done_callback(discard_outcome)
             self._token_requests[url] = task
         return await asyncio.shield(task)
@@ -215,9 +215,9 @@ class Endpoints:
         if task and task.done() and not task.exception() and task.result() == token:
             del self._token_requests[url]
 
-    async def _authenticate(self, url: str, login: MetadataLogin) -> str:
+    async def _fetch_token(self, url: str, login: MetadataLogin) -> str:
         request = authentication.AuthenticateRequest(login.user, login.password)
-        status, body = await self._post(url, authentication.AUTHENTICATE_PATH, request)
+        status, body = await self._post_request(url, authentication.AUTHENTICATE_PATH, request)
         if authentication.AUTHENTICATION_DISABLED_TEXT.encode() in body:
             return ""  # The nodes can receive their login before authentication is enabled.
         return _decode_response(url, status, body).token
@@ -246,10 +246,10 @@ def _is_token_rejection(body: bytes) -> bool:
     return any(text.encode() in body for text in authentication.TOKEN_REJECTION_TEXTS)
 
 
-def _decode_response(url: str, status: int, body: bytes) -> Response:
+def _decode_response(url: str, status: int, body: bytes) -> EtcdResponse:
     if status == 200:
         try:
-            return etcd_messages.decode_message(body, Response)
+            return etcd_messages.decode_message(body, EtcdResponse)
         except msgspec.DecodeError as error:
             raise EndpointError(f"{url}: not an etcd v3 reply: {error}") from error
     text = body[:300].decode(errors="replace").strip()

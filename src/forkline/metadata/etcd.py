@@ -20,11 +20,11 @@ from forkline.metadata.endpoints import (
 )
 from forkline.metadata.etcd_messages import (
     Alarm,
-    Comparison,
+    EtcdResponse,
     KeyValue,
     Operation,
     RangeRequest,
-    Response,
+    RevisionComparison,
     TxnRequest,
 )
 from forkline.metadata.store import Entry, KeyValueStore, Snapshot
@@ -110,7 +110,10 @@ class EtcdStore:
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
     ) -> int | None:
         request = TxnRequest(
-            [Comparison(key.encode(), revision) for key, revision in expected_revisions.items()],
+            [
+                RevisionComparison(key.encode(), revision)
+                for key, revision in expected_revisions.items()
+            ],
             [_build_operation(key, value) for key, value in writes.items()],
         )
         try:
@@ -159,7 +162,7 @@ class EtcdStore:
         response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, txn)
         snapshots = {
             request: Snapshot(
-                _list_entries(item.response_range or Response()), response.header.revision
+                _list_entries(item.response_range or EtcdResponse()), response.header.revision
             )
             for request, item in zip(distinct, response.responses, strict=True)
         }
@@ -224,7 +227,7 @@ def _convert_to_number(key: bytes) -> int:
     return int.from_bytes(key[:KEY_NUMBER_BYTES].ljust(KEY_NUMBER_BYTES, b"\0"))
 
 
-def _list_entries(response: Response) -> list[Entry]:
+def _list_entries(response: EtcdResponse) -> list[Entry]:
     return [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.kvs]
 
 

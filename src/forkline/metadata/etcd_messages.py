@@ -30,7 +30,7 @@ class RangeRequest(msgspec.Struct, frozen=True, omit_defaults=True):
     count_only: bool = False
 
 
-class Comparison(msgspec.Struct):
+class RevisionComparison(msgspec.Struct):
     """Holds if the two revisions are equal, which is etcd's default `result`."""
 
     key: bytes
@@ -52,7 +52,7 @@ class Operation(msgspec.Struct, omit_defaults=True):
 
 
 class TxnRequest(msgspec.Struct):
-    compare: list[Comparison]
+    compare: list[RevisionComparison]
     success: list[Operation]
 
 
@@ -73,11 +73,11 @@ class Header(msgspec.Struct):
 
 
 class OperationResponse(msgspec.Struct, omit_defaults=True):
-    response_range: "Response | None" = None
-    response_txn: "Response | None" = None
+    response_range: "EtcdResponse | None" = None
+    response_txn: "EtcdResponse | None" = None
 
 
-class Response(msgspec.Struct, omit_defaults=True):
+class EtcdResponse(msgspec.Struct, omit_defaults=True):
     """The union of the response fields of every path."""
 
     header: Header = msgspec.field(default_factory=Header)

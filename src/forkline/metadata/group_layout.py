@@ -169,13 +169,13 @@ def _plan_groups(
         groups[min(reversed(range(len(groups))), key=lambda index: len(groups[index]))] = groups[-1]
         groups.pop()
     groups += [[] for _ in range(len(zones) // size - len(groups))]
-    spares = sorted(zones.keys() - itertools.chain.from_iterable(groups))
+    unassigned = sorted(zones.keys() - itertools.chain.from_iterable(groups))
     for group in groups:
         while len(group) < size:
             used_zones = {zones[name] for name in group}
-            group.append(min(spares, key=lambda name: zones[name] in used_zones))
-            spares.remove(group[-1])
-    while any(_spread_zones(group, [spares, *groups], zones) for group in groups):
+            group.append(min(unassigned, key=lambda name: zones[name] in used_zones))
+            unassigned.remove(group[-1])
+    while any(_spread_zones(group, [unassigned, *groups], zones) for group in groups):
         pass
     return tuple(tuple(sorted(group)) for group in groups)
 

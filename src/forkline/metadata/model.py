@@ -65,11 +65,11 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     shutdown_marker: ShutdownMarker | None = None
 
 
-class NoticeCursor(msgspec.Struct, frozen=True):
-    """Which process clears a node's notices, and how far its disk has followed them."""
+class NotificationCursor(msgspec.Struct, frozen=True):
+    """Which process clears a node's notifications, and how far its disk has followed them."""
 
     epoch: int
-    revision: int  # increases whenever notices are cleared
+    revision: int  # increases whenever notifications are cleared
 
 
 class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

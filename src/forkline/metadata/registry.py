@@ -12,7 +12,7 @@ Keys, under one prefix:
     checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs
-    notices/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
+    notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
 """
 
@@ -25,7 +25,14 @@ from msgspec.structs import replace
 from forkline.errors import RunNotFoundError, UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import merge_nodes
-from forkline.metadata.model import Generation, Node, NoticeCursor, Run, decode_value, encode_value
+from forkline.metadata.model import (
+    Generation,
+    Node,
+    NotificationCursor,
+    Run,
+    decode_value,
+    encode_value,
+)
 from forkline.metadata.store import Entry, KeyValueStore
 
 CLUSTER_ID_KEY = "forkline/cluster_id"
@@ -36,14 +43,14 @@ MEMBERSHIP_KEY = "forkline/membership"
 NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
 ACTIVE_PREFIX = "forkline/active/"
-NOTICES_PREFIX = "forkline/notices/"
+NOTIFICATIONS_PREFIX = "forkline/notices/"
 CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 250
-NOTICE_PAGE_SIZE = 1000
+NOTIFICATION_PAGE_SIZE = 1000
 
 
-class Notice(NamedTuple):
+class Notification(NamedTuple):
     run_id: str
     version: int
     revision: int  # also that of the run's commit
@@ -212,7 +219,8 @@ class Registry:
     async def restore_runs(self, changes: Sequence[tuple[Run, Run | None]]) -> bool:
         """Store each (run, previous value) in one transaction, and return whether it succeeded.
 
-        During a recovery it leaves no notices: each node then compares all runs with its disk.
+        During a recovery it leaves no notifications: each node then compares all runs with its
+        disk.
         """
         expected: dict[str, int] = {}
         writes: dict[str, bytes | None] = {}
@@ -220,7 +228,7 @@ class Registry:
             expected[RUNS_PREFIX + run.run_id] = previous.revision if previous else 0
             writes |= _build_writes(run)
             if self.generation.state == "current":
-                writes |= self._build_notices(run, previous)
+                writes |= self._build_notifications(run, previous)
         return await self.commit(expected, writes) is not None
 
     async def iterate_runs(self) -> AsyncGenerator[Run, None]:
@@ -246,40 +254,50 @@ class Registry:
     async def count_active_runs(self) -> int:
         return await self.store.count_prefix(ACTIVE_PREFIX)
 
-    async def list_notices(self, node_name: str, after: str) -> tuple[list[Notice], int]:
-        """Return one page of notices after the run ID `after`, and the store revision."""
-        prefix = _format_notice_key(node_name, "")
+    async def list_notifications(
+        self, node_name: str, after: str
+    ) -> tuple[list[Notification], int]:
+        """Return one page of notifications after the run ID `after`, and the store revision."""
+        prefix = _format_notification_key(node_name, "")
         entries, revision = await self.store.list_prefix(
-            prefix, after=prefix + after, limit=NOTICE_PAGE_SIZE
+            prefix, after=prefix + after, limit=NOTIFICATION_PAGE_SIZE
         )
-        notices = [Notice(e.key.removeprefix(prefix), int(e.value), e.revision) for e in entries]
-        return notices, revision
+        notifications = [
+            Notification(e.key.removeprefix(prefix), int(e.value), e.revision) for e in entries
+        ]
+        return notifications, revision
 
-    async def clear_notices(
-        self, node_name: str, notices: Iterable[Notice], cursor_revision: int
+    async def clear_notifications(
+        self, node_name: str, notifications: Iterable[Notification], cursor_revision: int
     ) -> None:
         """Delete those that were not written again, if the node's cursor has `cursor_revision`."""
         guards = {**self._guards, CURSORS_PREFIX + node_name: cursor_revision}
-        revisions = {_format_notice_key(node_name, n.run_id): n.revision for n in notices}
+        revisions = {
+            _format_notification_key(node_name, n.run_id): n.revision for n in notifications
+        }
         await asyncio.gather(
             *(self.store.commit({**guards, key: revisions[key]}, {key: None}) for key in revisions)
         )
 
-    async def read_notice_cursor(self, node_name: str) -> tuple[NoticeCursor | None, int]:
+    async def read_notification_cursor(
+        self, node_name: str
+    ) -> tuple[NotificationCursor | None, int]:
         entry = await self.store.get(CURSORS_PREFIX + node_name)
-        return (decode_value(entry.value, NoticeCursor), entry.revision) if entry else (None, 0)
+        return (
+            (decode_value(entry.value, NotificationCursor), entry.revision) if entry else (None, 0)
+        )
 
-    async def commit_notice_cursor(
-        self, node_name: str, cursor: NoticeCursor | None, revision: int
+    async def commit_notification_cursor(
+        self, node_name: str, cursor: NotificationCursor | None, revision: int
     ) -> int | None:
         """Store or delete the cursor if its entry has `revision`. Returns the new revision."""
         key = CURSORS_PREFIX + node_name
         return await self.commit({key: revision}, {key: encode_value(cursor) if cursor else None})
 
-    async def invalidate_notice_cursor(self, node_name: str) -> None:
+    async def invalidate_notification_cursor(self, node_name: str) -> None:
         """Make the node compare all runs with its disk, also if it is running."""
-        # No run has the ID "-". The node finds its cursor missing when it clears that notice.
-        writes = {CURSORS_PREFIX + node_name: None, _format_notice_key(node_name, "-"): b"0"}
+        # No run has the ID "-". The node finds its cursor missing when it clears that notification.
+        writes = {CURSORS_PREFIX + node_name: None, _format_notification_key(node_name, "-"): b"0"}
         await self.commit({}, writes)
 
     async def _commit_run(self, run: Run, previous: Run | None) -> Run | None:
@@ -289,15 +307,18 @@ class Registry:
             revisions = (previous.revision, *previous.earlier_revisions)[:EARLIER_REVISION_COUNT]
             run = replace(run, version=previous.version + 1, earlier_revisions=revisions)
         expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0}
-        writes = _build_writes(run) | self._build_notices(run, previous)
+        writes = _build_writes(run) | self._build_notifications(run, previous)
         revision = await self.commit(expected, writes)
         return _set_revision(run, revision) if revision else None
 
-    def _build_notices(self, run: Run, previous: Run | None) -> dict[str, bytes]:
-        """Under an outdated layout, a home that gets no notice is like one that missed a write."""
+    def _build_notifications(self, run: Run, previous: Run | None) -> dict[str, bytes]:
+        """A home that an outdated layout leaves unnotified is like one that missed a write."""
         streams = run.streams + (previous.streams if previous else ())
         names = self._layout[1].list_holders(run.run_id).union(*(s.replicas for s in streams))
-        return {_format_notice_key(name, run.run_id): b"%d" % run.version for name in sorted(names)}
+        return {
+            _format_notification_key(name, run.run_id): b"%d" % run.version
+            for name in sorted(names)
+        }
 
 
 def get_revision(entry: Entry | None) -> int:
@@ -330,8 +351,8 @@ def _build_writes(run: Run) -> dict[str, bytes | None]:
     return {RUNS_PREFIX + run.run_id: value, ACTIVE_PREFIX + run.run_id: active_value}
 
 
-def _format_notice_key(node_name: str, run_id: str) -> str:
-    return f"{NOTICES_PREFIX}{node_name}/{run_id}"
+def _format_notification_key(node_name: str, run_id: str) -> str:
+    return f"{NOTIFICATIONS_PREFIX}{node_name}/{run_id}"
 
 
 def _decode_run(entry: Entry) -> Run:

@@ -6,11 +6,11 @@ from pathlib import Path
 
 from forkline.errors import CorruptDataError
 from forkline.metadata.etcd_messages import (
+    EtcdResponse,
     Header,
     KeyValue,
     OperationResponse,
     RangeRequest,
-    Response,
     TxnRequest,
 )
 
@@ -42,13 +42,13 @@ class SqliteDatabase:
                 f"{path} has format version {version}, expected {FORMAT_VERSION}"
             )
 
-    def read_range(self, request: RangeRequest) -> Response:
+    def read_range(self, request: RangeRequest) -> EtcdResponse:
         """Read the keys that `request` selects, in byte order."""
         response = self._select_range(request)
         response.header = self._read_header()
         return response
 
-    def apply_txn(self, request: TxnRequest) -> Response:
+    def apply_txn(self, request: TxnRequest) -> EtcdResponse:
         """Apply the operations of `request` atomically if all of its comparisons hold."""
         with self._connection:
             self._connection.execute("BEGIN IMMEDIATE")
@@ -64,22 +64,22 @@ class SqliteDatabase:
         """Close the connection."""
         self._connection.close()
 
-    def _select_range(self, request: RangeRequest) -> Response:
+    def _select_range(self, request: RangeRequest) -> EtcdResponse:
         bounds = (request.key, request.range_end or request.key + b"\0")
         if request.count_only:
             query = "SELECT count(*) FROM entries WHERE key >= ? AND key < ?"
-            return Response(count=self._connection.execute(query, bounds).fetchone()[0])
+            return EtcdResponse(count=self._connection.execute(query, bounds).fetchone()[0])
         rows = self._connection.execute(
             "SELECT key, iif(?, x'', value), revision FROM entries WHERE key >= ? AND key < ? "
             "ORDER BY key LIMIT ?",
             (request.keys_only, *bounds, request.limit or -1),
         )
-        return Response(kvs=[KeyValue(*row) for row in rows])
+        return EtcdResponse(kvs=[KeyValue(*row) for row in rows])
 
-    def _apply_operations(self, request: TxnRequest, revision: int) -> Response:
+    def _apply_operations(self, request: TxnRequest, revision: int) -> EtcdResponse:
         """Unlike in etcd, a nested txn compares after its predecessors have written."""
         if any(self._read_key_revision(c.key) != c.mod_revision for c in request.compare):
-            return Response()
+            return EtcdResponse()
         responses = []
         for operation in request.success:
             responses.append(response := OperationResponse())
@@ -93,7 +93,7 @@ class SqliteDatabase:
                 response.response_range = self._select_range(operation.request_range)
             elif operation.request_txn:
                 response.response_txn = self._apply_operations(operation.request_txn, revision)
-        return Response(succeeded=True, responses=responses)
+        return EtcdResponse(succeeded=True, responses=responses)
 
     def _read_key_revision(self, key: bytes) -> int:
         query = "SELECT coalesce(max(revision), 0) FROM entries WHERE key = ?"

@@ -35,17 +35,19 @@ class SqliteServer:
         self._thread = threading.Thread(target=self._loop.run_forever, name="sqlite", daemon=True)
         self._thread.start()
         try:
-            asyncio.run_coroutine_threadsafe(self._start(path, listener), self._loop).result()
+            asyncio.run_coroutine_threadsafe(
+                self._start_server(path, listener), self._loop
+            ).result()
         except BaseException:
             self._stop_loop()
             raise
 
     def close(self) -> None:
         """Close the listener, the connections and the database."""
-        asyncio.run_coroutine_threadsafe(self._stop(), self._loop).result()
+        asyncio.run_coroutine_threadsafe(self._stop_server(), self._loop).result()
         self._stop_loop()
 
-    async def _start(self, path: Path, listener: socket.socket) -> None:
+    async def _start_server(self, path: Path, listener: socket.socket) -> None:
         self._database = SqliteDatabase(path)
         self._runner = web.ServerRunner(
             web.Server(self._handle_request, access_log=None), shutdown_timeout=0.1
@@ -53,7 +55,7 @@ class SqliteServer:
         await self._runner.setup()
         await web.SockSite(self._runner, listener, backlog=1024).start()
 
-    async def _stop(self) -> None:
+    async def _stop_server(self) -> None:
         await self._runner.cleanup()
         self._database.close()
 
@@ -75,7 +77,7 @@ class SqliteServer:
                 request.headers.get("Sec-Fetch-Site", ""),
             )
             body = await request.clone(client_max_size=MAX_REQUEST_BYTES).read()
-            response = self._execute(request.path, body)
+            response = self._execute_request(request.path, body)
         except ForbiddenError as error:
             return web.Response(status=403, text=str(error))
         except (ValueError, web.HTTPRequestEntityTooLarge) as error:
@@ -84,7 +86,7 @@ class SqliteServer:
             return web.Response(status=503, text=f"SQLite failed: {error}")
         return web.Response(body=msgspec.json.encode(response), content_type="application/json")
 
-    def _execute(self, path: str, body: bytes) -> etcd_messages.Response:
+    def _execute_request(self, path: str, body: bytes) -> etcd_messages.EtcdResponse:
         if path == etcd_messages.RANGE_PATH:
             return self._database.read_range(
                 etcd_messages.decode_message(body, etcd_messages.RangeRequest)
@@ -95,7 +97,7 @@ class SqliteServer:
                 raise ValueError("too many operations in txn request")
             return self._database.apply_txn(txn)
         if path in (etcd_messages.COMPACTION_PATH, etcd_messages.ALARM_PATH):
-            return etcd_messages.Response()  # SQLite keeps no history and has no quota
+            return etcd_messages.EtcdResponse()  # SQLite keeps no history and has no quota
         raise ValueError(f"unsupported path {path!r}")
 
 

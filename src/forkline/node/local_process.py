@@ -117,15 +117,15 @@ class LocalProcess:
 
     def is_ready(self) -> bool:
         """Probe `ready_path` once."""
-        return self._probe()[0] == http.client.OK
+        return self._probe_health()[0] == http.client.OK
 
     def has_damaged_majority(self) -> bool:
         """Whether this node cannot become ready until an operator acts."""
-        status, body = self._probe()
+        status, body = self._probe_health()
         is_refusal = status == http.client.SERVICE_UNAVAILABLE
         return is_refusal and bool(json.loads(body).get("damaged_run_count"))
 
-    def _probe(self) -> tuple[int | None, bytes]:
+    def _probe_health(self) -> tuple[int | None, bytes]:
         address = urlsplit(self.url).netloc
         connection = (
             http.client.HTTPSConnection(

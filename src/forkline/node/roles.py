@@ -85,7 +85,7 @@ def _run_role(
 ) -> None:
     configure_logging(settings.log_level, node=settings.name, role=role)
     try:
-        uvloop.run(_serve(open_context(settings, role, addresses), listener, main))
+        uvloop.run(_serve_role(open_context(settings, role, addresses), listener, main))
     except (IdentityError, WitnessFormatError) as error:
         raise ConfigurationError(str(error)) from error
     except ExceptionGroup as group:
@@ -94,7 +94,7 @@ def _run_role(
         raise
 
 
-async def _serve(
+async def _serve_role(
     opening: AbstractAsyncContextManager[NodeContext], listener: socket.socket, main: Main
 ) -> None:
     stop = asyncio.Event()

@@ -57,7 +57,7 @@ def run_node(settings: NodeSettings) -> None:
         stages = create_children(settings)
         gc.freeze()  # a collection in a child would otherwise copy the shared pages
         gc.enable()
-        _supervise(settings, stages)
+        _supervise_children(settings, stages)
 
 
 def _prepare_process(settings: NodeSettings) -> None:
@@ -71,7 +71,7 @@ def _prepare_process(settings: NodeSettings) -> None:
     os.environ.update(dict.fromkeys(BLAS_THREAD_VARIABLES, "1"))
 
 
-def _supervise(settings: NodeSettings, stages: Sequence[Sequence[Child]]) -> None:
+def _supervise_children(settings: NodeSettings, stages: Sequence[Sequence[Child]]) -> None:
     """Start `stages` in order, and stop them in reverse order."""
     children = [child for stage in stages for child in stage]
     data_directory = Path(settings.data_directory)

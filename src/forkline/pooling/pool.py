@@ -172,12 +172,12 @@ def _join_buffers(buffers: Iterable[Buffer]) -> Iterator[Buffer]:
     pending_size = 0
     for buffer in buffers:
         if pending_size + len(buffer) > CHUNK_BYTES and pending:
-            yield _join(pending)
+            yield _concatenate_buffers(pending)
             pending, pending_size = [], 0
         pending.append(buffer)
         pending_size += len(buffer)
-    yield _join(pending)
+    yield _concatenate_buffers(pending)
 
 
-def _join(buffers: list[Buffer]) -> Buffer:
+def _concatenate_buffers(buffers: list[Buffer]) -> Buffer:
     return buffers[0] if len(buffers) == 1 else b"".join(buffers)

@@ -1,4 +1,4 @@
-"""Conversion between a record's fields and its stored bytes. `record_layout` describes the bytes."""
+"""Conversion between a record's fields and its stored bytes. See `record_layout`."""
 
 import binascii
 import hashlib

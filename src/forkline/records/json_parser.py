@@ -106,7 +106,7 @@ class RecordParser:
     def iterate_steps(self) -> Iterator[bytes | SlowCall]:
         """Yield the stored records, and each slow call before it is made."""
         try:
-            yield from self._parse()
+            yield from self._parse_values()
         except InvalidRecordError as error:
             line = (
                 1
@@ -117,10 +117,10 @@ class RecordParser:
             location = f"line {line} (record index {index})"
             raise prefix_error(error, location, index=index, line=line) from None
 
-    def _parse(self) -> Iterator[bytes | SlowCall]:
+    def _parse_values(self) -> Iterator[bytes | SlowCall]:
         state = _State.TOP_LEVEL
         empty_count = 0
-        while (character := self._peek()) is not None:
+        while (character := self._peek_byte()) is not None:
             next_state = _TRANSITIONS.get((state, character))
             if next_state is None:
                 found = self._text[self._offset : self._offset + 30].decode(errors="replace")
@@ -152,7 +152,7 @@ class RecordParser:
         yield from records
         self._record_count += len(records)
 
-    def _peek(self) -> int | None:
+    def _peek_byte(self) -> int | None:
         """Skip whitespace and return the next byte, or None at the end of the input."""
         if self._offset < len(self._text) and self._text[self._offset] in b"{,":
             return self._text[self._offset]
@@ -163,7 +163,8 @@ class RecordParser:
             self._whitespace_size += match.end() - self._offset
             if self._whitespace_size > record_limits.MAX_WHITESPACE_SIZE:
                 raise LimitExceededError(
-                    f"more than {record_limits.MAX_WHITESPACE_SIZE} bytes of whitespace between records"
+                    f"more than {record_limits.MAX_WHITESPACE_SIZE} bytes of whitespace "
+                    "between records"
                 )
             self._offset = match.end()
             remaining_size = len(self._text) - self._offset

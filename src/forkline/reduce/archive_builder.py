@@ -55,7 +55,13 @@ class _Export:
         self.next_page.add_done_callback(close_copies)
 
 
-class Archiver:
+class ArchiveBuilder:
+    """Builds and verifies archive files, and renders exports, in the archiver process.
+
+    It holds only soft state. A file that it writes is temporary until the replica has compared its
+    digest and installed it, and the client of a dropped export opens another.
+    """
+
     def __init__(self, storage: LocalStorage, reader: StreamReader) -> None:
         self._storage = storage
         self._reader = reader

@@ -28,7 +28,7 @@ from forkline.reduce.reducer_messages import (
     VerifyArchive,
 )
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
-from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, R, Request
+from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, PeerRequest, R
 from forkline.schema import PoolingOptions
 
 ARCHIVE_TIMEOUT_SECONDS = 3600
@@ -151,9 +151,11 @@ class ReducerClient:
     async def verify_archive(self, path: str) -> str:
         return await self._call_local_archiver(VerifyArchive(path))
 
-    async def _call_root(self, selection: Selection, request: Request, reply_type: type[R]) -> R:
+    async def _call_root(
+        self, selection: Selection, request: PeerRequest, reply_type: type[R]
+    ) -> R:
         return await self._dispatcher.call_reducer(selection.stream, 0, request, reply_type)
 
-    async def _call_local_archiver(self, request: Request) -> str:
+    async def _call_local_archiver(self, request: PeerRequest) -> str:
         endpoint = Endpoint(self._context.settings.name, ARCHIVER_ROLE)
         return await self._context.transport.call(endpoint, request, str, ARCHIVE_TIMEOUT_SECONDS)

@@ -12,7 +12,7 @@ from forkline.reduce.partition_placement import choose_slot, list_candidate_node
 from forkline.reduce.reducer_messages import CheckIdle
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
-from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, R, Request
+from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, PeerRequest, R
 
 # A hedge indexes the whole stream again, so it starts only after a silence about that long.
 MIN_HEDGE_DELAY_SECONDS = 0.3
@@ -43,7 +43,7 @@ class Dispatcher:
         self._silent_at: dict[Endpoint, float] = {}
 
     async def call_reducer(
-        self, stream: Stream, partition: int, request: Request, reply_type: type[R]
+        self, stream: Stream, partition: int, request: PeerRequest, reply_type: type[R]
     ) -> R:
         """Return the first reply of a reducer that can compute `partition` of `stream`."""
         endpoints = await self.list_reducers(stream, partition)
@@ -59,7 +59,7 @@ class Dispatcher:
             )
         return reply
 
-    async def send_hint(self, stream: Stream, request: Request) -> None:
+    async def send_hint(self, stream: Stream, request: PeerRequest) -> None:
         """Send `request` to the reducer that is asked first for `stream`, and await no reply."""
         for endpoint in self._put_winner_first(stream, await self.list_reducers(stream, 0))[:1]:
             self._start_call(endpoint, request, type(None))
@@ -105,7 +105,7 @@ class Dispatcher:
         self,
         stream: Stream,
         endpoints: list[Endpoint],
-        request: Request,
+        request: PeerRequest,
         reply_type: type[R],
         max_silence_seconds: float = math.inf,
         *,
@@ -155,7 +155,11 @@ class Dispatcher:
         raise UnavailableError(f"no node answered {type(request).__name__}: {'; '.join(failures)}")
 
     async def call_while_responsive(
-        self, endpoint: Endpoint, request: Request, reply_type: type[R], max_silence_seconds: float
+        self,
+        endpoint: Endpoint,
+        request: PeerRequest,
+        reply_type: type[R],
+        max_silence_seconds: float,
     ) -> R:
         """Call one endpoint, and fail once it has answered no ping for `max_silence_seconds`."""
         call = self._start_call(endpoint, request, reply_type)
@@ -166,7 +170,7 @@ class Dispatcher:
         return call.result()
 
     def _start_call(
-        self, endpoint: Endpoint, request: Request, reply_type: type[R]
+        self, endpoint: Endpoint, request: PeerRequest, reply_type: type[R]
     ) -> asyncio.Future[R]:
         timeout_seconds = self._context.settings.reduce_timeout_seconds
         return self._context.transport.call(endpoint, request, reply_type, timeout_seconds)

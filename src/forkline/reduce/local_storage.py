@@ -25,7 +25,7 @@ from forkline.replication.replica_messages import (
     ReportCorruption,
 )
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
-from forkline.rpc.transport import Endpoint, R, Request
+from forkline.rpc.transport import Endpoint, PeerRequest, R
 from forkline.storage.positions import EXTENT
 from forkline.storage.segment import compute_checksum
 
@@ -108,7 +108,7 @@ class LocalStorage:
         self._pending_calls: dict[asyncio.Future[Any], None] = {}  # an ordered set
         self._replied_at = -math.inf  # event loop time
 
-    def call_replica(self, request: Request, reply_type: type[R]) -> asyncio.Future[R]:
+    def call_replica(self, request: PeerRequest, reply_type: type[R]) -> asyncio.Future[R]:
         endpoint = Endpoint(self._context.settings.name)
         call = self._context.transport.call(endpoint, request, reply_type, REPLICA_TIMEOUT_SECONDS)
         self._pending_calls[call] = None
@@ -120,7 +120,7 @@ class LocalStorage:
         if not (call.cancelled() or call.exception()):
             self._replied_at = call.get_loop().time()
 
-    async def answer_ping(self, _: Request) -> None:
+    async def answer_ping(self, _: PeerRequest) -> None:
         """Answer only once the replica has answered a recent call and all earlier ones.
 
         A reducer cannot read new batches while its replica is paused or waits for a slow disk, so

@@ -55,7 +55,7 @@ class _Counter:
             for chunk in iterate_chunks(buffer, has_batches=True):
                 records.append(chunk.record_ids[:, 0].astype(np.int64))
                 workers.append(_hash_values(_list_worker_ids(chunk)))
-        self._records, self._workers = _unite(records), _unite(workers)
+        self._records, self._workers = _compute_union(records), _compute_union(workers)
         missing_count = None
         if self._roster is not None:
             self._roster = self._roster[~np.isin(self._roster, self._workers)]
@@ -132,6 +132,6 @@ def _hash_values(values: list[str]) -> Array:
     return np.fromiter(map(hash, values), np.int64, len(values))
 
 
-def _unite(parts: list[Array]) -> Array:
+def _compute_union(parts: list[Array]) -> Array:
     values = np.sort(np.concatenate(parts))
     return np.compress(np.diff(values, prepend=values[:1] + 1) != 0, values)

@@ -7,25 +7,25 @@ import msgspec
 
 from forkline.replication.reducers import ResultState, Selection
 from forkline.results import SharedEvidence
-from forkline.rpc.transport import Request
+from forkline.rpc.transport import PeerRequest
 from forkline.schema import EvidenceKind, PoolingOptions
 
 # Requests to the reducer that becomes the root of the tree.
 
 
-class CountSelection(Request, frozen=True):
+class CountSelection(PeerRequest, frozen=True):
     """Reply: `RecordCounts`."""
 
     selection: Selection
 
 
-class CountParts(Request, frozen=True):
+class CountParts(PeerRequest, frozen=True):
     """Reply: `RecordCounts` for each of the selection's parts."""
 
     selection: Selection
 
 
-class ComputeDocument(Request, frozen=True):
+class ComputeDocument(PeerRequest, frozen=True):
     """Reply: the result or the explanation as JSON."""
 
     selection: Selection
@@ -35,18 +35,18 @@ class ComputeDocument(Request, frozen=True):
     allows_superset: bool = False  # as in `Reducers.compute_result`
 
 
-class PrepareSeal(Request, frozen=True):
+class PrepareSeal(PeerRequest, frozen=True):
     """A hint, as in `Reducers.prepare_seal`. Reply: None."""
 
     selection: Selection
     min_worker_count: int
 
 
-class CheckIdle(Request, frozen=True):
+class CheckIdle(PeerRequest, frozen=True):
     """Reply: whether the reducer could take a hedged call without delaying other work."""
 
 
-class CompareSelections(Request, frozen=True):
+class CompareSelections(PeerRequest, frozen=True):
     """Reply: the comparison as JSON."""
 
     a: Selection
@@ -54,32 +54,32 @@ class CompareSelections(Request, frozen=True):
     options: PoolingOptions
 
 
-class ListRecordIds(Request, frozen=True):
+class ListRecordIds(PeerRequest, frozen=True):
     """Reply: the sorted distinct record IDs, concatenated."""
 
     selection: Selection
 
 
-class FindMissing(Request, frozen=True):
+class FindMissing(PeerRequest, frozen=True):
     """Reply: those of `record_ids` that are not in `selection`."""
 
     selection: Selection
     record_ids: list[bytes]
 
 
-class CountProgress(Request, frozen=True):
+class CountProgress(PeerRequest, frozen=True):
     """Reply: a `Progress`, or None, for each of `selections`."""
 
     selections: list[Selection]
 
 
-class ReadRoster(Request, frozen=True):
+class ReadRoster(PeerRequest, frozen=True):
     """Reply: `Roster` as JSON."""
 
     selection: Selection
 
 
-class FindMissingWorkers(Request, frozen=True):
+class FindMissingWorkers(PeerRequest, frozen=True):
     """Reply: `MissingWorkers` as JSON."""
 
     selection: Selection
@@ -89,13 +89,13 @@ class FindMissingWorkers(Request, frozen=True):
 # Requests from a reducer that needs a stream of another replica group.
 
 
-class CountStored(Request, frozen=True):
+class CountStored(PeerRequest, frozen=True):
     """Reply: about how many records the stream has."""
 
     selection: Selection
 
 
-class ReadStreamPart(Request, frozen=True):
+class ReadStreamPart(PeerRequest, frozen=True):
     """Reply: `StreamPart`, with the first of the selection's batches or a part of its archive."""
 
     selection: Selection
@@ -146,7 +146,7 @@ class EncodedValue(msgspec.Struct, frozen=True, array_like=True):
     arrays: list[EncodedArray]
 
 
-class AnswerRound(Request, frozen=True):
+class AnswerRound(PeerRequest, frozen=True):
     """Answer for `partitions[0]` and delegate the rest to subtrees. Reply: `PartitionSums`."""
 
     reduction: Reduction
@@ -158,7 +158,7 @@ class AnswerRound(Request, frozen=True):
     lists_shared_evidence: bool = False
 
 
-class ReleaseSnapshot(Request, frozen=True):
+class ReleaseSnapshot(PeerRequest, frozen=True):
     """A hint that no further round follows for `partition`. Reply: None."""
 
     reduction: Reduction
@@ -180,7 +180,7 @@ class PartitionSums(msgspec.Struct, frozen=True):
 # Requests to the archiver.
 
 
-class BuildArchive(Request, frozen=True):
+class BuildArchive(PeerRequest, frozen=True):
     """Reply: the record set digest of the archive, as read back from `path`.
 
     The caller creates the file, and abandons the build by removing it.
@@ -191,20 +191,20 @@ class BuildArchive(Request, frozen=True):
     description: bytes = b""
 
 
-class VerifyArchive(Request, frozen=True):
+class VerifyArchive(PeerRequest, frozen=True):
     """Reply: the record set digest of the archive."""
 
     path: str
 
 
-class OpenExport(Request, frozen=True):
+class OpenExport(PeerRequest, frozen=True):
     """Reply: an export ID. The export leaves out `exported_ids`, concatenated record IDs."""
 
     selection: Selection
     exported_ids: bytes
 
 
-class ReadExport(Request, frozen=True):
+class ReadExport(PeerRequest, frozen=True):
     """Reply: the next `ExportPage`, or None at the end. After a failure, open another export."""
 
     export_id: bytes

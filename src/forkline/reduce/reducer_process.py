@@ -11,7 +11,7 @@ from forkline.context import NodeContext, serve_peers
 from forkline.pooling.index.arrays import MAPPING_POOL, prefault_heap
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
 from forkline.reduce import reducer_messages
-from forkline.reduce.archive_builder import Archiver
+from forkline.reduce.archive_builder import ArchiveBuilder
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
@@ -94,7 +94,7 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     """Serve as this node's archiver."""
     _configure_threads(ThreadPoolExecutor(ARCHIVER_THREAD_COUNT))
     storage = LocalStorage(context)
-    archiver = Archiver(storage, StreamReader(context, storage, Dispatcher(context)))
+    archiver = ArchiveBuilder(storage, StreamReader(context, storage, Dispatcher(context)))
     handlers: Handlers = {
         Ping: storage.answer_ping,
         reducer_messages.BuildArchive: archiver.build_archive,

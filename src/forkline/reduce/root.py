@@ -130,7 +130,7 @@ class Root:
             self._cache.mark_sealed(selection.stream.stream_id)
         elif state == "provisional" and request.allows_superset:
             key = selection.stream.stream_id, _compute_key(options)
-            async with self._polls.take_turn(key, selection) as selection:
+            async with self._polls.acquire_slot(key, selection) as selection:
                 result = await self._get_result(selection, options, "poll")
         else:
             result = await self._get_result(selection, options, "poll")

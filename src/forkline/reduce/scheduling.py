@@ -261,7 +261,7 @@ class PollMerger:
         self._queues: defaultdict[Hashable, _PollQueue] = defaultdict(_PollQueue)
 
     @contextlib.asynccontextmanager
-    async def take_turn(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:
+    async def acquire_slot(self, key: Hashable, selection: Selection) -> AsyncIterator[Selection]:
         """Yield a superset of `selection`: the last one yielded for `key`, or else the newest."""
         queue = self._queues[key]
         queue.selections.append(selection)

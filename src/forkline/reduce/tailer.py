@@ -67,7 +67,7 @@ class Tailer:
         self._own_stream_ids: set[str] = set()  # of which it has indexed a partition
 
     async def poll_replica(self) -> None:
-        """Learn which streams have grown, and start to index those that are due."""
+        """Find out which streams have grown, and start to index those that are due."""
         is_full = time.monotonic() >= self._next_full_listing_at
         request = ListOpenStreams(self._full_listing_version if is_full else self._version)
         items = await self._storage.call_replica(request, list[OpenStream])

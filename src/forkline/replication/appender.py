@@ -231,7 +231,7 @@ class Appender:
         self, queue: _GroupQueue, batches: list[_SentBatch], is_paced: bool
     ) -> None:
         try:
-            replies = await self._replicate(batches, is_paced=is_paced)
+            replies = await self._replicate_batches(batches, is_paced=is_paced)
         except Exception as error:
             for sent in batches:
                 self._on_done(sent.submissions, error)
@@ -259,13 +259,13 @@ class Appender:
 
         known_replies = {node: reply for node, reply in replies.items() if not get_refusal(reply)}
         try:
-            replies = await self._replicate([sent], known_replies, get_refusal)
+            replies = await self._replicate_batches([sent], known_replies, get_refusal)
         except Exception as error:
             self._on_done(sent.submissions, error)
         else:
             self._report_outcome(sent, list(replies.values()))
 
-    async def _replicate(
+    async def _replicate_batches(
         self,
         batches: list[_SentBatch],
         known_replies: dict[str, AppendReply] | None = None,

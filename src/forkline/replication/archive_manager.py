@@ -33,10 +33,10 @@ from forkline.storage.log import CONGESTION_WINDOW_SECONDS
 COPY_CHUNK_BYTES = 2**20
 MIN_EVICTED_BYTES = 2**16
 CHECK_TIMEOUT_SECONDS = 1.0
-# One replica builds and the others copy. The next in turn builds only after this delay.
-BUILD_TURN_SECONDS = 15.0
-# For this share of a turn, the others send nothing and wait for the builder's `ObtainArchive`.
-QUIET_TURN_FRACTION = 0.2
+# One replica builds and the others copy. The next by rank builds only after this delay.
+BUILD_TAKEOVER_SECONDS = 15.0
+# For this share of that delay, the others send nothing and wait for the builder's `ObtainArchive`.
+PASSIVE_FRACTION = 0.2
 # Archives are never urgent, and share the disk and this process with the log's commits.
 MAX_CONCURRENT_BUILDS = 1
 MAX_CONCURRENT_COPIES = 2
@@ -47,13 +47,21 @@ MAX_DEFERRAL_SECONDS = 120.0
 logger = logging.getLogger(__name__)
 
 
-def get_turn(stream: Stream, node_name: str) -> int:
+def get_replica_rank(stream: Stream, node_name: str) -> int:
     """Order a stream's replicas for a job that one of them suffices for. The first gets 0."""
     shift = zlib.crc32(stream.stream_id.encode())
     return (stream.replicas.index(node_name) + shift) % len(stream.replicas)
 
 
-class Archiver:
+class ArchiveManager:
+    """A replica's decisions on building, copying, moving and removing archives.
+
+    Invariants: an archive is installed only if its digest is the stream's. A stream becomes
+    archived only when a majority has the archive, and its batches are dropped only after that, or
+    once the run is deleted or has left this node. A move adds the new copy before it removes an old
+    one.
+    """
+
     def __init__(
         self, replica: Replica, quorums: Quorums, runs: ConfirmedRuns, reducers: Reducers
     ) -> None:
@@ -75,7 +83,7 @@ class Archiver:
         self._verification_lock = asyncio.Lock()
 
     def needs_work(self, run: Run, stream: Stream) -> bool:
-        """Whether `settle_stream` would do anything."""
+        """Whether `reconcile_stream` would do anything."""
         stream_id = stream.stream_id
         has_batches = stream_id in self._replica.store.streams
         if run.is_deleted or self._replica.name not in stream.replicas:
@@ -89,7 +97,7 @@ class Archiver:
             )
         )
 
-    async def settle_stream(self, run: Run, stream: Stream) -> None:
+    async def reconcile_stream(self, run: Run, stream: Stream) -> None:
         """Bring the disk in line with `stream`.
 
         Raises:
@@ -117,7 +125,7 @@ class Archiver:
                 await self._move_stream(run, stream)
 
     def note_holder(self, stream: Stream, holder: str) -> None:
-        """Have the next `settle_stream` copy the archive from `holder`."""
+        """Have the next `reconcile_stream` copy the archive from `holder`."""
         self._holders[stream.stream_id] = holder
 
     async def verify_archive(self, stream: Stream) -> None:
@@ -169,8 +177,8 @@ class Archiver:
     def _is_waiting_for_builder(self, stream: Stream) -> bool:
         return (
             stream.state == "closed"
-            and get_turn(stream, self._replica.name) > 0
-            and self._measure_wait_seconds(stream) < QUIET_TURN_FRACTION * BUILD_TURN_SECONDS
+            and get_replica_rank(stream, self._replica.name) > 0
+            and self._measure_wait_seconds(stream) < PASSIVE_FRACTION * BUILD_TAKEOVER_SECONDS
         )
 
     def _drop_batches(self, stream: Stream) -> None:
@@ -182,10 +190,10 @@ class Archiver:
             stream_ids.discard(stream.stream_id)
 
     async def _obtain_archive(self, run: Run, stream: Stream) -> None:
-        # No peer has the archive before the first attempt of the replica that has the first turn.
+        # No peer has the archive before the first attempt of the replica that has the first rank.
         is_first = (
             stream.state == "closed"
-            and get_turn(stream, self._replica.name) == 0
+            and get_replica_rank(stream, self._replica.name) == 0
             and stream.stream_id not in self._attempted_ids
         )
         if is_first:
@@ -214,7 +222,7 @@ class Archiver:
         for peer in [holder] if holder else await self._find_holders(stream):
             try:
                 async with self._acquire_slot(self._copy_slots, stream):
-                    size = await self._download(peer, stream, path)
+                    size = await self._download_archive(peer, stream, path)
                     await self._verify_file(stream, path)
             except CorruptDataError:
                 report = ReportCorruption(stream.stream_id)
@@ -235,7 +243,7 @@ class Archiver:
         transport = self._context.transport
         return list(await call_replicas(transport, checks, QuorumReply, CHECK_TIMEOUT_SECONDS))
 
-    async def _download(self, peer: str, stream: Stream, path: str) -> int:
+    async def _download_archive(self, peer: str, stream: Stream, path: str) -> int:
         """Return the size of the file."""
         disk = self._archives.disk
         offset = 0
@@ -254,12 +262,12 @@ class Archiver:
         if stream.manifest is None:
             stream = self._guess_manifest(stream)
         await self._replica.pull_batches(stream, stream.manifest or {}, ())
-        turn = get_turn(stream, self._replica.name)
-        if turn and self._measure_wait_seconds(stream) < BUILD_TURN_SECONDS * turn:
+        rank = get_replica_rank(stream, self._replica.name)
+        if rank and self._measure_wait_seconds(stream) < BUILD_TAKEOVER_SECONDS * rank:
             raise UnavailableError(f"another replica is archiving {stream.stream_id!r}")
         async with self._acquire_slot(self._build_slots, stream):
-            # A peer may have taken its turn while this one waited for a slot.
-            is_late = self._measure_wait_seconds(stream) >= BUILD_TURN_SECONDS
+            # A peer may have taken over while this one waited for a slot.
+            is_late = self._measure_wait_seconds(stream) >= BUILD_TAKEOVER_SECONDS
             if not (is_late and await self._copy_archive(stream, path)):
                 digest = await self._write_archive(run, stream, path)
                 if digest != stream.record_set_digest:

@@ -24,17 +24,17 @@ def list_staying_replicas(stream: Stream, nodes: Mapping[str, Node]) -> tuple[st
 def choose_new_replica(stream: Stream, nodes: Mapping[str, Node]) -> str | None:
     """Return the member that should take a copy of the archive next, if any."""
     staying = list_staying_replicas(stream, nodes)
-    spares = [
+    candidates = [
         n for n in nodes.values() if n.membership == "member" and n.name not in stream.replicas
     ]
     if len(staying) < len(stream.epochs):
         used_zones = {nodes[name].zone for name in staying if name in nodes}
-        spares.sort(key=lambda node: (node.zone in used_zones, _get_rank(stream, node)))
-        return spares[0].name if spares else None
-    newcomers = [node for node in spares if node.member_since > stream.opened_at]
+        candidates.sort(key=lambda node: (node.zone in used_zones, _get_rank(stream, node)))
+        return candidates[0].name if candidates else None
+    newcomers = [node for node in candidates if node.member_since > stream.opened_at]
     if not newcomers or staying != stream.replicas or not nodes.keys() >= set(staying):
         return None
-    best = _select_best(stream, (*spares, *(nodes[name] for name in staying)))
+    best = _select_best(stream, (*candidates, *(nodes[name] for name in staying)))
     return next((node.name for node in best if node in newcomers), None)
 
 

@@ -4,20 +4,21 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 
 from forkline.errors import StorageFullError, UnavailableError
-from forkline.metadata.model import NodeRestartError, NoticeCursor, Run, Stream
-from forkline.metadata.registry import NOTICE_PAGE_SIZE, Notice
+from forkline.metadata.model import NodeRestartError, NotificationCursor, Run, Stream
+from forkline.metadata.registry import NOTIFICATION_PAGE_SIZE, Notification
 from forkline.replication.replica import Replica
 from forkline.replication.witness.store_witness import Witness
 
 
 class MetadataPoller:
-    """Lists the active runs once, and then reads only the runs of which the store has a notice.
+    """Lists the active runs once, and then reads only those that have a notification.
 
     Invariants:
-        Each commit of a run leaves a notice for its replicas and its home group.
-        Only the process that owns the node's `NoticeCursor` clears one, once it has applied it.
-        A notice is cleared only after the disk has the run and the cursor. So a disk whose cursor
-        is behind the store's has lost writes, and any other needs no comparison with all runs.
+        Each commit of a run leaves a notification for its replicas and its home group.
+        Only the process that owns the node's `NotificationCursor` clears one, once it has applied
+        it. A notification is cleared only after the disk has the run and the cursor. So a disk
+        whose cursor is behind the store's has lost writes, and any other needs no comparison with
+        all runs.
 
     Args:
         has_local_work: Whether the disk has yet to follow the run.
@@ -32,14 +33,16 @@ class MetadataPoller:
             set()
         )  # those of them with several unfinished record streams
         self.listeners: list[Callable[[Run], None]] = []  # each receives every applied value
-        self.needs_store_sweep = False  # set if the disk may lack changes that have no notice
+        self.needs_store_sweep = False  # set if the disk may lack changes that have no notification
         self._replica = replica
         self._witness = witness
         self._has_local_work = has_local_work
         self._registry = replica.context.registry
-        self._cursor = NoticeCursor(replica.epoch, 0)
+        self._cursor = NotificationCursor(replica.epoch, 0)
         self._cursor_revision = 0  # of the stored cursor; 0: the next poll starts afresh
-        self._is_disk_current = False  # whether the disk has all runs whose notices were cleared
+        self._is_disk_current = (
+            False  # whether the disk has all runs whose notifications were cleared
+        )
         witness.listeners.append(self._track_run)
 
     def list_logged_streams(self, run: Run) -> list[Stream]:
@@ -48,7 +51,7 @@ class MetadataPoller:
         return [s for s in streams if s.state != "archived" and name in s.replicas]
 
     async def load_active_runs(self) -> None:
-        """Take over the node's notices, and adopt every fence."""
+        """Take over the node's notifications, and adopt every fence."""
         cursor_revision = await self._claim_cursor()
         runs, revision = await self._registry.list_active_runs()
         runs = [run for run in runs if run.has_replica(self._replica.name)]
@@ -61,31 +64,33 @@ class MetadataPoller:
             self._track_run(run)
         self._cursor_revision = cursor_revision
 
-    async def poll_notices(self) -> None:
+    async def poll_notifications(self) -> None:
         if not self._cursor_revision:
             await self.load_active_runs()
-        horizon, after = 0, ""
+        applied_revision, after = 0, ""
         while True:
-            notices, revision = await self._registry.list_notices(self._replica.name, after)
-            horizon = horizon or revision
-            await self._apply_notices(notices, revision)
-            if len(notices) < NOTICE_PAGE_SIZE:
+            notifications, revision = await self._registry.list_notifications(
+                self._replica.name, after
+            )
+            applied_revision = applied_revision or revision
+            await self._apply_notifications(notifications, revision)
+            if len(notifications) < NOTIFICATION_PAGE_SIZE:
                 break
-            after = notices[-1].run_id
-        self._replica.streams.advance_horizon(horizon)
+            after = notifications[-1].run_id
+        self._replica.streams.advance_applied_revision(applied_revision)
         self._witness.has_all_runs |= self._is_disk_current
 
     async def _claim_cursor(self) -> int:
-        """Keep earlier processes of this node from clearing notices. Returns the new revision."""
+        """Keep this node's earlier processes from clearing notifications. Returns the revision."""
         name, epoch = self._replica.name, self._replica.epoch
         while True:
-            stored, revision = await self._registry.read_notice_cursor(name)
+            stored, revision = await self._registry.read_notification_cursor(name)
             if stored and stored.epoch > epoch:
                 node, _ = await self._registry.read_node(name)
                 if node is None or node.epoch != epoch:
                     raise UnavailableError(f"epoch {epoch} of {name} has ended")
             header = self._witness.copies.header
-            if stored and 0 < header.noticed_revision < stored.revision:
+            if stored and 0 < header.notified_revision < stored.revision:
                 await self._witness.mark_incomplete()
             # A delayed commit can give a restored store a cursor of this epoch or a later one.
             is_inherited = stored is not None and (
@@ -97,56 +102,66 @@ class MetadataPoller:
             elif is_inherited:
                 self._is_disk_current = True
             # A missing cursor restarts ahead of the disk, until that has been compared.
-            cursor = NoticeCursor(epoch, stored.revision if stored else header.noticed_revision + 1)
-            if committed := await self._registry.commit_notice_cursor(name, cursor, revision):
+            cursor = NotificationCursor(
+                epoch, stored.revision if stored else header.notified_revision + 1
+            )
+            if committed := await self._registry.commit_notification_cursor(name, cursor, revision):
                 self._cursor = cursor
                 return committed
 
-    def _is_current(self, stored: NoticeCursor) -> bool:
+    def _is_current(self, stored: NotificationCursor) -> bool:
         header = self._witness.copies.header
-        return header.completeness == "complete" and header.noticed_revision >= stored.revision
+        return header.completeness == "complete" and header.notified_revision >= stored.revision
 
-    async def _apply_notices(self, notices: list[Notice], revision: int) -> None:
-        runs = await self._read_runs(notices)
+    async def _apply_notifications(self, notifications: list[Notification], revision: int) -> None:
+        runs = await self._read_runs(notifications)
         await self._witness.observe_runs(runs)
         await self._require_later_history(runs, revision)
         for run in runs:
             self._apply_streams(run)
             self._track_run(run)
-        # A disk drops its copy of a run that has moved away, so the notice stands for that work.
+        # A disk drops its copy of a run that has moved away, so the notification stands for that
+        # work.
         name = self._replica.name
         kept_ids = {r.run_id for r in runs if not r.has_replica(name) and self._has_local_work(r)}
         with suppress(StorageFullError):  # deleting runs must free the disk
             await self._witness.record_runs(runs)
-            await self._clear_notices([n for n in notices if n.run_id not in kept_ids], revision)
+            await self._clear_notifications(
+                [n for n in notifications if n.run_id not in kept_ids], revision
+            )
 
-    async def _read_runs(self, notices: list[Notice]) -> list[Run]:
+    async def _read_runs(self, notifications: list[Notification]) -> list[Run]:
         """Most values have already arrived with their confirmation."""
         runs, unknown_ids = [], []
-        for notice in notices:
-            copy = self._witness.copies.get_cached_copy(notice.run_id)
-            if copy and (copy.run.revision, copy.run.version) == (notice.revision, notice.version):
+        for notification in notifications:
+            copy = self._witness.copies.get_cached_copy(notification.run_id)
+            if copy and (copy.run.revision, copy.run.version) == (
+                notification.revision,
+                notification.version,
+            ):
                 runs.append(copy.run)
             else:
-                unknown_ids.append(notice.run_id)
+                unknown_ids.append(notification.run_id)
         return runs + await self._registry.find_runs(unknown_ids)
 
-    async def _clear_notices(self, notices: list[Notice], revision: int) -> None:
+    async def _clear_notifications(self, notifications: list[Notification], revision: int) -> None:
         name, witness = self._replica.name, self._witness
         is_current = self._is_disk_current or witness.has_all_runs
         cursor = self._cursor
-        if notices:
-            cursor = NoticeCursor(cursor.epoch, max(revision, cursor.revision + 1))
-        if is_current and witness.copies.header.noticed_revision < cursor.revision:
-            await witness.update_header(noticed_revision=cursor.revision)
-        if not notices:
+        if notifications:
+            cursor = NotificationCursor(cursor.epoch, max(revision, cursor.revision + 1))
+        if is_current and witness.copies.header.notified_revision < cursor.revision:
+            await witness.update_header(notified_revision=cursor.revision)
+        if not notifications:
             return
         previous_revision, self._cursor_revision = self._cursor_revision, 0
-        if committed := await self._registry.commit_notice_cursor(name, cursor, previous_revision):
+        if committed := await self._registry.commit_notification_cursor(
+            name, cursor, previous_revision
+        ):
             self._cursor, self._cursor_revision = cursor, committed
-            await self._registry.clear_notices(name, notices, committed)
+            await self._registry.clear_notifications(name, notifications, committed)
         else:
-            raise UnavailableError(f"the notice cursor of {name} has changed")
+            raise UnavailableError(f"the notification cursor of {name} has changed")
 
     async def _require_later_history(self, runs: Iterable[Run], revision: int) -> None:
         """Raise `NodeRestartError` if the table would take new streams for retired ones.
@@ -154,8 +169,8 @@ class MetadataPoller:
         The store has then lost only writes that no client was told of.
         """
         table = self._replica.streams
-        if revision < table.horizon or any(
-            run.revision <= table.horizon and stream.stream_id not in table.states
+        if revision < table.applied_revision or any(
+            run.revision <= table.applied_revision and stream.stream_id not in table.states
             for run in runs
             for stream in self.list_logged_streams(run)
         ):
@@ -171,7 +186,7 @@ class MetadataPoller:
                 table.retire(stream)
 
     def _track_run(self, run: Run) -> None:
-        """A value that is already outdated is followed by a notice."""
+        """A value that is already outdated is followed by a notification."""
         if not self.list_logged_streams(run):
             self.active_runs.pop(run.run_id, None)
             self.open_run_ids.discard(run.run_id)

@@ -15,7 +15,7 @@ from forkline.errors import ForklineError, StorageFullError, UnavailableError
 from forkline.replication.recovery.blockers import advise_start
 from forkline.replication.replica_messages import QuorumReply, Refusal
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, IsolatedError, LivenessMonitor
-from forkline.rpc.transport import Endpoint, Request, Transport
+from forkline.rpc.transport import Endpoint, PeerRequest, Transport
 
 Q = TypeVar("Q", bound=QuorumReply)
 
@@ -67,7 +67,7 @@ class Quorums:
     async def gather(
         self,
         group: ReplicaGroup,
-        request: Request,
+        request: PeerRequest,
         reply_type: type[Q],
         timeout_seconds: float,
         *,
@@ -91,11 +91,16 @@ class Quorums:
 
 
 class _Gathering(Generic[Q]):
+    """One request to a stream's replicas, repeated until a majority has answered or time is up.
+
+    A reply counts only while its sender's epoch is the latest that is known for that node.
+    """
+
     def __init__(
         self,
         quorums: Quorums,
         group: ReplicaGroup,
-        request: Request,
+        request: PeerRequest,
         reply_type: type[Q],
         timeout_seconds: float,
         get_refusal: Callable[[Q], Refusal | None],
@@ -131,10 +136,10 @@ class _Gathering(Generic[Q]):
                 liveness.repeat_ping(Endpoint(node))
             await asyncio.sleep(ISOLATED_WAIT_SECONDS)
             if len(liveness.list_unreachable(silent)) > spare_count:
-                self._expire(IsolatedError, silent)
+                self._handle_timeout(IsolatedError, silent)
         for node in nodes:
             if node not in self._deferred_nodes:
-                self._send(node)
+                self._send_request(node)
         if not self._outcome.done():
             self._schedule_check()
         return await self._outcome
@@ -144,7 +149,7 @@ class _Gathering(Generic[Q]):
         if check_at < self._deadline:
             self._timer = self._loop.call_at(check_at, self._check_silence)
         else:
-            self._timer = self._loop.call_at(self._deadline, self._expire)
+            self._timer = self._loop.call_at(self._deadline, self._handle_timeout)
 
     def _check_silence(self) -> None:
         """Probe the replicas that have not answered, even if a majority has."""
@@ -160,9 +165,9 @@ class _Gathering(Generic[Q]):
         unreachable = set(liveness.list_unreachable(group.replicas)) & self._waiting_nodes
         has_waited = self._loop.time() - self._started_at >= MIN_WAIT_SECONDS
         if has_waited and len(group.replicas) - len(unreachable) < group.majority:
-            self._expire(IsolatedError)
+            self._handle_timeout(IsolatedError)
         elif has_waited and self._has_damaged_majority(unreachable):
-            self._expire(DamagedMajorityError)
+            self._handle_timeout(DamagedMajorityError)
         else:
             self._schedule_check()
 
@@ -175,17 +180,17 @@ class _Gathering(Generic[Q]):
 
     def _send_deferred(self) -> None:
         while self._deferred_nodes:
-            self._send(self._deferred_nodes.pop())
+            self._send_request(self._deferred_nodes.pop())
 
-    def _send(self, node: str) -> None:
+    def _send_request(self, node: str) -> None:
         timeout_seconds = self._deadline - self._loop.time()
         if not self._outcome.done() and timeout_seconds > 0:
             self._waiting_nodes.add(node)
             transport = self._quorums.transport
             call = transport.call(Endpoint(node), self._request, self._reply_type, timeout_seconds)
-            call.add_done_callback(functools.partial(self._receive, node))
+            call.add_done_callback(functools.partial(self._receive_reply, node))
 
-    def _receive(self, node: str, call: asyncio.Future[Q]) -> None:
+    def _receive_reply(self, node: str, call: asyncio.Future[Q]) -> None:
         if call.cancelled():
             return
         if (error := call.exception()) is None:
@@ -202,7 +207,7 @@ class _Gathering(Generic[Q]):
             if node not in self._errors or self._loop.time() < self._deadline - RETRY_DELAY_SECONDS:
                 self._errors[node] = error
             self._check_errors()
-            self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
+            self._loop.call_later(RETRY_DELAY_SECONDS, self._send_request, node)
             return
         self._errors.pop(node, None)
         self._replies[node] = call.result()
@@ -213,7 +218,7 @@ class _Gathering(Generic[Q]):
         for node, reply in list(self._replies.items()):
             if not self._quorums.epochs.is_current(node, reply):
                 del self._replies[node]
-                self._loop.call_later(RETRY_DELAY_SECONDS, self._send, node)
+                self._loop.call_later(RETRY_DELAY_SECONDS, self._send_request, node)
         complete = {node: reply for node, reply in self._replies.items() if not reply.is_partial()}
         if len(complete) >= self._group.majority:
             self._outcome.set_result(complete)
@@ -235,7 +240,7 @@ class _Gathering(Generic[Q]):
             message = f"no quorum has disk space: {self._errors[full[0]]}"
             self._outcome.set_exception(StorageFullError(message))
 
-    def _expire(
+    def _handle_timeout(
         self, error_class: type[UnavailableError] = UnavailableError, nodes: Sequence[str] = ()
     ) -> None:
         if self._outcome.done():

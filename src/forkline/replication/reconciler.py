@@ -1,4 +1,4 @@
-"""Keeping a replica in line with the metadata store: settling, sweeping and scrubbing."""
+"""Keeping a replica in line with the metadata store: reconciling, sweeping and scrubbing."""
 
 import asyncio
 import functools
@@ -14,21 +14,21 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
-from forkline.replication.archive_manager import Archiver
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.blockers import find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
+    Blocker,
     GetLoad,
     GetStatus,
+    ListBlockers,
     ListChangedStreams,
-    ListObstacles,
     ListOpenStreamIds,
     ListOpenStreams,
     NodeLoad,
-    Obstacle,
     ObtainArchive,
     OpenStream,
     PeekStream,
@@ -62,8 +62,14 @@ _Sweep = Literal["local", "store", "scrub"]
 
 
 class Reconciler:
+    """A replica's background loops: polling, repair, archiving, scrubbing and freeing space.
+
+    Invariants: at most one job works on a run, and a run stays pending until a job has finished
+    with its latest version. Every step can be repeated, so a crash between two loses nothing.
+    """
+
     def __init__(
-        self, replica: Replica, archiver: Archiver, witness: Witness, group: asyncio.TaskGroup
+        self, replica: Replica, archiver: ArchiveManager, witness: Witness, group: asyncio.TaskGroup
     ) -> None:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
@@ -71,12 +77,14 @@ class Reconciler:
         self._archiver = archiver
         self._witness = witness
         self._repairer = Repairer(replica, Jobs(group))
-        self._settle_jobs: Jobs[str] = Jobs(group)
-        self._settle_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
+        self._reconcile_jobs: Jobs[str] = Jobs(group)
+        self._reconcile_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
         self._verify_jobs: Jobs[str] = Jobs(group)
         # Runs for which this node has work, with the newest version that has shown it.
-        self._unsettled: dict[str, int] = {}
-        self._missing_archives: set[str] = set()  # those of `_unsettled` that lack stored records
+        self._pending_versions: dict[str, int] = {}
+        self._missing_archives: set[str] = (
+            set()
+        )  # those of `_pending_versions` that lack stored records
         self._reported_runs: set[str] = set()  # those of `_missing_archives` that were logged
         self._inactive_stream_ids: dict[str, list[str]] = {}  # of the replayed log, by run ID
         self._has_swept = False
@@ -100,7 +108,7 @@ class Reconciler:
             GetLoad: self.get_load,
             GetStatus: self.get_status,
             ListChangedStreams: self.list_changed_streams,
-            ListObstacles: self.list_obstacles,
+            ListBlockers: self.list_blockers,
             ListOpenStreamIds: self.list_open_stream_ids,
             ListOpenStreams: self.list_open_streams,
             PeekStream: self.peek_stream,
@@ -112,7 +120,7 @@ class Reconciler:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._poll_forever(Jobs(group)))
-            for step in (self._retry_settling, self._sweep, self._free_space):
+            for step in (self._retry_pending_runs, self._sweep_runs, self._free_space):
                 group.create_task(repeat_forever(step, POLL_INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._check_archives, ARCHIVE_CHECK_SECONDS))
             group.create_task(self._repair_forever())
@@ -123,7 +131,7 @@ class Reconciler:
         await self.poller.load_active_runs()
         for stream_id in self._replica.store.streams:
             if stream_id not in self._replica.streams.states:
-                self._unsettled.setdefault(get_run_id(stream_id), 0)
+                self._pending_versions.setdefault(get_run_id(stream_id), 0)
                 self._inactive_stream_ids.setdefault(get_run_id(stream_id), []).append(stream_id)
 
     async def _load_nodes(self) -> None:
@@ -150,7 +158,7 @@ class Reconciler:
         """Start both polls together, so that they share one request to the store."""
         while True:
             jobs.start("poll of nodes", self._poll_nodes)
-            jobs.start("poll of runs", self.poller.poll_notices)
+            jobs.start("poll of runs", self.poller.poll_notifications)
             shared_seconds = len(self._member_names) / MAX_POLLS_PER_SECOND
             await asyncio.sleep(max(POLL_INTERVAL_SECONDS, shared_seconds))
 
@@ -158,27 +166,27 @@ class Reconciler:
         await self._load_nodes()
         await self._report_repaired_disk()
 
-    async def _retry_settling(self) -> None:
-        for run_id in list(itertools.islice(self._unsettled, MAX_JOB_COUNT)):
-            self._start_settling(run_id)
+    async def _retry_pending_runs(self) -> None:
+        for run_id in list(itertools.islice(self._pending_versions, MAX_JOB_COUNT)):
+            self._start_reconciling(run_id)
 
     async def apply_run(self, request: ApplyRun) -> None:
         run = await self._registry.get_run(request.run_id)
         await self._witness.observe_runs([run])
         for stream in run.streams if run.is_deleted else ():
             self._replica.streams.retire(stream)
-        self._unsettled.setdefault(run.run_id, run.version)
-        self._start_settling(run.run_id)
+        self._pending_versions.setdefault(run.run_id, run.version)
+        self._start_reconciling(run.run_id)
 
     async def obtain_archive(self, request: ObtainArchive) -> QuorumReply:
         replica, stream = self._replica, request.stream
         run_id = get_run_id(stream.stream_id)
         if not replica.archives.has_intact_archive(stream.stream_id):
-            if run_id not in self._unsettled:
+            if run_id not in self._pending_versions:
                 await self.apply_run(ApplyRun(run_id))
             self._archiver.note_holder(stream, request.holder)
-            self._start_settling(run_id)
-            await self._settle_events[run_id].wait()
+            self._start_reconciling(run_id)
+            await self._reconcile_events[run_id].wait()
         replica.archives.require_archive(stream.stream_id)
         return QuorumReply(replica.get_epochs(stream.replicas))
 
@@ -192,11 +200,11 @@ class Reconciler:
             open_run_count=len(self.poller.open_run_ids),
             recovering_run_count=len(self._repairer.list_recovering_streams()),
             missing_archive_count=len(self._missing_archives),
-            pending_run_count=len(self._unsettled),
+            pending_run_count=len(self._pending_versions),
             has_checked_archives=self._has_swept
             and {*request.removed_names} <= self._removed_names,
-            blocked_run_count=len(replica.obstacles),
-            damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.obstacles.values()),
+            blocked_run_count=len(replica.blockers),
+            damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.blockers.values()),
             archive_count=len(replica.archives.sizes),
             archive_bytes=sum(replica.archives.sizes.values()),
             log_bytes=sum(segment.size for segment in log.segments.values()),
@@ -207,12 +215,14 @@ class Reconciler:
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 
-    async def list_obstacles(self, request: ListObstacles) -> dict[str, Obstacle]:
-        obstacles: dict[str, Obstacle] = {}
+    async def list_blockers(self, request: ListBlockers) -> dict[str, Blocker]:
+        blockers: dict[str, Blocker] = {}
         for run in self._orphaned_runs.values():
-            if self._witness.build_copy(run, None):  # no notice follows a slot that has moved away
-                obstacles |= find_removed_quorum(run, self._removed_names)
-        return obstacles | self._replica.obstacles
+            if self._witness.build_copy(
+                run, None
+            ):  # no notification follows a slot that has moved away
+                blockers |= find_removed_quorum(run, self._removed_names)
+        return blockers | self._replica.blockers
 
     async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
@@ -296,13 +306,15 @@ class Reconciler:
         return any(self._archiver.needs_work(run, stream) for stream in self._list_streams(run))
 
     def _follow_run(self, run: Run) -> None:
-        self._mark_if_unsettled(run)
-        if run.run_id in self._unsettled and len(self._settle_jobs) < MAX_JOB_COUNT:
-            self._start_settling(run.run_id)
+        self._mark_if_pending(run)
+        if run.run_id in self._pending_versions and len(self._reconcile_jobs) < MAX_JOB_COUNT:
+            self._start_reconciling(run.run_id)
 
-    def _mark_if_unsettled(self, run: Run) -> None:
+    def _mark_if_pending(self, run: Run) -> None:
         if self._has_work(run):
-            self._unsettled[run.run_id] = max(run.version, self._unsettled.get(run.run_id, 0))
+            self._pending_versions[run.run_id] = max(
+                run.version, self._pending_versions.get(run.run_id, 0)
+            )
             self._note_missing_archives(run, has_failed=False)
         # Such a run may have no replica left, so its home group reports it too.
         if find_removed_quorum(run, self._removed_names):
@@ -325,46 +337,48 @@ class Reconciler:
         # Nothing shows that the batches are complete, so they count only until a copy has failed.
         return has_failed or stream_id not in replica.store.streams
 
-    def _start_settling(self, run_id: str) -> None:
-        self._settle_jobs.start(run_id, functools.partial(self._settle_run, run_id))
-        self._settle_events.setdefault(run_id, asyncio.Event())
+    def _start_reconciling(self, run_id: str) -> None:
+        self._reconcile_jobs.start(run_id, functools.partial(self._reconcile_run, run_id))
+        self._reconcile_events.setdefault(run_id, asyncio.Event())
 
-    async def _read_unsettled_run(self, run_id: str) -> Run:
-        """A replica can use its copy, since it gets a notice of the next change."""
+    async def _read_pending_run(self, run_id: str) -> Run:
+        """A replica can use its copy, since it gets a notification of the next change."""
         copy = self._witness.copies.get_cached_copy(run_id) if self._witness.has_all_runs else None
         is_replica = copy is not None and copy.run.has_replica(self._replica.name)
-        if copy and is_replica and 0 < self._unsettled[run_id] <= copy.run.version:
+        if copy and is_replica and 0 < self._pending_versions[run_id] <= copy.run.version:
             return copy.run
         run = await self._registry.get_run(run_id)
         await self._witness.observe_runs([run])
         return run
 
-    async def _settle_run(self, run_id: str) -> None:
+    async def _reconcile_run(self, run_id: str) -> None:
         run = None
         try:
-            run = await self._read_unsettled_run(run_id)
+            run = await self._read_pending_run(run_id)
             for stream in self._list_streams(run):
-                await self._archiver.settle_stream(run, stream)
+                await self._archiver.reconcile_stream(run, stream)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
-            logger.log(level, "run %s is not settled: %s", run_id, error)
-            self._unsettled[run_id] = self._unsettled.pop(run_id)  # the others go first
+            logger.log(level, "run %s is not reconciled: %s", run_id, error)
+            self._pending_versions[run_id] = self._pending_versions.pop(
+                run_id
+            )  # the others go first
             if run is not None:
                 self._note_missing_archives(run, has_failed=True)
             if run_id in self._missing_archives and run_id not in self._reported_runs:
                 self._reported_runs.add(run_id)
                 logger.warning("the archive of run %s is missing: %s", run_id, error)
         else:
-            version = self._unsettled.pop(run_id)
+            version = self._pending_versions.pop(run_id)
             if version > run.version:
-                self._unsettled[run_id] = version
+                self._pending_versions[run_id] = version
             self._missing_archives.discard(run_id)
             self._reported_runs.discard(run_id)
-            self._mark_if_unsettled(run)
+            self._mark_if_pending(run)
         finally:
-            self._settle_events.pop(run_id).set()
+            self._reconcile_events.pop(run_id).set()
 
-    async def _sweep(self) -> None:
+    async def _sweep_runs(self) -> None:
         """Compare every run with the disk, which may be empty, old or damaged."""
         now = asyncio.get_running_loop().time()
         if self._has_swept and now > self._scrubbed_at + SCRUB_INTERVAL_SECONDS:
@@ -391,7 +405,7 @@ class Reconciler:
             async for run in runs:
                 if sweep == "scrub":
                     await self._scrub_run(run)
-                self._mark_if_unsettled(run)
+                self._mark_if_pending(run)
             del self._requested_sweeps[0]
             self._has_swept |= not self._requested_sweeps
 
@@ -405,7 +419,7 @@ class Reconciler:
             after = runs[-1].run_id
 
     async def _check_archives(self) -> None:
-        """Notice files that vanish under the running process. Only a sweep finds their runs."""
+        """Detect files that vanish under the running process. Only a sweep finds their runs."""
         if paths := await self._replica.archives.check_next_files():
             logger.error("%d archives were removed or resized, such as %s", len(paths), paths[0])
             self._has_swept = False
@@ -417,7 +431,7 @@ class Reconciler:
             if stream.is_final:
                 await self._archiver.verify_archive(stream)
                 await self._archiver.add_description(run, stream)
-        self._mark_if_unsettled(run)
+        self._mark_if_pending(run)
 
     async def _free_space(self) -> None:
         store = self._replica.store
@@ -427,4 +441,4 @@ class Reconciler:
         first_number = store.log.first_new_number if self._has_damaged_streams() else 0
         may_copy = free_bytes > reserved_bytes * REPAIR_RESERVE_FRACTION
         await store.compact(may_copy=may_copy, first_number=first_number)
-        await store.log.remove_spares(is_urgent=free_bytes < 2 * reserved_bytes)
+        await store.log.remove_recycled_files(is_urgent=free_bytes < 2 * reserved_bytes)

@@ -22,10 +22,11 @@ from forkline.errors import (
 from forkline.metadata.model import Stream
 from forkline.replication.append_pacer import GATHER_SECONDS
 from forkline.replication.quorum import Epochs, build_recovery_error
-from forkline.replication.recovery.blockers import describe_obstacle
+from forkline.replication.recovery.blockers import describe_blocker
 from forkline.replication.replica_messages import (
     Append,
     AppendReply,
+    Blocker,
     CheckArchive,
     CountRecords,
     FetchBatches,
@@ -33,16 +34,15 @@ from forkline.replication.replica_messages import (
     ListBeforeFence,
     Listing,
     ListingBeforeFence,
+    ListStreams,
     Locate,
     Location,
-    Obstacle,
     QuorumReply,
     ReadArchive,
     Refusal,
     StoreBatches,
-    Survey,
-    SurveyItem,
-    SurveyReply,
+    StreamListing,
+    StreamListings,
 )
 from forkline.replication.streams import StreamTable
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS, Ping
@@ -65,6 +65,13 @@ logger = logging.getLogger(__name__)
 
 
 class Replica:
+    """Answers the peers' requests for one epoch of one node.
+
+    Invariants: a reply reports only durable batches, and carries the epochs that this process
+    knows. An append is not stored in a stream that is known to be fenced. A stream is listed for a
+    quorum only once this disk has caught up with it.
+    """
+
     def __init__(
         self,
         context: NodeContext,
@@ -77,7 +84,7 @@ class Replica:
         self.name = context.settings.name
         self.epoch = epoch
         self.epochs = Epochs({self.name: epoch})
-        self.obstacles: dict[str, Obstacle] = {}  # by stream ID, as of the last survey
+        self.blockers: dict[str, Blocker] = {}  # by stream ID, as of the last listing
         self.streams = streams
         self.store = store
         self.archives = archives
@@ -95,7 +102,7 @@ class Replica:
             ListBatches: self.list_batches,
             ListBeforeFence: self.list_before_fence,
             StoreBatches: self.store_batches,
-            Survey: self.answer_survey,
+            ListStreams: self.list_streams,
             FetchBatches: self.fetch_batches,
             ReadArchive: self.read_archive,
             CheckArchive: self.check_archive,
@@ -153,10 +160,10 @@ class Replica:
             await self.pull_batches(stream, request.batches, request.sources)
         return await self._build_listing(stream)
 
-    async def answer_survey(self, request: Survey) -> SurveyReply:
+    async def list_streams(self, request: ListStreams) -> StreamListings:
         self.epochs.observe(request.epochs)
         items = {
-            stream.stream_id: SurveyItem(
+            stream.stream_id: StreamListing(
                 self.store.list_batches(stream.stream_id),
                 self.streams.is_caught_up(stream),
                 self.streams.is_damaged(stream),
@@ -166,7 +173,7 @@ class Replica:
             if (state := self.streams.observe(stream))
         }
         await self.store.log.flush()
-        return SurveyReply(self.get_epochs(self.epochs), items)
+        return StreamListings(self.get_epochs(self.epochs), items)
 
     async def fetch_batches(self, request: FetchBatches) -> list[Batch]:
         async with aclosing(self.store.read_batches(request.stream_id, request.batches)) as groups:
@@ -241,8 +248,8 @@ class Replica:
         self._tick_waiters.clear()
 
     def _describe_recovery(self, stream_id: str) -> Refusal:
-        if obstacle := self.obstacles.get(stream_id):
-            return Refusal(describe_obstacle(obstacle, [stream_id]), bool(obstacle.damaged_nodes))
+        if blocker := self.blockers.get(stream_id):
+            return Refusal(describe_blocker(blocker, [stream_id]), bool(blocker.damaged_nodes))
         return Refusal(f"{self.name} has restarted and is still recovering", needs_operator=False)
 
     async def _pull_from(self, source: str, stream: Stream, batches: BatchSet) -> None:
@@ -273,14 +280,14 @@ class Replica:
             if not (call.cancelled() or call.exception()):
                 self.context.liveness.record_reply(endpoint)  # pings queue behind other fetches
 
-        async def fetch_in_turn() -> list[Batch]:
+        async def fetch_with_slot() -> list[Batch]:
             await slots.acquire()
             transport = self.context.transport
             call = transport.call(endpoint, request, list[Batch], FETCH_TIMEOUT_SECONDS)
             call.add_done_callback(finish_call)
             return await asyncio.shield(call)
 
-        fetch = asyncio.create_task(fetch_in_turn())
+        fetch = asyncio.create_task(fetch_with_slot())
         try:
             while not (await asyncio.wait([fetch], timeout=PING_INTERVAL_SECONDS))[0]:
                 self.context.liveness.probe_endpoint(endpoint)

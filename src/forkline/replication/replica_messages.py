@@ -4,7 +4,7 @@ import msgspec
 
 from forkline.batch_sets import BatchSet
 from forkline.metadata.model import Stream
-from forkline.rpc.transport import Request
+from forkline.rpc.transport import PeerRequest
 from forkline.schema import RunConfig
 from forkline.storage.positions import Extents
 from forkline.storage.segment import Batch
@@ -27,7 +27,7 @@ class AppendItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
     quota_bytes: float
 
 
-class Append(Request, frozen=True):
+class Append(PeerRequest, frozen=True):
     """Store batches of open streams that share `replicas`."""
 
     replicas: tuple[str, ...]
@@ -60,13 +60,13 @@ class AppendReply(QuorumReply, frozen=True):
         )
 
 
-class ListBatches(Request, frozen=True):
+class ListBatches(PeerRequest, frozen=True):
     """List a stream, after fencing it unless `stream.state` is open. Fails until caught up."""
 
     stream: Stream
 
 
-class StoreBatches(Request, frozen=True):
+class StoreBatches(PeerRequest, frozen=True):
     """Make `batches` durable, pulling missing ones from `sources`. A fence does not refuse it."""
 
     stream: Stream
@@ -83,7 +83,7 @@ class Listing(QuorumReply, frozen=True):
     placement_version: int = 0  # likewise
 
 
-class ListBeforeFence(Request, frozen=True):
+class ListBeforeFence(PeerRequest, frozen=True):
     """Fence `stream`, whose fence is confirmed. Reply: `ListingBeforeFence`."""
 
     stream: Stream
@@ -93,14 +93,14 @@ class ListingBeforeFence(QuorumReply, frozen=True):
     batches: BatchSet  # some of those that the replica could have confirmed before its fence
 
 
-class Survey(Request, frozen=True):
+class ListStreams(PeerRequest, frozen=True):
     """List streams for a peer that repairs itself, after adopting the peer's `epochs`."""
 
     epochs: dict[str, int]
     streams: list[Stream]
 
 
-class ListChangedStreams(Request, frozen=True):
+class ListChangedStreams(PeerRequest, frozen=True):
     """Reply: `StreamChanges`, with the streams that have gained a batch after `after_version`."""
 
     after_version: int
@@ -111,18 +111,18 @@ class StreamChanges(msgspec.Struct, frozen=True):
     version: int  # as in `OpenStream`
 
 
-class SurveyItem(msgspec.Struct, frozen=True, array_like=True):
+class StreamListing(msgspec.Struct, frozen=True, array_like=True):
     batches: BatchSet
     is_caught_up: bool
     is_damaged: bool
     accepted_losses: dict[str, int]  # as in `Stream`; the other two fields can depend on it
 
 
-class SurveyReply(QuorumReply, frozen=True):
-    items: dict[str, SurveyItem]  # by stream ID, without retired streams
+class StreamListings(QuorumReply, frozen=True):
+    items: dict[str, StreamListing]  # by stream ID, without retired streams
 
 
-class Obstacle(msgspec.Struct, frozen=True):
+class Blocker(msgspec.Struct, frozen=True):
     """Why a stream cannot be recovered or served. Exactly one tuple is not empty."""
 
     damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
@@ -131,18 +131,18 @@ class Obstacle(msgspec.Struct, frozen=True):
     is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
 
 
-class ListObstacles(Request, frozen=True):
-    """Reply: a dict of `Obstacle` by stream ID."""
+class ListBlockers(PeerRequest, frozen=True):
+    """Reply: a dict of `Blocker` by stream ID."""
 
 
-class FetchBatches(Request, frozen=True):
+class FetchBatches(PeerRequest, frozen=True):
     """Reply: a list of `Batch` with some of `batches`, empty only if the replica has none."""
 
     stream_id: str
     batches: BatchSet
 
 
-class ReadArchive(Request, frozen=True):
+class ReadArchive(PeerRequest, frozen=True):
     """Reply: at most `size` bytes of the stream's archive. Fails if the replica lacks it."""
 
     stream_id: str
@@ -150,32 +150,32 @@ class ReadArchive(Request, frozen=True):
     size: int
 
 
-class CheckArchive(Request, frozen=True):
+class CheckArchive(PeerRequest, frozen=True):
     """Reply: `QuorumReply`. Fails unless the replica holds the stream's verified archive."""
 
     stream: Stream
 
 
-class ObtainArchive(Request, frozen=True):
+class ObtainArchive(PeerRequest, frozen=True):
     """Like `CheckArchive`, after an attempt to copy the archive from `holder`."""
 
     stream: Stream
     holder: str
 
 
-class CountRecords(Request, frozen=True):
+class CountRecords(PeerRequest, frozen=True):
     """Reply: the stored records of each stream in the replica's log, copies included."""
 
     stream_ids: list[str]
 
 
-class CountReducedRecords(Request, frozen=True):
+class CountReducedRecords(PeerRequest, frozen=True):
     """Reply: about how many records the stream's reducers index: for a primary one, its run's."""
 
     stream_id: str
 
 
-class PeekStream(Request, frozen=True):
+class PeekStream(PeerRequest, frozen=True):
     """Reply: `StreamContent`. It need not be durable, so it serves only to index ahead."""
 
     stream_id: str
@@ -186,19 +186,19 @@ class StreamContent(msgspec.Struct, frozen=True):
     record_count: int  # copies included
 
 
-class ApplyRun(Request, frozen=True):
+class ApplyRun(PeerRequest, frozen=True):
     """A hint to read the run's metadata now and not at the next poll. Reply: None."""
 
     run_id: str
 
 
-class GetStatus(Request, frozen=True):
+class GetStatus(PeerRequest, frozen=True):
     """Reply: `ReplicaStatus`. Archives count as checked only after the removal of these nodes."""
 
     removed_names: tuple[str, ...] = ()
 
 
-class GetLoad(Request, frozen=True):
+class GetLoad(PeerRequest, frozen=True):
     """Reply: `NodeLoad`."""
 
 
@@ -207,7 +207,7 @@ class NodeLoad(msgspec.Struct, frozen=True):
     free_bytes: int
 
 
-class PlaceStream(Request, frozen=True):
+class PlaceStream(PeerRequest, frozen=True):
     """Reply: the names of the replicas of a new stream."""
 
     new_run_id: str | None  # a new run counts as load, and toward `max_open_runs`
@@ -215,14 +215,14 @@ class PlaceStream(Request, frozen=True):
     hedged_node: str | None  # which was asked earlier, and has yet to reply
 
 
-class StartScrub(Request, frozen=True):
+class StartScrub(PeerRequest, frozen=True):
     """Compare all runs with the disk, and verify every checksum. Reply: None, at once."""
 
 
 # Requests from the reducers and the archiver of the same node, which read its files directly.
 
 
-class Locate(Request, frozen=True):
+class Locate(PeerRequest, frozen=True):
     """Find `batches` on this node's disk, pulling missing ones from `sources`. Reply: `Location`.
 
     If `stream.is_final` and the node holds the archive, the reply names the archive instead.
@@ -240,13 +240,13 @@ class Location(msgspec.Struct, frozen=True):
     archive_path: str | None = None
 
 
-class ListOpenStreams(Request, frozen=True):
+class ListOpenStreams(PeerRequest, frozen=True):
     """Reply: a list of `OpenStream`, for each open run that changed after `after_version`."""
 
     after_version: int
 
 
-class ListOpenStreamIds(Request, frozen=True):
+class ListOpenStreamIds(PeerRequest, frozen=True):
     """Reply: a list of the IDs of the open runs' first streams."""
 
 
@@ -259,7 +259,7 @@ class OpenStream(msgspec.Struct, frozen=True):
     others: list[Stream] = []  # the run's other record streams; such a run is in every reply
 
 
-class ReportCorruption(Request, frozen=True):
+class ReportCorruption(PeerRequest, frozen=True):
     """Verify the stream's batches and archive, and repair them. Reply: None, at once.
 
     Extents also fail their checksum when compaction has moved them: locate them once more first.

@@ -31,13 +31,13 @@ class StreamState:
 class StreamTable:
     """Holds only active streams, yet never mistakes a forgotten stream for a new one.
 
-    `horizon` is the revision up to which every change has been applied. A stream that existed at
-    or before it, and is not in the table, has been retired.
+    `applied_revision` is the revision up to which every change has been applied. A stream that
+    existed at or before it, and is not in the table, has been retired.
     """
 
     def __init__(self, node_name: str, epoch: int, history: DiskHistory, store: BatchStore) -> None:
         self.states: dict[str, StreamState] = {}
-        self.horizon = 0
+        self.applied_revision = 0
         self.has_recoveries = asyncio.Event()  # set while `_recovered_ids` is not empty
         self._node_name = node_name
         self._epoch = epoch
@@ -50,7 +50,7 @@ class StreamTable:
     def get_state(self, stream_id: str, revision: int) -> StreamState | None:
         """Return the state of a stream that was active at `revision`, or None if it is retired."""
         state = self.states.get(stream_id)
-        if state is None and revision > self.horizon:
+        if state is None and revision > self.applied_revision:
             state = self.states[stream_id] = StreamState(revision)
         return None if state is None or state.is_retired else state
 
@@ -77,7 +77,7 @@ class StreamTable:
 
     def apply_active_streams(self, streams: list[Stream], revision: int) -> None:
         """Adopt the complete list of this node's unarchived streams at `revision`."""
-        if revision < self.horizon:
+        if revision < self.applied_revision:
             return
         for stream in streams:
             self.observe(stream)
@@ -85,13 +85,13 @@ class StreamTable:
         for stream_id, state in self.states.items():
             if stream_id not in active_ids and state.revision <= revision:
                 self._retired_ids.add(stream_id)
-        self.advance_horizon(revision)
+        self.advance_applied_revision(revision)
 
-    def advance_horizon(self, revision: int) -> None:
+    def advance_applied_revision(self, revision: int) -> None:
         """Every change of this node's streams up to `revision` has been applied."""
-        self.horizon = max(self.horizon, revision)
+        self.applied_revision = max(self.applied_revision, revision)
         for stream_id in list(self._retired_ids):
-            if self.states[stream_id].revision <= self.horizon:
+            if self.states[stream_id].revision <= self.applied_revision:
                 del self.states[stream_id]
                 self._retired_ids.remove(stream_id)
 

@@ -6,7 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from forkline.errors import ForklineError, UnavailableError
-from forkline.rpc.transport import Endpoint, RefusedConnectionError, Request, Transport
+from forkline.rpc.transport import Endpoint, PeerRequest, RefusedConnectionError, Transport
 
 PING_INTERVAL_SECONDS = 0.1
 PING_TIMEOUT_SECONDS = 2
@@ -16,7 +16,7 @@ MAX_PROBE_SECONDS = 300
 UNREACHABLE_SECONDS = 1.0
 
 
-class Ping(Request, frozen=True):
+class Ping(PeerRequest, frozen=True):
     """Reply: None. A reducer or an archiver answers only if its node's replica does."""
 
 

@@ -36,7 +36,7 @@ def derive_key(secret: str | None, cluster_id: bytes, endpoint: Endpoint) -> byt
     return hmac.digest((secret or "").encode(), message, "sha256")
 
 
-class Connection(asyncio.BufferedProtocol):
+class PeerConnection(asyncio.BufferedProtocol):
     """Subclasses receive frames only after the other side has proved that it holds `key`."""
 
     transport: asyncio.Transport
@@ -103,8 +103,8 @@ class Connection(asyncio.BufferedProtocol):
             _, call_id, is_error = FRAME_HEADER.unpack_from(unit)
             self.handle_frame(call_id, is_error, unit[FRAME_HEADER.size :])
         elif self._expected_proof is None:
-            self._expected_proof = self._sign(not self._is_server, bytes(unit) + self._nonce)
-            self.transport.write(self._sign(self._is_server, self._nonce + unit))
+            self._expected_proof = self._sign_nonces(not self._is_server, bytes(unit) + self._nonce)
+            self.transport.write(self._sign_nonces(self._is_server, self._nonce + unit))
         elif hmac.compare_digest(unit, self._expected_proof):
             self.is_authenticated = True
             self._handshake_timer.cancel()
@@ -112,7 +112,7 @@ class Connection(asyncio.BufferedProtocol):
         else:
             raise ConnectionError("the secret, cluster ID, node name or wire version differs")
 
-    def _sign(self, is_server: bool, nonces: bytes) -> bytes:
+    def _sign_nonces(self, is_server: bool, nonces: bytes) -> bytes:
         return hmac.digest(self._key, bytes([is_server]) + nonces, "sha256")
 
     def _compact_buffer(self, offset: int, next_size: int) -> None:

@@ -13,8 +13,8 @@ import msgspec
 from forkline.concurrency import discard_outcome
 from forkline.errors import ForklineError, UnavailableError, build_error
 from forkline.rpc.dialing import dial_repeatedly
-from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, Connection
-from forkline.rpc.transport import REPLICA_ROLE, Endpoint, R, RefusedConnectionError, Request
+from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, PeerConnection
+from forkline.rpc.transport import REPLICA_ROLE, Endpoint, PeerRequest, R, RefusedConnectionError
 
 # A replica that is this far behind is skipped, and repaired later.
 MAX_UNSENT_REPLICA_BYTES = 16 * 2**20
@@ -31,7 +31,7 @@ class _Call(NamedTuple):
     deadline: float  # event loop time
 
 
-class _ClientConnection(Connection):
+class _ClientConnection(PeerConnection):
     """One connection attempt. It queues requests until the handshake ends."""
 
     def __init__(self, key: bytes, endpoint: Endpoint) -> None:
@@ -145,10 +145,10 @@ class Peers:
         self._tls_context = tls_context
         self._connections: dict[Endpoint, _ClientConnection] = {}
         self._connect_tasks: dict[Endpoint, asyncio.Task[None]] = {}
-        self._encoded: tuple[Request, bytes] | None = None
+        self._encoded: tuple[PeerRequest, bytes] | None = None
 
     def call(
-        self, endpoint: Endpoint, request: Request, reply_type: type[R], timeout_seconds: float
+        self, endpoint: Endpoint, request: PeerRequest, reply_type: type[R], timeout_seconds: float
     ) -> asyncio.Future[R]:
         connection = self._connections.get(endpoint)
         if connection is None or (
@@ -157,7 +157,9 @@ class Peers:
         ):
             connection = _ClientConnection(self._get_key(endpoint), endpoint)
             self._connections[endpoint] = connection
-            self._connect_tasks[endpoint] = asyncio.create_task(self._connect(endpoint, connection))
+            self._connect_tasks[endpoint] = asyncio.create_task(
+                self._open_connection(endpoint, connection)
+            )
         return connection.call(self._encode_request(request), reply_type, timeout_seconds)
 
     def close(self) -> None:
@@ -167,7 +169,7 @@ class Peers:
             if connection.is_authenticated:
                 connection.transport.abort()
 
-    def _encode_request(self, request: Request) -> bytes:
+    def _encode_request(self, request: PeerRequest) -> bytes:
         """Encode a request once if one callback sends it to several endpoints."""
         if self._encoded is None:
             asyncio.get_running_loop().call_soon(self._forget_request)
@@ -178,7 +180,7 @@ class Peers:
     def _forget_request(self) -> None:
         self._encoded = None
 
-    async def _connect(self, endpoint: Endpoint, connection: _ClientConnection) -> None:
+    async def _open_connection(self, endpoint: Endpoint, connection: _ClientConnection) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
                 host, port = await self._resolve_address(endpoint)

@@ -12,13 +12,13 @@ import msgspec
 
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
-from forkline.rpc.peer_connection import Connection
-from forkline.rpc.transport import Handlers, Request
+from forkline.rpc.peer_connection import PeerConnection
+from forkline.rpc.transport import Handlers, PeerRequest
 
 logger = logging.getLogger(__name__)
 
 
-class _ServerConnection(Connection):
+class _ServerConnection(PeerConnection):
     def __init__(
         self,
         key: bytes,
@@ -35,11 +35,11 @@ class _ServerConnection(Connection):
     def handle_frame(self, call_id: int, is_error: bool, body: memoryview) -> None:
         # A connection outlives its server, while the process shuts down what the handlers use.
         if self._server.is_serving():
-            self._tasks.start(self._answer(call_id, self._decoder.decode(body)))
+            self._tasks.start(self._answer_call(call_id, self._decoder.decode(body)))
         else:
             self._send_error(call_id, UnavailableError("the process is stopping"))
 
-    async def _answer(self, call_id: int, request: Request) -> None:
+    async def _answer_call(self, call_id: int, request: PeerRequest) -> None:
         try:
             reply = await self._handlers[type(request)](request)
         except ForklineError as error:

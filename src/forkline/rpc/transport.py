@@ -29,17 +29,17 @@ class Endpoint(NamedTuple):
         return Endpoint(self.node) if self.role == REGISTERED_REPLICA_ROLE else self
 
 
-class Request(msgspec.Struct, frozen=True, tag=True):
+class PeerRequest(msgspec.Struct, frozen=True, tag=True):
     """Base class of all requests. The class name identifies a request on the wire."""
 
 
 # A handler returns the reply or raises a `ForklineError`, which the caller receives.
-Handlers: TypeAlias = Mapping[type[Request], Callable[[Any], Awaitable[object]]]
+Handlers: TypeAlias = Mapping[type[PeerRequest], Callable[[Any], Awaitable[object]]]
 
 
 class Transport(Protocol):
     def call(
-        self, endpoint: Endpoint, request: Request, reply_type: type[R], timeout_seconds: float
+        self, endpoint: Endpoint, request: PeerRequest, reply_type: type[R], timeout_seconds: float
     ) -> asyncio.Future[R]:
         """Send `request` now, whether or not the future is awaited.
 
@@ -50,7 +50,7 @@ class Transport(Protocol):
 
 async def call_replicas(
     transport: Transport,
-    requests: Mapping[str, Request],
+    requests: Mapping[str, PeerRequest],
     reply_type: type[R],
     timeout_seconds: float,
 ) -> dict[str, R]:

@@ -21,7 +21,7 @@ from forkline.schema import RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
 from forkline.server.http.decompression import CONTENT_ENCODINGS
-from forkline.server.http.http_context import ConvertedRequests, Request
+from forkline.server.http.http_context import ConvertedRequests, HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
 from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
@@ -66,7 +66,7 @@ class Application:
         # The sandboxes of a run send heads that differ only in a few values of Content-Length.
         self._get_cached_request = lru_cache(_HEAD_CACHE_SIZE)(self._build_request)
 
-    def prepare_request(self, head: bytes) -> Request:
+    def prepare_request(self, head: bytes) -> HttpRequest:
         """Return what follows from `head`. Raises `BadRequestError` if it is malformed."""
         if len(head) > _MAX_CACHED_HEAD_BYTES:
             return self._build_request(head)
@@ -79,7 +79,7 @@ class Application:
         return request
 
     def handle_request(
-        self, request: Request, body: bytes, respond: Callable[[Response], None]
+        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
     ) -> None:
         """Call `respond` exactly once, now or later."""
         is_small = len(body) <= SMALL_BODY_BYTES and not request.content_encoding
@@ -90,7 +90,7 @@ class Application:
         else:
             self._tasks.start(self._run_handler(request, body, respond))
 
-    def is_permitted_submission(self, request: Request) -> bool:
+    def is_permitted_submission(self, request: HttpRequest) -> bool:
         """Return whether `request` may submit the records of its body."""
         return request.route_name == _SUBMIT_ROUTE_NAME and request.rejection is None
 
@@ -110,7 +110,7 @@ class Application:
         return self._submitter.submit_converted(requests)
 
     async def _run_handler(
-        self, request: Request, body: bytes, respond: Callable[[Response], None]
+        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
     ) -> None:
         route = _ROUTES_BY_NAME[request.route_name]
         is_limited = route.permission in ("read", "operate")
@@ -129,7 +129,7 @@ class Application:
             _log_operation(request, response)
         respond(response)
 
-    def _build_request(self, head_bytes: bytes) -> Request:
+    def _build_request(self, head_bytes: bytes) -> HttpRequest:
         head = parse_head(head_bytes)
         route_name = UNMATCHED_ROUTE_NAME
         try:
@@ -138,11 +138,11 @@ class Application:
             return self._admit_request(head, route, parameters)
         except ForklineError as error:
             rejection = build_problem_response(error)
-            return Request(head=head, route_name=route_name, rejection=rejection)
+            return HttpRequest(head=head, route_name=route_name, rejection=rejection)
 
     def _admit_request(
         self, head: RequestHead, route: Route[Backend], parameters: dict[str, str]
-    ) -> Request:
+    ) -> HttpRequest:
         run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
         claims = None
         if route.permission is not None:
@@ -162,7 +162,7 @@ class Application:
             raise UnsupportedEncodingError(
                 f"only records can be sent as gzip or zstd, got Content-Encoding {encoding!r}"
             )
-        return Request(
+        return HttpRequest(
             head=head,
             route_name=route.name,
             max_body_size=route.max_body_size,
@@ -175,7 +175,7 @@ class Application:
         )
 
 
-def _log_operation(request: Request, response: Response) -> None:
+def _log_operation(request: HttpRequest, response: Response) -> None:
     fields = {
         "route": request.route_name,
         "resource": request.resource_id,

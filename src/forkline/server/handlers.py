@@ -19,7 +19,7 @@ from forkline.schema import (
     RunEdit,
     RunRestoration,
 )
-from forkline.server.http.http_context import Request
+from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
 from forkline.server.http.responses import (
     NO_CONTENT,
@@ -75,92 +75,92 @@ class Status(msgspec.Struct, frozen=True):
 _OK = build_json_response(Status("ok"))
 
 
-async def create_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def create_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Create a run (201), or confirm that it exists with this configuration (200)."""
     config, roster_records = await backend.documents.decode_run_request(body)
     run, is_created = await backend.runs.create_run(request.resource_id, config, roster_records)
     return build_json_response(run, 201 if is_created else 200)
 
 
-async def get_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get a run's configuration and progress, without a reduce."""
     return build_json_response(await backend.runs.get_run(request.resource_id))
 
 
-async def get_roster(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_roster(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the IDs of the workers that a run expects."""
     return Response(await backend.runs.get_roster(request.resource_id))
 
 
-async def get_missing_workers(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_missing_workers(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the workers of a run's roster that have no record, and those that are not on it."""
     limit = request.query.limit
     return Response(await backend.runs.get_missing_workers(request.resource_id, limit))
 
 
-async def edit_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def edit_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Set or remove labels of a run, which may be sealed."""
     edit = await backend.documents.decode_body(body, RunEdit)
     return build_json_response(await backend.runs.edit_labels(request.resource_id, edit.labels))
 
 
-async def list_runs(backend: Backend, request: Request, body: bytes) -> Response:
+async def list_runs(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """List one page of the runs that match every filter, with the scores of the sealed ones."""
     query = request.query
     page = await backend.runs.list_runs(query.parse_filter(), query.limit, query.cursor)
     return build_json_response(page)
 
 
-async def delete_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def delete_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Delete a run and its records. An open run is aborted. Its ID cannot be used again."""
     await backend.runs.delete_run(request.resource_id)
     return NO_CONTENT
 
 
-async def pin_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def pin_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Exempt a run from retention. It can still be deleted by request."""
     await backend.runs.set_pinned(request.resource_id, True)
     return NO_CONTENT
 
 
-async def unpin_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def unpin_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Let retention delete a run again, at once if its period has ended."""
     await backend.runs.set_pinned(request.resource_id, False)
     return NO_CONTENT
 
 
-async def restore_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def restore_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Give an open run the times of a backup, and seal it with the backup's result, if any."""
     restoration = await backend.documents.decode_body(body, RunRestoration)
     await backend.runs.restore_run(request.resource_id, restoration)
     return NO_CONTENT
 
 
-async def submit_records(backend: Backend, request: Request, body: bytes) -> Response:
+async def submit_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Submit one JSON record, a JSON array, NDJSON or an encoded Partial. A retry is safe."""
     return await backend.submitter.submit_body(request, body)
 
 
-async def get_result(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_result(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the sealed result, or a provisional one that holds every acknowledged record."""
     includes_ids = request.query.include == "record_ids"
     overrides = request.query.parse_overrides()
     return Response(await backend.runs.get_result(request.resource_id, includes_ids, overrides))
 
 
-async def seal_run(backend: Backend, request: Request, body: bytes) -> Response:
+async def seal_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Seal a run and return its result, which is the same on every node forever."""
     options = await backend.documents.decode_body(body, SealOptions)
     return Response(await backend.runs.seal(request.resource_id, options.allow_incomplete))
 
 
-async def get_explanation(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_explanation(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the causes of the interval's width, and the changes that would narrow it."""
     overrides = request.query.parse_overrides()
     return Response(await backend.runs.get_explanation(request.resource_id, overrides))
 
 
-async def compare_runs(backend: Backend, request: Request, body: bytes) -> Response:
+async def compare_runs(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the estimate of one run minus that of another, with an interval and a verdict."""
     run_ids, overrides = (
         (request.resource_id, request.other_run_id),
@@ -169,70 +169,70 @@ async def compare_runs(backend: Backend, request: Request, body: bytes) -> Respo
     return Response(await backend.runs.compare_runs(*run_ids, overrides))
 
 
-async def export_records(backend: Backend, request: Request, body: bytes) -> Response:
+async def export_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Export a run's records as NDJSON, marked in their metadata if the run is incomplete."""
     return await _start_export(backend, request, is_late=False)
 
 
-async def export_late_records(backend: Backend, request: Request, body: bytes) -> Response:
+async def export_late_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Export the records that arrived after the seal, as NDJSON."""
     return await _start_export(backend, request, is_late=True)
 
 
-async def count_late_records(backend: Backend, request: Request, body: bytes) -> Response:
+async def count_late_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Count the distinct records that arrived after the seal."""
     return build_json_response(
         RecordCount(await backend.runs.count_late_records(request.resource_id))
     )
 
 
-async def get_cluster(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_cluster(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the state and storage of every node."""
     return build_json_response(await backend.cluster.get_status())
 
 
-async def drain_node(backend: Backend, request: Request, body: bytes) -> Response:
+async def drain_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Place no new run on a node, and move its archives to other nodes."""
     await backend.cluster.set_draining(request.resource_id, True)
     return NO_CONTENT
 
 
-async def undrain_node(backend: Backend, request: Request, body: bytes) -> Response:
+async def undrain_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Let a drained node take runs again."""
     await backend.cluster.set_draining(request.resource_id, False)
     return NO_CONTENT
 
 
-async def remove_node(backend: Backend, request: Request, body: bytes) -> Response:
+async def remove_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Remove a stopped node. The other nodes restore the copies of its archives."""
     await backend.cluster.remove_node(request.resource_id)
     return NO_CONTENT
 
 
-async def start_scrub(backend: Backend, request: Request, body: bytes) -> Response:
+async def start_scrub(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Make every node verify its stored data in the background, and repair it from peers."""
     await backend.cluster.start_scrub()
     return NO_CONTENT
 
 
-async def accept_losses(backend: Backend, request: Request, body: bytes) -> Response:
+async def accept_losses(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Continue runs without their damaged disks. Their results then name those disks forever."""
     acceptance = await backend.documents.decode_body(body, LossAcceptance)
     return build_json_response(await backend.runs.accept_losses(acceptance))
 
 
-async def check_health(backend: Backend, request: Request, body: bytes) -> Response:
+async def check_health(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Succeed if the process is alive."""
     return _OK
 
 
-async def check_readiness(backend: Backend, request: Request, body: bytes) -> Response:
+async def check_readiness(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Succeed if the node is caught up, so that it counts toward every quorum."""
     await backend.cluster.check_ready()
     return _OK
 
 
-async def get_metrics(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_metrics(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get this node's metrics in the Prometheus text format."""
     try:
         async with limit_duration(_SCRAPE_STATUS_TIMEOUT_SECONDS, "the cluster status"):
@@ -243,12 +243,12 @@ async def get_metrics(backend: Backend, request: Request, body: bytes) -> Respon
     return Response(exposition, headers=format_content_headers(METRICS_TYPE))
 
 
-async def get_openapi(backend: Backend, request: Request, body: bytes) -> Response:
+async def get_openapi(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get this document."""
     return Response(backend.openapi_document)
 
 
-async def _start_export(backend: Backend, request: Request, is_late: bool) -> Response:
+async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -> Response:
     marks = {}
     user_agent = request.head.headers.get(b"user-agent")
     if not request.query.raw and user_agent != _UNMARKED_EXPORT_USER_AGENT:

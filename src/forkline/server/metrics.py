@@ -14,7 +14,7 @@ from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily
 
 from forkline.schema import ClusterStatus
-from forkline.server.http.http_context import Request
+from forkline.server.http.http_context import HttpRequest
 from forkline.server.routing import UNMATCHED_ROUTE_NAME
 from forkline.server.shared_counters import SharedCounters
 
@@ -80,7 +80,7 @@ class Metrics:
         self._row = self._counters.row
 
     def count_response(
-        self, request: Request | None, status: int, duration_ns: int, count: int = 1
+        self, request: HttpRequest | None, status: int, duration_ns: int, count: int = 1
     ) -> None:
         """Count responses. Only successes enter the histogram: fast refusals would skew it."""
         row = self._row

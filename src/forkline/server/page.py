@@ -5,7 +5,7 @@ from importlib.resources import files
 from pathlib import PurePath
 
 from forkline.errors import NotFoundError
-from forkline.server.http.http_context import Request
+from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.responses import Response, format_content_headers
 
 _CONTENT_TYPES = {
@@ -23,12 +23,12 @@ _SECURITY_HEADERS = (
 )
 
 
-async def get_page(backend: object, request: Request, body: bytes) -> Response:
+async def get_page(backend: object, request: HttpRequest, body: bytes) -> Response:
     """Get the web page."""
     return load_assets()["index.html"]
 
 
-async def get_asset(backend: object, request: Request, body: bytes) -> Response:
+async def get_asset(backend: object, request: HttpRequest, body: bytes) -> Response:
     """Get a script, style sheet or image of the web page."""
     if request.resource_id not in load_assets():
         raise NotFoundError(f"the web page has no file {request.resource_id!r}")

@@ -30,13 +30,13 @@ class DocumentDecoder:
 
     async def decode_body(self, body: bytes, document_type: type[DocumentT]) -> DocumentT:
         """Return `decode_document(body, document_type)`."""
-        return await self._call(partial(decode_document, document_type=document_type), body)
+        return await self._call_decoder(partial(decode_document, document_type=document_type), body)
 
     async def decode_run_request(self, body: bytes) -> tuple[RunConfig, list[bytes]]:
         """Return the configuration to store, and the records of the roster."""
-        return await self._call(_decode_run_request, body)
+        return await self._call_decoder(_decode_run_request, body)
 
-    async def _call(self, decode: Callable[[bytes], T], body: bytes) -> T:
+    async def _call_decoder(self, decode: Callable[[bytes], T], body: bytes) -> T:
         call = SlowCall(decode, body)
         if len(body) > MAX_INLINE_BYTES:
             async with self._lock:

@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl, unquote
 import msgspec
 
 from forkline.errors import ForklineError, InvalidRequestError, MethodNotAllowedError, NotFoundError
-from forkline.server.http.http_context import Request
+from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_DOCUMENT_BYTES
 from forkline.server.http.parsing import RequestHead
 from forkline.server.http.responses import JSON_TYPE, Response
@@ -30,7 +30,7 @@ class Route(Generic[ContextT]):
 
     method: str
     path: str  # with at most two `{parameter}` segments
-    handler: Callable[[ContextT, Request, bytes], Awaitable[Response]]
+    handler: Callable[[ContextT, HttpRequest, bytes], Awaitable[Response]]
     permission: Permission | None  # None: public
     _: KW_ONLY
     query_type: type[msgspec.Struct] = NoParameters

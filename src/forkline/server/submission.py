@@ -15,7 +15,7 @@ from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
 from forkline.server.http.decompression import iterate_decompressed
-from forkline.server.http.http_context import ConvertedRequests, Request
+from forkline.server.http.http_context import ConvertedRequests, HttpRequest
 from forkline.server.http.http_limits import SMALL_BODY_BYTES
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
@@ -43,7 +43,7 @@ class Submitter:
         return f"Forkline-Urls: {urls}\r\n".encode() if urls else b""
 
     def submit_small_body(
-        self, request: Request, body: bytes, respond: Callable[[Response], None]
+        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
     ) -> None:
         """Submit `body` at once, with no task or timer."""
         self._metrics.count_submission(len(body))
@@ -55,7 +55,7 @@ class Submitter:
         else:
             record_ids = _get_record_ids(records)
             future.add_done_callback(
-                partial(self._respond, respond, request.resource_id, record_ids)
+                partial(self._send_response, respond, request.resource_id, record_ids)
             )
 
     def submit_converted(self, requests: ConvertedRequests) -> bool:
@@ -109,7 +109,7 @@ class Submitter:
                 response = self._build_response(requests.run_id, record_ids, own_late_ids)
                 respond(index, index + 1, response)
 
-    async def submit_body(self, request: Request, body: bytes) -> Response:
+    async def submit_body(self, request: HttpRequest, body: bytes) -> Response:
         """Submit a body that is large or compressed."""
         if not request.content_encoding:
             return await self._submit_large_body(request, body)
@@ -134,7 +134,7 @@ class Submitter:
         finally:
             self._decompressed_size -= size
 
-    async def _submit_large_body(self, request: Request, body: bytes) -> Response:
+    async def _submit_large_body(self, request: HttpRequest, body: bytes) -> Response:
         """Validate all of `body`, then store it, in steps between which other requests run."""
         self._metrics.count_submission(len(body))
         parts, record_ids = await self._parse_in_slices(body)
@@ -181,7 +181,7 @@ class Submitter:
             first_index += len(records)
             await asyncio.sleep(0)
 
-    def _respond(
+    def _send_response(
         self,
         respond: Callable[[Response], None],
         run_id: str,

@@ -13,17 +13,17 @@ from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
 from forkline.replication.recovery.blockers import (
     advise_start,
-    describe_obstacle,
+    describe_blocker,
     find_removed_quorum,
     format_runs,
-    group_obstacles,
+    group_blockers,
 )
-from forkline.replication.replica_messages import GetStatus, ListObstacles, Obstacle, StartScrub
+from forkline.replication.replica_messages import Blocker, GetStatus, ListBlockers, StartScrub
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.handoff import describe_handoff
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
-from forkline.rpc.transport import Endpoint, R, Request, call_replicas
+from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
 
 STATUS_TIMEOUT_SECONDS = 0.5
@@ -31,22 +31,27 @@ METADATA_TIMEOUT_SECONDS = 2.0
 
 
 async def broadcast(
-    context: NodeContext, node_names: list[str], request: Request, reply_type: type[R]
+    context: NodeContext, node_names: list[str], request: PeerRequest, reply_type: type[R]
 ) -> dict[str, R]:
     """Return the replies of those replicas that answer promptly."""
     requests = dict.fromkeys(node_names, request)
     return await call_replicas(context.transport, requests, reply_type, STATUS_TIMEOUT_SECONDS)
 
 
-async def collect_obstacles(
+async def collect_blockers(
     context: NodeContext, node_names: list[str]
-) -> list[tuple[str, Obstacle]]:
+) -> list[tuple[str, Blocker]]:
     """Return each stream ID that a node reports as blocked, with that node's reason."""
-    replies = await broadcast(context, node_names, ListObstacles(), dict[str, Obstacle])
-    return [item for obstacles in replies.values() for item in obstacles.items()]
+    replies = await broadcast(context, node_names, ListBlockers(), dict[str, Blocker])
+    return [item for blockers in replies.values() for item in blockers.items()]
 
 
 class ClusterService:
+    """The cluster operations of the HTTP API: status, readiness, draining, removal and scrubs.
+
+    Membership changes are commits to the metadata store, which the replicas follow by themselves.
+    """
+
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._audit = StoreAudit(context)
@@ -67,7 +72,7 @@ class ClusterService:
         )
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
-        problems = refusals[:1] + await self._describe_obstacles(replicas)
+        problems = refusals[:1] + await self._describe_blockers(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
         replication_factor = get_replication_factor(self._context.settings, nodes)
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
@@ -137,9 +142,9 @@ class ClusterService:
             )
         await context.liveness.require_contact([node.name for node in self._list_nodes()])
 
-    async def _describe_obstacles(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
-        groups = group_obstacles(await collect_obstacles(self._context, list(replicas)))
-        return [describe_obstacle(obstacle, stream_ids) for obstacle, stream_ids in groups.items()]
+    async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
+        groups = group_blockers(await collect_blockers(self._context, list(replicas)))
+        return [describe_blocker(blocker, stream_ids) for blocker, stream_ids in groups.items()]
 
     def _list_nodes(self) -> list[Node]:
         nodes = sorted(self._context.directory.nodes.items())
@@ -203,8 +208,8 @@ def _require_remaining_majorities(name: str, runs: list[Run], nodes: dict[str, N
         run.run_id
         for run in runs
         if any(
-            name in obstacle.removed_nodes and run.get_stream(stream_id).state != "archived"
-            for stream_id, obstacle in find_removed_quorum(run, removed_names).items()
+            name in blocker.removed_nodes and run.get_stream(stream_id).state != "archived"
+            for stream_id, blocker in find_removed_quorum(run, removed_names).items()
         )
     ]
     if run_ids:

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from forkline.context import NodeContext
 from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Run, get_run_id
-from forkline.replication.recovery.blockers import describe_obstacle, find_removed_quorum
+from forkline.replication.recovery.blockers import describe_blocker, find_removed_quorum
 from forkline.schema import AcceptedLosses, LossAcceptance
-from forkline.service.cluster_service import collect_obstacles
+from forkline.service.cluster_service import collect_blockers
 from forkline.service.lifecycle import Lifecycle
 
 # The replicas learn of an acceptance at their next poll, and refuse requests at once until then.
@@ -29,9 +29,9 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
     for run_id in sorted(set(run_ids) - damage_by_run.keys()):
         run = await lifecycle.read_run(run_id)
-        obstacles = find_removed_quorum(run, context.directory.list_removed_names())
-        for stream_id, obstacle in obstacles.items():
-            raise ConflictError(f"no loss was accepted: {describe_obstacle(obstacle, [stream_id])}")
+        blockers = find_removed_quorum(run, context.directory.list_removed_names())
+        for stream_id, blocker in blockers.items():
+            raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
         if not any(stream.accepted_losses for stream in run.streams):
             raise ConflictError(
                 f"no replica reports a damaged majority for run {run_id!r}, so no loss was "
@@ -55,8 +55,8 @@ async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, in
     # Read first, so that the acceptance cannot cover a disk that is lost after the reports.
     nodes = await context.directory.refresh()
     damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
-    for stream_id, obstacle in await collect_obstacles(context, list(nodes)):
-        for name in obstacle.removed_nodes if obstacle.is_acceptable else obstacle.damaged_nodes:
+    for stream_id, blocker in await collect_blockers(context, list(nodes)):
+        for name in blocker.removed_nodes if blocker.is_acceptable else blocker.damaged_nodes:
             streams = damage_by_run.setdefault(get_run_id(stream_id), {})
             streams.setdefault(stream_id, {})[name] = nodes[name].epoch
     return damage_by_run
@@ -79,13 +79,13 @@ async def _fence_remaining_replicas(lifecycle: Lifecycle, stream_id: str) -> Non
     """
     run = await lifecycle.read_run(get_run_id(stream_id))
     directory = lifecycle.context.directory
-    obstacle = find_removed_quorum(run, directory.list_removed_names()).get(stream_id)
-    if obstacle is None or not obstacle.is_acceptable:
+    blocker = find_removed_quorum(run, directory.list_removed_names()).get(stream_id)
+    if blocker is None or not blocker.is_acceptable:
         return
     nodes, stream, removed_names = (
         directory.nodes,
         run.get_stream(stream_id),
-        obstacle.removed_nodes,
+        blocker.removed_nodes,
     )
     changed = run.replace_stream(
         stream_id,

@@ -9,7 +9,7 @@ from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum_reader import unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
-from forkline.replication.replica_messages import Survey, SurveyItem, SurveyReply
+from forkline.replication.replica_messages import ListStreams, StreamListing, StreamListings
 from forkline.results import Interval, MissingScores
 from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
@@ -92,11 +92,13 @@ async def _count_progress(
     groups: dict[tuple[str, ...], list[Stream]] = {}
     for stream in (stream for run in runs for stream in run.record_streams if not stream.is_final):
         groups.setdefault(stream.replicas, []).append(stream)
-    replies = await asyncio.gather(*(_survey_majority(context, item) for item in groups.values()))
-    surveys = dict(zip(groups, replies, strict=True))
+    replies = await asyncio.gather(
+        *(_list_majority_streams(context, item) for item in groups.values())
+    )
+    listings = dict(zip(groups, replies, strict=True))
     progress_by_id, selections = {}, []
     for run in runs:
-        parts = [_select_part(run, s, surveys.get(s.replicas, {})) for s in run.record_streams]
+        parts = [_select_part(run, s, listings.get(s.replicas, {})) for s in run.record_streams]
         if not all(parts):
             continue
         if (selection := unite_parts(run, filter(None, parts))).has_records:
@@ -108,11 +110,11 @@ async def _count_progress(
 
 
 def _select_part(
-    run: Run, stream: Stream, surveys: dict[str, dict[str, SurveyItem]]
+    run: Run, stream: Stream, listings: dict[str, dict[str, StreamListing]]
 ) -> Selection | None:
-    """Return None if `surveys`, which are by node, may lack acknowledged batches of `stream`."""
+    """Return None if `listings`, which are by node, may lack acknowledged batches of `stream`."""
     stream_id = stream.stream_id
-    items = {node: survey[stream_id] for node, survey in surveys.items() if stream_id in survey}
+    items = {node: listing[stream_id] for node, listing in listings.items() if stream_id in listing}
     if stream.is_final:
         batches = stream.manifest or {}
     elif items and not any(item.is_damaged for item in items.values()):
@@ -123,21 +125,23 @@ def _select_part(
     return Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
 
 
-async def _survey_majority(
+async def _list_majority_streams(
     context: NodeContext, streams: list[Stream]
-) -> dict[str, dict[str, SurveyItem]]:
+) -> dict[str, dict[str, StreamListing]]:
     """List the batches of the first majority that answers, which has all acknowledged ones."""
-    request = Survey({}, streams)
+    request = ListStreams({}, streams)
     calls = {
-        context.transport.call(Endpoint(name), request, SurveyReply, STATUS_TIMEOUT_SECONDS): name
+        context.transport.call(
+            Endpoint(name), request, StreamListings, STATUS_TIMEOUT_SECONDS
+        ): name
         for name in streams[0].replicas
     }
-    pending, surveys = set(calls), dict[str, dict[str, SurveyItem]]()
-    while pending and len(surveys) < streams[0].majority:
+    pending, listings = set(calls), dict[str, dict[str, StreamListing]]()
+    while pending and len(listings) < streams[0].majority:
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-        surveys |= {
+        listings |= {
             calls[call]: call.result().items
             for call in calls
             if call in done and not call.exception()
         }
-    return surveys
+    return listings

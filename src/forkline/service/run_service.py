@@ -47,6 +47,12 @@ NO_OVERRIDES: Overrides = MappingProxyType({})
 
 
 class RunService:
+    """Composes the registry, the quorum protocol and the reducers into the operations on runs.
+
+    It has no durable state, so any ingress process can serve any run. A reply reflects only values
+    that are confirmed, and every operation ends by its deadline.
+    """
+
     def __init__(self, context: NodeContext, reducers: Reducers) -> None:
         self._context = context
         self._reducers = reducers
@@ -69,7 +75,7 @@ class RunService:
             run = await self._lifecycle.create_run(run_id, config, now)
             return await self._roster_writer.store_roster(run, roster_records)
 
-        run = await self._retry(create_run)
+        run = await self._retry_attempt(create_run)
         self._submissions.remember_run(run)
         is_new = run.created_at == now
         if is_new and run.state == "open":
@@ -79,9 +85,9 @@ class RunService:
 
     async def get_run(self, run_id: str) -> RunInfo:
         runs = self._lifecycle.runs
-        run, is_confirmed = await self._retry(lambda: runs.inspect_or_recall(run_id))
+        run, is_confirmed = await self._retry_attempt(lambda: runs.inspect_or_recall(run_id))
         if run.is_deleted and not is_confirmed:
-            run = await self._retry(lambda: runs.read_run(run_id))
+            run = await self._retry_attempt(lambda: runs.read_run(run_id))
         require_live(run)
         if is_confirmed:
             self._submissions.remember_run(run)
@@ -90,14 +96,14 @@ class RunService:
 
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
         confirmed_runs, registry = self._lifecycle.runs, self._context.registry
-        runs, next_cursor = await self._retry(
+        runs, next_cursor = await self._retry_attempt(
             lambda: find_runs(confirmed_runs, registry, run_filter, limit, cursor)
         )
         descriptions = await describe_runs(self._context, self._reducers, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
 
     async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> RunInfo:
-        run = await self._retry(lambda: self._lifecycle.edit_labels(run_id, changes))
+        run = await self._retry_attempt(lambda: self._lifecycle.edit_labels(run_id, changes))
         [info] = await describe_runs(self._context, self._reducers, [run])
         return info
 
@@ -107,12 +113,12 @@ class RunService:
             counts = [await self._reducers.count_records(selection) for selection in selections]
             return sum(count.record_count for count in counts)
 
-        return await self._retry(count_records)
+        return await self._retry_attempt(count_records)
 
     async def get_score_policy(self, run_id: str) -> ScorePolicy:
         run = self._submissions.open_runs.get(run_id)
         return build_score_policy(
-            run or await self._retry(lambda: self._lifecycle.read_run(run_id))
+            run or await self._retry_attempt(lambda: self._lifecycle.read_run(run_id))
         )
 
     async def get_roster(self, run_id: str) -> bytes:
@@ -121,7 +127,7 @@ class RunService:
             assert run.roster_stream is not None
             return await self._reducers.read_roster(select_final(run, run.roster_stream))
 
-        return await self._retry(read_roster)
+        return await self._retry_attempt(read_roster)
 
     async def get_missing_workers(self, run_id: str, limit: int | None) -> bytes:
         async def find_missing_workers() -> bytes:
@@ -129,13 +135,13 @@ class RunService:
                 _require_roster(run)
                 return await self._reducers.find_missing_workers(selection, limit)
 
-        return await self._retry(find_missing_workers)
+        return await self._retry_attempt(find_missing_workers)
 
     async def get_result(
         self, run_id: str, include_record_ids: bool, overrides: Overrides = NO_OVERRIDES
     ) -> bytes:
         key = run_id, include_record_ids, json.dumps(dict(overrides))
-        return await self._retry(lambda: self._result_reads.get(key))
+        return await self._retry_attempt(lambda: self._result_reads.get(key))
 
     async def seal(self, run_id: str, allow_incomplete: bool) -> bytes:
         async def seal_run() -> Run:
@@ -148,7 +154,7 @@ class RunService:
                     await self._lifecycle.read_result_run(run_id)  # a cached run may be deleted
                     raise
 
-        run = await self._retry(seal_run)
+        run = await self._retry_attempt(seal_run)
         self._submissions.remember_run(run)
         assert run.result is not None
         return run.result
@@ -160,7 +166,7 @@ class RunService:
                 body = await self._reducers.compute_explanation(selection, _get_state(run), options)
             return complete_explanation(body, run, options)
 
-        return await self._retry(explain_run)
+        return await self._retry_attempt(explain_run)
 
     async def compare_runs(self, run_id_a: str, run_id_b: str, overrides: Overrides) -> bytes:
         async def compare_runs() -> bytes:
@@ -174,11 +180,11 @@ class RunService:
                         raise RunIncompleteError(f"run {selection.run_id!r} has no records")
                 return await self._reducers.compute_comparison(a, b, options)
 
-        return await self._retry(compare_runs)
+        return await self._retry_attempt(compare_runs)
 
     async def select_export(self, run_id: str, late: bool) -> list[Selection]:
         """Fix the content of an export of the run's records, or of its late records."""
-        return await self._retry(lambda: self._select_export(run_id, late))
+        return await self._retry_attempt(lambda: self._select_export(run_id, late))
 
     async def export_records(self, selections: list[Selection]) -> AsyncGenerator[bytes, None]:
         """Yield the records of `selections` as NDJSON: the same lines in every call."""
@@ -187,20 +193,20 @@ class RunService:
                 yield page
 
     async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
-        await self._retry(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
+        await self._retry_attempt(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
 
     async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
-        run = await self._retry(lambda: restore_run(self._lifecycle, run_id, restoration))
+        run = await self._retry_attempt(lambda: restore_run(self._lifecycle, run_id, restoration))
         self._submissions.forget_run(run.run_id)
 
     async def delete_run(self, run_id: str) -> None:
-        await self._retry(lambda: self._lifecycle.delete_run(run_id))
+        await self._retry_attempt(lambda: self._lifecycle.delete_run(run_id))
         self._submissions.forget_run(run_id)
 
     async def accept_losses(self, request: LossAcceptance) -> AcceptedLosses:
-        return await self._retry(lambda: accept_losses(self._lifecycle, request))
+        return await self._retry_attempt(lambda: accept_losses(self._lifecycle, request))
 
-    async def _retry(self, attempt: Callable[[], Awaitable[T]]) -> T:
+    async def _retry_attempt(self, attempt: Callable[[], Awaitable[T]]) -> T:
         settings = self._context.settings
         return await retry_while_unavailable(
             attempt,

@@ -78,8 +78,8 @@ class Submissions:
             lifecycle.context,
             lifecycle.quorums,
             pack_batch,
-            on_done=self._finish,
-            on_closed=self._reroute,
+            on_done=self._finish_submissions,
+            on_closed=self._reroute_submissions,
             on_outdated=self._refresh_later,
         )
         self.send_appends = self._appender.send_now
@@ -168,11 +168,13 @@ class Submissions:
         try:
             policy.check_records(submission.buffers)
         except InvalidRecordError as error:
-            self._finish([submission], error)
+            self._finish_submissions([submission], error)
             return False
         return True
 
-    def _finish(self, submissions: list[Submission], error: BaseException | None) -> None:
+    def _finish_submissions(
+        self, submissions: list[Submission], error: BaseException | None
+    ) -> None:
         if isinstance(error, UnavailableError):  # the run may have left replicas that are gone
             for run_id in dict.fromkeys(submission.run_id for submission in submissions):
                 if writer := self._writers.get(run_id):
@@ -203,7 +205,7 @@ class Submissions:
             wait_seconds = max(next(iter(self._deadlines.values())) - cutoff, delay_seconds)
             self._loop.call_later(wait_seconds, self._expire_submissions)
 
-    def _reroute(self, writer: StreamWriter, submissions: list[Submission]) -> None:
+    def _reroute_submissions(self, writer: StreamWriter, submissions: list[Submission]) -> None:
         run_id = get_run_id(writer.stream.stream_id)
         if not writer.is_full:  # a new writer would not know that
             self.forget_run(run_id)
@@ -211,7 +213,7 @@ class Submissions:
         self._route_later(run_id, submissions)
 
     def _refresh_later(self, stream: Stream) -> None:
-        """Learn the run's placement. Its submissions meanwhile go to the same stream."""
+        """Read the run's placement. Its submissions meanwhile go to the same stream."""
         run_id = get_run_id(stream.stream_id)
         writer = self._writers.get(run_id)
         if writer and writer.stream is stream and run_id not in self._refreshes:
@@ -241,16 +243,16 @@ class Submissions:
             timeout_seconds = max(s.deadline for s in submissions) - self._loop.time()
             try:
                 await retry_while_unavailable(
-                    functools.partial(self._route, key, submissions),
+                    functools.partial(self._route_submissions, key, submissions),
                     timeout_seconds,
                     timeout_seconds=timeout_seconds,
                     final_errors=(DamagedMajorityError,),
                 )
             except Exception as error:
-                self._finish(submissions, error)
+                self._finish_submissions(submissions, error)
         del self._routers[key]
 
-    async def _route(self, key: _RouterKey, submissions: list[Submission]) -> None:
+    async def _route_submissions(self, key: _RouterKey, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
         run = await self._find_run(key.run_id, submissions)
         self.remember_run(require_stored_roster(run))
@@ -287,19 +289,19 @@ class Submissions:
                     missing_ids = set(await reducers.find_missing(selection, record_ids))
         for submission in submissions:
             if missing_ids.isdisjoint(map(_get_id, submission.buffers)):
-                self._finish([submission], None)
+                self._finish_submissions([submission], None)
             else:
                 self._route_later(run.run_id, [submission], awaits_seal=True)
 
     def _append_within_quota(self, writer: StreamWriter, submission: Submission, kind: str) -> None:
         if not submission.buffers:
-            self._finish([submission], None)
+            self._finish_submissions([submission], None)
         elif writer.is_full:
             message = (
                 f"the {kind} of run {submission.run_id!r} exceed their quota of "
                 f"{writer.quota_bytes:.0f} bytes on a node, which --run-quota-gib sets"
             )
-            self._finish([submission], LimitExceededError(message))
+            self._finish_submissions([submission], LimitExceededError(message))
         else:
             self._appender.append(writer, submission)
 
@@ -330,7 +332,7 @@ class Submissions:
             if submission.buffers:
                 self._append_within_quota(self._get_late_writer(run), submission, "late records")
             else:
-                self._finish([submission], None)
+                self._finish_submissions([submission], None)
 
     def _get_late_writer(self, run: Run) -> StreamWriter:
         """Return the writer of the last late stream. The quotas of all of them sum to a run's."""

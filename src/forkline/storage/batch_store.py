@@ -68,7 +68,7 @@ class BatchStore:
         """Append `batch` unless its ID is present."""
         stream = self.streams.get(batch.stream_id)
         if stream is None or not has_batch(stream.batches, batch.origin, batch.sequence):
-            self._append(batch)
+            self._append_batch(batch)
 
     def list_batches(self, stream_id: str) -> BatchSet:
         return copy_batches(self.streams.get(stream_id, _EMPTY_STREAM).batches)
@@ -146,7 +146,7 @@ class BatchStore:
             positions = _find_positions(stream, segment.number)
             async for group in self._read_positions(stream_id, positions):
                 for batch in group if self.streams.get(stream_id) is stream else ():
-                    self._append(batch)
+                    self._append_batch(batch)
         if not self._live_bytes[segment.number]:
             del self._live_bytes[segment.number]
             await self.log.release_segment(segment)
@@ -184,7 +184,7 @@ class BatchStore:
                     self.log.report_damage(segment)
         return batches
 
-    def _append(self, batch: Batch) -> None:
+    def _append_batch(self, batch: Batch) -> None:
         self._index_batch(batch, *self.log.append(batch), len(batch.data))
 
     def _index_entries(self, segment_number: int, entries: list[TableEntry]) -> None:

@@ -51,6 +51,12 @@ class Disk(Protocol):
 
 
 class LocalDisk:
+    """`Disk` on a directory of the local file system.
+
+    It keeps no file open between calls. Commits run on the event loop only while the previous one
+    was fast.
+    """
+
     def __init__(self, data_directory: str) -> None:
         self._root = str(Path(data_directory).resolve())
         self._is_fast = False
@@ -88,13 +94,13 @@ class LocalDisk:
 
     def read_ranges(self, path: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
         try:
-            with self._open(path, os.O_RDONLY) as descriptor:
+            with self._open_file(path, os.O_RDONLY) as descriptor:
                 return [os.pread(descriptor, size, offset) for offset, size in ranges]
         except FileNotFoundError:
             return [b""] * len(ranges)
 
     def write(self, path: str, offset: int, buffers: Sequence[bytes]) -> None:
-        with self._open(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        with self._open_file(path, os.O_WRONLY | os.O_CREAT) as descriptor:
             for start in range(0, len(buffers), MAX_WRITE_BUFFERS):
                 group = buffers[start : start + MAX_WRITE_BUFFERS]
                 size = sum(map(len, group))
@@ -104,7 +110,7 @@ class LocalDisk:
             os.fdatasync(descriptor)
 
     def sync(self, path: str) -> None:
-        with self._open(path, os.O_RDONLY) as descriptor:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
             os.fsync(descriptor)
             # After a failed fsync, the cache can hold bytes that never reached the disk.
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
@@ -121,7 +127,7 @@ class LocalDisk:
         self._is_fast = time.monotonic() - started_at < MAX_INLINE_COMMIT_SECONDS
 
     @contextlib.contextmanager
-    def _open(self, path: str, flags: int) -> Iterator[int]:
+    def _open_file(self, path: str, flags: int) -> Iterator[int]:
         descriptor = os.open(self.get_absolute_path(path), flags, 0o600)
         try:
             yield descriptor

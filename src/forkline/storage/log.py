@@ -30,10 +30,10 @@ LOG_DIRECTORY = "log"
 DAMAGE_MARKER_NAME = "damage.marker"  # empty; tells the next start why the process stopped
 SEGMENT_BYTES = 64 * 2**20
 # Overwriting a recycled file takes a fraction of the CPU and fsync time of extending a new one.
-SPARE_LIFETIME_SECONDS = 10.0
+RECYCLED_LIFETIME_SECONDS = 10.0
 # While new segments are being started. Runs that end together free gigabytes that the next runs
 # need, and removing them delays commits on a disk that discards: see journal/long-trials.md.
-BUSY_SPARE_LIFETIME_SECONDS = 120.0
+BUSY_RECYCLED_LIFETIME_SECONDS = 120.0
 # The log is congested for a while after commits have filled most of one window.
 CONGESTION_WINDOW_SECONDS = 0.1
 MAX_COMMITTING_FRACTION = 0.75
@@ -93,7 +93,7 @@ class Log:
         self._commit_memory: CommitMemory | None = None
         self._open_commit: _Commit | None = None
         self._active_tables: list[bytes] = []
-        self._spares: deque[tuple[float, str]] = deque()  # (time of release, path)
+        self._recycled_files: deque[tuple[float, str]] = deque()  # (time of release, path)
         self._segment_started_at = -math.inf  # event loop time
         self._damaged_segments: list[Segment] = []
         self._queued_operations: list[Callable[[], None]] = []
@@ -190,7 +190,9 @@ class Log:
         self._finish_commit()
         if segment := self.active_segment:
             index = encode_index(self._active_tables)
-            self._queue(functools.partial(self.disk.write, segment.get_path("index"), 0, [index]))
+            self._queue_operation(
+                functools.partial(self.disk.write, segment.get_path("index"), 0, [index])
+            )
             self.active_segment = None
             self._active_tables = []
 
@@ -207,16 +209,22 @@ class Log:
         """Reuse the files of released `segments`, once the stored checkpoint omits them."""
         for segment in segments:
             self.released_segments.remove(segment)
-            await self.disk.run(functools.partial(self._convert_to_spare, segment))
-            self._spares.append((asyncio.get_running_loop().time(), segment.get_path("spare")))
+            await self.disk.run(functools.partial(self._mark_as_recycled, segment))
+            self._recycled_files.append(
+                (asyncio.get_running_loop().time(), segment.get_path("spare"))
+            )
 
-    async def remove_spares(self, *, is_urgent: bool) -> None:
+    async def remove_recycled_files(self, *, is_urgent: bool) -> None:
         """Remove the recycled files that have stayed unused, or all of them if `is_urgent`."""
         now = asyncio.get_running_loop().time()
-        is_busy = now - self._segment_started_at < SPARE_LIFETIME_SECONDS and not is_urgent
-        lifetime_seconds = BUSY_SPARE_LIFETIME_SECONDS if is_busy else SPARE_LIFETIME_SECONDS
-        while self._spares and (is_urgent or now - self._spares[0][0] >= lifetime_seconds):
-            await self.disk.run(functools.partial(self.disk.remove, self._spares.popleft()[1]))
+        is_busy = now - self._segment_started_at < RECYCLED_LIFETIME_SECONDS and not is_urgent
+        lifetime_seconds = BUSY_RECYCLED_LIFETIME_SECONDS if is_busy else RECYCLED_LIFETIME_SECONDS
+        while self._recycled_files and (
+            is_urgent or now - self._recycled_files[0][0] >= lifetime_seconds
+        ):
+            await self.disk.run(
+                functools.partial(self.disk.remove, self._recycled_files.popleft()[1])
+            )
             if is_busy:
                 return
 
@@ -279,8 +287,8 @@ class Log:
             self._next_number += 1
             self._segment_started_at = asyncio.get_running_loop().time()
             self.active_segment = self.segments[segment.number] = segment
-            spare_path = self._spares.pop()[1] if self._spares else None
-            self._queue(functools.partial(self._create_file, segment, spare_path))
+            recycled_path = self._recycled_files.pop()[1] if self._recycled_files else None
+            self._queue_operation(functools.partial(self._create_file, segment, recycled_path))
         segment.changed_at = asyncio.get_running_loop().time()
         self._open_commit = _Commit(segment, segment.size)
         self._has_work.set()
@@ -302,18 +310,18 @@ class Log:
             functools.partial(self.disk.write, segment.get_path(), commit.offset, buffers)
         )
 
-    def _queue(self, operation: Callable[[], None]) -> None:
+    def _queue_operation(self, operation: Callable[[], None]) -> None:
         self._queued_operations.append(operation)
         self._has_work.set()
 
-    def _create_file(self, segment: Segment, spare_path: str | None) -> None:
-        if spare_path:
-            self.disk.rename(spare_path, segment.get_path())
+    def _create_file(self, segment: Segment, recycled_path: str | None) -> None:
+        if recycled_path:
+            self.disk.rename(recycled_path, segment.get_path())
         else:
             self.disk.write(segment.get_path(), 0, [])
         self.disk.sync(LOG_DIRECTORY)
 
-    def _convert_to_spare(self, segment: Segment) -> None:
+    def _mark_as_recycled(self, segment: Segment) -> None:
         self.disk.remove(segment.get_path("index"))
         self.disk.rename(segment.get_path(), segment.get_path("spare"))
 

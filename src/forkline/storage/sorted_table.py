@@ -49,7 +49,7 @@ class SqliteTable:
         self._lock = threading.Lock()
 
     def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
-        with self._connect() as connection:
+        with self._use_connection() as connection:
             rows = connection.execute(_SCAN, (start, end, limit)).fetchall()
         for key, value, checksum in rows:
             is_well_formed = isinstance(key, str) and isinstance(value, bytes)
@@ -61,7 +61,7 @@ class SqliteTable:
         """Uses few statements: each must take the interpreter lock back from the event loop."""
         rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
         deleted_keys = [(key,) for key, value in changes.items() if value is None]
-        with self._connect() as connection, connection:
+        with self._use_connection() as connection, connection:
             _execute_in_pages(
                 connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
             )
@@ -78,10 +78,10 @@ class SqliteTable:
                 self._connection = None
 
     @contextmanager
-    def _connect(self) -> Iterator[sqlite3.Connection]:
+    def _use_connection(self) -> Iterator[sqlite3.Connection]:
         with self._lock:
             try:
-                self._connection = self._connection or self._open()
+                self._connection = self._connection or self._open_database()
                 yield self._connection
             except sqlite3.Error as error:
                 primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
@@ -91,7 +91,7 @@ class SqliteTable:
                     raise OSError(errno.EIO, str(error), str(self._path)) from error
                 raise CorruptDataError(f"{self._path}: {error}") from error
 
-    def _open(self) -> sqlite3.Connection:
+    def _open_database(self) -> sqlite3.Connection:
         self._path.touch(mode=0o600)
         connection = sqlite3.connect(self._path, check_same_thread=False)
         try:

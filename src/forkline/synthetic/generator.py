@@ -23,7 +23,7 @@ _RECORD_TEMPLATE = b'{"worker_id":"worker-%d","lineage":[%b],%b}'
 _MEAN_TEMPLATE = b'"estimate":%r,"precision":%r,"sample_count":%d,"evidence":{"test_case":[%b%b]}'
 
 
-def _hash(keys: Hashes, counters: Indexes | int) -> Hashes:
+def _hash_counters(keys: Hashes, counters: Indexes | int) -> Hashes:
     """Return output number `counters` of the SplitMix64 streams `keys`, with broadcasting."""
     state = keys + np.array(counters + 1, ndmin=1).astype(np.uint64) * _GOLDEN_GAMMA
     state ^= state >> np.uint64(30)
@@ -41,8 +41,10 @@ def _to_uniform(hashes: Hashes) -> NDArray[np.float64]:
 
 def _to_gaussian(keys: Hashes) -> NDArray[np.float64]:
     """Return one standard normal value for each key, by the Box-Muller transform."""
-    radii = np.sqrt(-2 * np.log(_to_uniform(_hash(keys, -2))))
-    gaussians: NDArray[np.float64] = radii * np.cos(2 * np.pi * _to_uniform(_hash(keys, -3)))
+    radii = np.sqrt(-2 * np.log(_to_uniform(_hash_counters(keys, -2))))
+    gaussians: NDArray[np.float64] = radii * np.cos(
+        2 * np.pi * _to_uniform(_hash_counters(keys, -3))
+    )
     return gaussians
 
 
@@ -68,7 +70,7 @@ class RecordGenerator:
         self._drawn_count = round(drawn_fraction * workload.ids_per_record)
         # IDs that every worker holds are scored and formatted once.
         common_count = self._drawn_count if workload.pattern == "shared" else 0
-        common_evidence = _hash(self._catalog_key, np.arange(common_count))[None]
+        common_evidence = _hash_counters(self._catalog_key, np.arange(common_count))[None]
         self._common_gaussians = _to_gaussian(common_evidence)
         self._common_names = self._name_tests(common_evidence[0])
         self._common_ids = _format_ids(common_evidence).tobytes()
@@ -107,7 +109,7 @@ class RecordGenerator:
         forks = self._compute_forks(workers)
         evidence = self._draw_evidence(workers, attempts, forks)
         branches = forks[:, 1] if workload.depth > 1 else workers
-        execution_keys = _hash(_hash(self._noise_key, workers), attempts)
+        execution_keys = _hash_counters(_hash_counters(self._noise_key, workers), attempts)
         scores = self._draw_scores(evidence, branches, execution_keys)
         lineage_template = b",".join([b'"snapshot-%d"'] + [b'"fork-%d"'] * (workload.depth - 1))
         format_fields = self._format_means if self._reports_means else self._format_scores
@@ -124,10 +126,12 @@ class RecordGenerator:
         shape = (*gaussians.shape[:2], workload.repeat_count)
         if workload.noise_fraction:
             counters = np.arange(shape[1] * shape[2]).reshape(shape[1:])
-            noise = _to_gaussian(_hash(execution_keys[:, None, None], counters))
+            noise = _to_gaussian(_hash_counters(execution_keys[:, None, None], counters))
             fraction = workload.noise_fraction
             gaussians = math.sqrt(1 - fraction) * gaussians + math.sqrt(fraction) * noise
-        effects = workload.fork_effect_stddev * _to_gaussian(_hash(self._effect_key, branches))
+        effects = workload.fork_effect_stddev * _to_gaussian(
+            _hash_counters(self._effect_key, branches)
+        )
         errors = np.broadcast_to(workload.score_stddev * gaussians + effects[:, None, None], shape)
         if workload.score_type != "pass-fail":
             return workload.true_value + errors
@@ -173,32 +177,36 @@ class RecordGenerator:
         """Return each execution's evidence, except the common IDs, as a row of distinct keys."""
         columns = np.arange(self._drawn_count)
         if self._workload.pattern == "inherited":
-            drawn = _hash(self._hash_ancestors(forks)[:, columns % self._workload.depth], columns)
+            drawn = _hash_counters(
+                self._hash_ancestors(forks)[:, columns % self._workload.depth], columns
+            )
         elif self._workload.pattern == "zipf":
-            draws = _to_uniform(_hash(_hash(self._draw_key, workers)[:, None], columns))
+            draws = _to_uniform(
+                _hash_counters(_hash_counters(self._draw_key, workers)[:, None], columns)
+            )
             ranks = np.searchsorted(self._catalog_cdf, np.sort(draws, axis=1))
             # A repeated rank moves to the next free one.
-            drawn = _hash(
+            drawn = _hash_counters(
                 self._catalog_key, np.maximum.accumulate(ranks - columns, axis=1) + columns
             )
         else:
             drawn = np.empty((len(workers), 0), np.uint64)
-        private_keys = _hash(_hash(self._private_key, workers), attempts)
+        private_keys = _hash_counters(_hash_counters(self._private_key, workers), attempts)
         private_columns = np.arange(self._workload.ids_per_record - self._drawn_count)
-        return np.hstack([drawn, _hash(private_keys[:, None], private_columns)])
+        return np.hstack([drawn, _hash_counters(private_keys[:, None], private_columns)])
 
     def _hash_ancestors(self, forks: Indexes) -> Hashes:
         """Return a key for each ancestor that depends on its whole path."""
         keys = [self._fork_key]
         for indexes in forks.T:
-            keys.append(_hash(keys[-1], indexes))
+            keys.append(_hash_counters(keys[-1], indexes))
         # Hashed once more, so that an ancestor's evidence and its children use separate streams.
-        return _hash(np.column_stack(keys[1:]), -2)
+        return _hash_counters(np.column_stack(keys[1:]), -2)
 
 
 def _format_ids(evidence: Hashes) -> NDArray[np.uint8]:
     """Return each row as comma-separated JSON strings that look like SHA-256 digests."""
-    digests = _hash(evidence[:, :, None], np.arange(4)).astype("<u8", copy=False)
+    digests = _hash_counters(evidence[:, :, None], np.arange(4)).astype("<u8", copy=False)
     text = np.empty((*evidence.shape, 67), np.uint8)
     text[:, :, 0] = text[:, :, 65] = ord('"')
     text[:, :, 66] = ord(",")

@@ -63,7 +63,7 @@ class Scenario:
         async with self.client:
             await self._create_run(confidence)
             await run_concurrently([self._submit_records(), *([on_start()] if on_start else [])])
-            sealed = await self._seal()
+            sealed = await self._seal_run()
             await self._submit_late_records(sealed)
         return sealed
 
@@ -87,7 +87,7 @@ class Scenario:
 
         await run_fleet(self.job, add_report)
 
-    async def _seal(self) -> Result:
+    async def _seal_run(self) -> Result:
         """Seal the run, and check its record set and the floor of its interval."""
         started_at = time.perf_counter()
         result = await self.client.seal(self.job.run_id)

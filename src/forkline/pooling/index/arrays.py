@@ -94,7 +94,7 @@ def prefault_heap(size_bytes: int) -> None:
 
 
 class GrowingArray:
-    """A sequence of rows with amortized constant-time appends. Spare rows are uninitialized.
+    """A sequence of rows with amortized constant-time appends. Unused rows are uninitialized.
 
     Growth replaces `storage`, so a view taken earlier stays valid while rows are appended.
     """
@@ -110,7 +110,7 @@ class GrowingArray:
 
     @property
     def size_bytes(self) -> int:
-        """The resident bytes. The spare rows of a new mapping are not, until they are written."""
+        """The resident bytes. The unused rows of a new mapping are not, until they are written."""
         return (self.storage if self._is_reused else self.values).nbytes
 
     def reserve(self, row_count: int) -> Array:

@@ -210,7 +210,7 @@ class ScoreSnapshot:
             cluster_sizes,
         )
 
-    def _compute_moments(self, query: queries.MomentsQuery) -> queries.Moments:
+    def _compute_moments(self, query: queries.MomentsQuery) -> queries.ScoreMoments:
         sample, table = query.sample, self._get_table(query.sample)
         subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
         values, clusters = self._get_values(sample, subset), _NO_CLUSTERS
@@ -243,7 +243,7 @@ class ScoreSnapshot:
             blocks,
         )
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
-        return queries.Moments(test_sums, group_sums, cluster_sums, block_sums)
+        return queries.ScoreMoments(test_sums, group_sums, cluster_sums, block_sums)
 
     def _count_attempts(self, sample: Sample) -> KeyedSums:
         counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T

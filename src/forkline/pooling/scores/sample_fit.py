@@ -24,7 +24,7 @@ from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
-from forkline.pooling.scores.score_queries import Moments, MomentsQuery, Sample, Totals
+from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
 _MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
 # More groups than this that have one score on a test have reproduced it, and not copied it.
@@ -37,14 +37,14 @@ class SampleSums:
 
     totals: Totals
     query: MomentsQuery
-    moments: Moments
+    moments: ScoreMoments
 
     @property
     def test_count(self) -> int:
         return self.totals.test_count
 
     def get_test_sum(self, index: int) -> float:
-        """Return an element of `Moments.test_sums`."""
+        """Return an element of `ScoreMoments.test_sums`."""
         is_weighted = index == queries.WORKER_WEIGHTED_SUM
         count = self.totals.worker_test_count if is_weighted else self.test_count
         return float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))

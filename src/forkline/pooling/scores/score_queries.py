@@ -22,7 +22,7 @@ FULL_CONTEXT_SHARE = 2**20
 _EXPONENT_BIAS = 1075
 MANTISSA_SPLIT_BITS = 26
 
-# Indexes of `Moments.test_sums`: sums of powers of the tests' scaled residuals.
+# Indexes of `ScoreMoments.test_sums`: sums of powers of the tests' scaled residuals.
 (
     SQUARES,
     CUBES,
@@ -32,7 +32,7 @@ MANTISSA_SPLIT_BITS = 26
     UNCLUSTERED_SUM,
     UNCLUSTERED_SQUARES,
 ) = range(7)
-# Rows of `Moments.group_sums`.
+# Rows of `ScoreMoments.group_sums`.
 SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
 NO_HOLDER_COUNT = 2**31 - 1
 
@@ -146,7 +146,7 @@ class TotalsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class Moments:
+class ScoreMoments:
     """The answer to `MomentsQuery`, in fixed point.
 
     A shift is what one test contributes to the change of the mean if a group is deleted.
@@ -173,7 +173,7 @@ class MomentsQuery(MergedQuery):
     max_copy_counts: Array  # int8; see `sum_shifts`
     cluster_hashes: Integers
 
-    def merge_answers(self, answers: Sequence[Moments]) -> Any:
+    def merge_answers(self, answers: Sequence[ScoreMoments]) -> Any:
         return _merge_fields(answers)
 
 

@@ -30,7 +30,7 @@ CHUNK_SIZE = 4 * 2**20
 SYNC_SIZE = 2**20  # a commit of the log can wait behind all that one fsync writes
 _COMPRESSION_LEVEL = 1
 # Kept for the next archive, because new pages cost a fifth of its time. At most 92 MiB.
-_spare_memories: deque[SpanMemory] = deque(maxlen=1)
+_unused_memories: deque[SpanMemory] = deque(maxlen=1)
 
 
 class _CopyTable:
@@ -124,7 +124,7 @@ def write_archive(
     checksum and is not interpreted.
     """
     try:
-        memory = _spare_memories.pop()
+        memory = _unused_memories.pop()
     except IndexError:
         memory = SpanMemory()
     encoder, compressor = SpanEncoder(memory), zstandard.ZstdCompressor(level=_COMPRESSION_LEVEL)
@@ -150,5 +150,5 @@ def write_archive(
         file.flush()
         os.fsync(file.fileno())
     info = archive.verify_batches(path, memory)
-    _spare_memories.append(memory)
+    _unused_memories.append(memory)
     return info

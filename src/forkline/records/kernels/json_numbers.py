@@ -30,7 +30,8 @@ _EACH_BYTE = 0x0101010101010101
 _MAX_EXPONENT = 270
 _MAX_EXACT_EXPONENT = 22
 _EXACT_POWERS = np.array([float(10**exponent) for exponent in range(_MAX_EXACT_EXPONENT + 1)])
-# `_scale` is exact to 2^-62 of a unit in the last place, and its remainder is rounded to 2^-53.
+# `_scale_significand` is exact to 2^-62 of a unit in the last place, and its remainder is rounded
+# to 2^-53.
 _TIE_MARGIN = 1e-9
 
 
@@ -98,7 +99,7 @@ def _read_decimal(text: Bytes, position: int) -> tuple[int, int, int, int]:
 
 
 @compile_inline_helper
-def _scale(significand: int, exponent: int) -> tuple[int, float, float]:
+def _scale_significand(significand: int, exponent: int) -> tuple[int, float, float]:
     """Return m, r and u with significand x 10^exponent = (m + r) u, 2^52 <= m <= 2^53, |r| <= 1/2.
 
     This is the method of Eisel and Lemire: a product with the leading 128 bits of the power.
@@ -126,7 +127,7 @@ def read_float(text: Bytes, position: int) -> tuple[int, float]:
         power = _EXACT_POWERS[abs(exponent)]
         value = significand * power if exponent > 0 else significand / power
     else:
-        mantissa, remainder, unit = _scale(significand, exponent)
+        mantissa, remainder, unit = _scale_significand(significand, exponent)
         if abs(remainder) > 0.5 - _TIE_MARGIN:
             return DECLINED, 0.0
         value = mantissa * unit
@@ -138,7 +139,7 @@ def _is_shortest(significand: int, exponent: int) -> bool:
     """Return whether these digits are certainly the ones that `repr` gives their float64."""
     if significand < 10**15:
         return True
-    mantissa, remainder, _ = _scale(significand, exponent)
+    mantissa, remainder, _ = _scale_significand(significand, exponent)
     step, last_digit = mantissa / significand, significand % 10
     return (
         2**52 < mantissa < 2**53  # At a power of 2 the neighbors are at different distances.

@@ -86,7 +86,7 @@ def _make_arrays(context: Any, builder: Any, signature: Any, arguments: Any, cou
     ]
 
 
-def _transpose(builder: Any, rows: list[Any]) -> list[Any]:
+def _transpose_vectors(builder: Any, rows: list[Any]) -> list[Any]:
     """Return the transpose of 8 or 16 vectors, again as vectors of 16 words."""
     half = len(rows) // 2
     for _ in range(half.bit_length()):
@@ -108,7 +108,7 @@ def _swap_bytes(builder: Any, words: Any) -> Any:
     return builder.bitcast(shuffle(builder, octets, octets, [i ^ 3 for i in range(64)]), _LANES)
 
 
-def _broadcast(builder: Any, word: Any) -> Any:
+def _broadcast_word(builder: Any, word: Any) -> Any:
     vector = builder.insert_element(ir.Constant(_LANES, ir.Undefined), word, _WORD(0))
     return shuffle(builder, vector, vector, [0] * LANE_COUNT)
 
@@ -140,7 +140,7 @@ def _pad_block(builder: Any, words: list[Any], sizes: Any, remaining_sizes: Any)
     return list(map(builder.load, variables))
 
 
-def _compress(context: Any, builder: Any, state: list[Any], words: list[Any]) -> list[Any]:
+def _compress_block(context: Any, builder: Any, state: list[Any], words: list[Any]) -> list[Any]:
     """Return `state` after the 64 rounds of one block. A loop of 16 rounds compiles faster."""
 
     def add(*terms: Any) -> Any:
@@ -162,7 +162,7 @@ def _compress(context: Any, builder: Any, state: list[Any], words: list[Any]) ->
         a, b, c, d, e, f, g, h, *words = map(builder.load, variables)
         for index in range(16):
             position = builder.add(builder.mul(loop.index, _INDEX(16)), _INDEX(index))
-            constant = _broadcast(
+            constant = _broadcast_word(
                 builder, builder.load(builder.gep(constants, [_INDEX(0), position]))
             )
             choice = builder.xor(g, builder.and_(e, builder.xor(f, g)))
@@ -207,18 +207,20 @@ def _hash_lanes(_: Any, data: Any, jobs: Any, digests: Any, block_count: Any, ma
                 offset = builder.add(load_job(lane, MESSAGE_OFFSET), step)
                 block = builder.load(index_bytes(context, builder, data, offset, _BLOCK), align=1)
                 rows.append(_swap_bytes(builder, block))
-            words = _transpose(builder, rows)
+            words = _transpose_vectors(builder, rows)
             has_domain = builder.icmp_signed("<", start, margin)
             for index, word in enumerate(_DOMAIN_WORDS):
                 words[index] = builder.select(has_domain, splat(sizes, word), words[index])
-            remaining = builder.sub(sizes, _broadcast(builder, builder.trunc(start, _WORD)))
+            remaining = builder.sub(sizes, _broadcast_word(builder, builder.trunc(start, _WORD)))
             words = _pad_block(builder, words, sizes, remaining)
             is_active = builder.icmp_signed(">=", remaining, splat(sizes, -8))
             old_state = list(map(builder.load, state))
-            new_state = _compress(context, builder, old_state, words)
+            new_state = _compress_block(context, builder, old_state, words)
             for variable, old, new in zip(state, old_state, new_state, strict=True):
                 builder.store(builder.select(is_active, new, old), variable)
-        pairs = _transpose(builder, [_swap_bytes(builder, builder.load(word)) for word in state])
+        pairs = _transpose_vectors(
+            builder, [_swap_bytes(builder, builder.load(word)) for word in state]
+        )
         for lane in range(LANE_COUNT):
             pair = pairs[lane // 2]
             digest = shuffle(builder, pair, pair, [lane % 2 * 8 + index for index in range(8)])

@@ -43,7 +43,7 @@ def _load_entries(builder: Any, pointer: Any) -> Any:
     return builder.bitcast(builder.load(pointer, align=1), _ENTRIES)
 
 
-def _permute(builder: Any, entries: Any, mask: int) -> Any:
+def _permute_lanes(builder: Any, entries: Any, mask: int) -> Any:
     return shuffle(builder, entries, entries, [lane ^ mask for lane in _LANES])
 
 
@@ -59,7 +59,7 @@ def _define_lane_stages(*masks: int) -> Callable[..., Any]:
             pointer = get_pointer(context, builder, signature, arguments, 0, VECTOR)
             entries = _load_entries(builder, pointer)
             for mask in masks:
-                low, high = _order_pairs(builder, entries, _permute(builder, entries, mask))
+                low, high = _order_pairs(builder, entries, _permute_lanes(builder, entries, mask))
                 indexes = [lane + len(_LANES) * (lane > lane ^ mask) for lane in _LANES]
                 entries = shuffle(builder, low, high, indexes)
             builder.store(builder.bitcast(entries, VECTOR), pointer, align=1)
@@ -79,9 +79,9 @@ def _define_exchange(mask: int) -> Callable[..., Any]:
                 get_pointer(context, builder, signature, arguments, i, VECTOR) for i in (0, 2)
             ]
             left, right = (_load_entries(builder, pointer) for pointer in pointers)
-            low, high = _order_pairs(builder, left, _permute(builder, right, mask))
+            low, high = _order_pairs(builder, left, _permute_lanes(builder, right, mask))
             for entries, pointer in zip(
-                (low, _permute(builder, high, mask)), pointers, strict=True
+                (low, _permute_lanes(builder, high, mask)), pointers, strict=True
             ):
                 builder.store(builder.bitcast(entries, VECTOR), pointer, align=1)
             return context.get_dummy_value()

@@ -3,52 +3,52 @@
 from collections.abc import Collection, Iterable, Sequence
 
 from forkline.metadata.model import Run, get_run_id
-from forkline.replication.replica_messages import Obstacle
+from forkline.replication.replica_messages import Blocker
 
 MAX_NAMED_RUNS = 5
 
 
-def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, Obstacle]:
+def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, Blocker]:
     """Return the streams of `run` that cannot be served without `removed_names`, by stream ID.
 
     A stream needs a majority of its replicas until it is archived, and one of them afterwards.
     """
-    obstacles = {}
+    blockers = {}
     for stream in run.streams if removed_names and not run.is_deleted else ():
         names = tuple(sorted(name for name in stream.replicas if name in removed_names))
         min_count = 1 if stream.state == "archived" else stream.majority
         if len(stream.replicas) - len(names) < min_count:
             is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
-            obstacles[stream.stream_id] = Obstacle(removed_nodes=names, is_acceptable=not is_lost)
-    return obstacles
+            blockers[stream.stream_id] = Blocker(removed_nodes=names, is_acceptable=not is_lost)
+    return blockers
 
 
-def group_obstacles(obstacles: Iterable[tuple[str, Obstacle]]) -> dict[Obstacle, list[str]]:
-    """Return the stream IDs of each distinct obstacle."""
-    groups: dict[Obstacle, list[str]] = {}
-    for stream_id, obstacle in obstacles:
-        groups.setdefault(obstacle, []).append(stream_id)
+def group_blockers(blockers: Iterable[tuple[str, Blocker]]) -> dict[Blocker, list[str]]:
+    """Return the stream IDs of each distinct blocker."""
+    groups: dict[Blocker, list[str]] = {}
+    for stream_id, blocker in blockers:
+        groups.setdefault(blocker, []).append(stream_id)
     return groups
 
 
-def describe_obstacle(obstacle: Obstacle, stream_ids: Sequence[str]) -> str:
+def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
     """Name the runs, the nodes that they wait for, and the commands that end the wait."""
     run_ids = sorted(set(map(get_run_id, stream_ids)))
     runs = format_runs(run_ids)
     acceptance = f"cluster accept-loss {run_ids[0] if len(run_ids) == 1 else '--all'}"
-    if obstacle.removed_nodes:
-        command = acceptance if obstacle.is_acceptable else "runs delete"
+    if blocker.removed_nodes:
+        command = acceptance if blocker.is_acceptable else "runs delete"
         return (
             f"the records of {runs} are unavailable without the removed "
-            f"{advise_start(obstacle.removed_nodes)}; or give them up with `forkline {command}`"
+            f"{advise_start(blocker.removed_nodes)}; or give them up with `forkline {command}`"
         )
-    if obstacle.damaged_nodes:
+    if blocker.damaged_nodes:
         return (
             f"{runs} may lack acknowledged records: the disks of "
-            f"{format_nodes(obstacle.damaged_nodes)} are empty, old or damaged. Restart them "
+            f"{format_nodes(blocker.damaged_nodes)} are empty, old or damaged. Restart them "
             f"on their original data directories, or run `forkline {acceptance}`"
         )
-    return f"the recovery of {runs} waits for {advise_start(obstacle.awaited_nodes)}"
+    return f"the recovery of {runs} waits for {advise_start(blocker.awaited_nodes)}"
 
 
 def advise_start(node_names: Sequence[str]) -> str:

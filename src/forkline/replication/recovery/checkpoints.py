@@ -107,13 +107,13 @@ class Checkpointer:
         if history is not None:
             self._local_checkpoint.lost_batches = history.lost_batches
         await self._local_checkpoint.write(checkpoint)
-        await self._commit(encode_writes(self._context.settings.name, checkpoint, history))
+        await self._commit_writes(encode_writes(self._context.settings.name, checkpoint, history))
         if history is not None:
             self._streams.adopt_history(history)
         if released_segments and not is_final:
             await self._log.recycle_segments(released_segments)
 
-    async def _commit(self, writes: dict[str, bytes]) -> None:
+    async def _commit_writes(self, writes: dict[str, bytes]) -> None:
         registry, name = self._context.registry, self._context.settings.name
         while True:
             if not self._revision:

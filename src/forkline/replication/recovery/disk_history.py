@@ -76,7 +76,7 @@ class DiskHistory(msgspec.Struct, frozen=True, kw_only=True):
 
 # Returns the most that the present disk is trusted with the epochs of a checkpoint, and the batches
 # that it has lost since.
-DiskJudge = Callable[[Checkpoint], tuple[Trust, list[TableEntry]]]
+DiskClassifier = Callable[[Checkpoint], tuple[Trust, list[TableEntry]]]
 
 
 def hash_stream_id(stream_id: str) -> int:
@@ -101,7 +101,7 @@ def derive_history(node: Node) -> tuple[DiskHistory, Checkpoint]:
 
 
 def advance_history(
-    history: DiskHistory, last: Checkpoint, epoch: int, judge: DiskJudge
+    history: DiskHistory, last: Checkpoint, epoch: int, judge: DiskClassifier
 ) -> DiskHistory:
     """Return the history of `epoch`, which follows `last`, on the disk that `judge` examines."""
     spans = []

@@ -9,28 +9,28 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, unite_batches
 from forkline.concurrency import Jobs
 from forkline.metadata.model import Run, Stream
-from forkline.replication.recovery.blockers import describe_obstacle, group_obstacles
+from forkline.replication.recovery.blockers import describe_blocker, group_blockers
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import (
+    Blocker,
     ListChangedStreams,
-    Obstacle,
+    ListStreams,
     StreamChanges,
-    Survey,
-    SurveyItem,
-    SurveyReply,
+    StreamListing,
+    StreamListings,
 )
 from forkline.rpc.transport import call_replicas
 
-SURVEY_TIMEOUT_SECONDS = 2.0
+LISTING_TIMEOUT_SECONDS = 2.0
 MAX_CHANGES_WAIT_SECONDS = 0.02
 MAX_CONCURRENT_PULLS = 4
 
 logger = logging.getLogger(__name__)
 
 
-def find_obstacle(
-    stream: Stream, items: dict[str, SurveyItem], peers: set[str], lost_nodes: set[str]
-) -> Obstacle | None:
+def find_blocker(
+    stream: Stream, items: dict[str, StreamListing], peers: set[str], lost_nodes: set[str]
+) -> Blocker | None:
     """Return None if the peers' `items` contain every batch that a quorum with this node confirmed.
 
     Such a quorum has majority - 1 other members, so R - majority + 1 caught-up peers include one.
@@ -42,13 +42,13 @@ def find_obstacle(
     damaged_nodes = {peer for peer, item in items.items() if item.is_damaged}
     damaged_nodes |= lost_nodes - items.keys()
     if len(damaged_nodes) >= stream.majority:
-        return Obstacle(damaged_nodes=tuple(sorted(damaged_nodes)))
+        return Blocker(damaged_nodes=tuple(sorted(damaged_nodes)))
     awaited_nodes = peers - items.keys()
-    return Obstacle(awaited_nodes=tuple(sorted(awaited_nodes))) if awaited_nodes else None
+    return Blocker(awaited_nodes=tuple(sorted(awaited_nodes))) if awaited_nodes else None
 
 
 class Repairer:
-    """Surveys a stream until it is recovered, and afterwards only when a peer's copy has grown."""
+    """Compares a stream until it is recovered, and afterwards only when a peer's copy has grown."""
 
     def __init__(self, replica: Replica, jobs: Jobs[str]) -> None:
         self._replica = replica
@@ -58,7 +58,7 @@ class Repairer:
         self._streams: dict[str, Stream] = {}  # this node's open and fenced ones
         self._recovering_ids: dict[str, None] = {}  # includes all that are not caught up
         # By peer: the streams of which it may have further batches, and its version as of those.
-        self._unsurveyed_ids: dict[str, dict[str, None]] = {}
+        self._unlisted_ids: dict[str, dict[str, None]] = {}
         self._peer_versions: dict[str, int] = {}
 
     def track_run(self, run: Run) -> None:
@@ -68,14 +68,14 @@ class Repairer:
             if stream.is_final or run.is_deleted or name not in stream.replicas:
                 if self._streams.pop(stream_id, None):
                     self._recovering_ids.pop(stream_id, None)
-                    for stream_ids in self._unsurveyed_ids.values():
+                    for stream_ids in self._unlisted_ids.values():
                         stream_ids.pop(stream_id, None)
                 continue
             if stream_id not in self._streams:
                 self._recovering_ids[stream_id] = None
                 for peer in stream.replicas:
                     if peer != name:
-                        self._unsurveyed_ids.setdefault(peer, {})[stream_id] = None
+                        self._unlisted_ids.setdefault(peer, {})[stream_id] = None
             self._streams[stream_id] = stream
 
     def list_recovering_streams(self) -> list[Stream]:
@@ -85,7 +85,7 @@ class Repairer:
         return recovering
 
     async def repair_changes(self) -> None:
-        """Survey the peers once, and start pulling what this node lacks."""
+        """ListStreams the peers once, and start pulling what this node lacks."""
         changes = asyncio.ensure_future(self._find_changes())
         if self.list_recovering_streams():  # a recovery does not wait for a silent peer twice
             await asyncio.wait([changes], timeout=MAX_CHANGES_WAIT_SECONDS)
@@ -97,31 +97,33 @@ class Repairer:
     async def _find_changes(self) -> list[Stream]:
         replica = self._replica
         for name in replica.context.directory.list_removed_names():
-            self._unsurveyed_ids.pop(name, None)
+            self._unlisted_ids.pop(name, None)
         requests = {
             peer: ListChangedStreams(self._peer_versions.get(peer, 0))
-            for peer in self._unsurveyed_ids
+            for peer in self._unlisted_ids
             if self._streams
         }
         transport = replica.context.transport
-        replies = await call_replicas(transport, requests, StreamChanges, SURVEY_TIMEOUT_SECONDS)
+        replies = await call_replicas(transport, requests, StreamChanges, LISTING_TIMEOUT_SECONDS)
         stream_ids: dict[str, None] = {}
         for peer, changes in replies.items():
             self._peer_versions[peer] = changes.version
-            unsurveyed_ids = self._unsurveyed_ids.setdefault(peer, {})
-            unsurveyed_ids |= dict.fromkeys(filter(self._streams.__contains__, changes.stream_ids))
-            stream_ids |= unsurveyed_ids
+            unlisted_ids = self._unlisted_ids.setdefault(peer, {})
+            unlisted_ids |= dict.fromkeys(filter(self._streams.__contains__, changes.stream_ids))
+            stream_ids |= unlisted_ids
         return [self._streams[stream_id] for stream_id in stream_ids]
 
     async def _repair_streams(self, streams: list[Stream]) -> None:
         streams = [stream for stream in streams if stream.stream_id not in self._jobs]
-        surveys = await self._survey_peers(streams)
+        listings = await self._list_peer_streams(streams)
         previously_missing, self._previously_missing = self._previously_missing, {}
-        obstacles: dict[str, Obstacle] = {}
+        blockers: dict[str, Blocker] = {}
         for stream in streams:
             stream_id = stream.stream_id
             items = {
-                peer: survey[stream_id] for peer, survey in surveys.items() if stream_id in survey
+                peer: listing[stream_id]
+                for peer, listing in listings.items()
+                if stream_id in listing
             }
             for item in items.values():
                 if item.accepted_losses:
@@ -132,45 +134,49 @@ class Repairer:
                 self._replica.store.find_missing(stream_id, item.batches) for item in items.values()
             )
             for peer in () if missing else items:
-                self._unsurveyed_ids.get(peer, {}).pop(stream_id, None)
+                self._unlisted_ids.get(peer, {}).pop(stream_id, None)
             is_caught_up = self._replica.streams.is_caught_up(stream)
-            if not is_caught_up and (obstacle := self._find_obstacle(stream, items)):
-                obstacles[stream_id] = obstacle
-            if not is_caught_up and stream_id not in obstacles:
+            if not is_caught_up and (blocker := self._find_blocker(stream, items)):
+                blockers[stream_id] = blocker
+            if not is_caught_up and stream_id not in blockers:
                 self._jobs.start(
-                    stream_id, functools.partial(self._recover, stream, missing, items)
+                    stream_id, functools.partial(self._recover_stream, stream, missing, items)
                 )
             elif missing:
                 # A batch that is missing for the first time is probably still in flight.
                 self._previously_missing[stream_id] = missing
                 overdue = previously_missing.get(stream_id, {})
-                self._jobs.start(stream_id, functools.partial(self._pull, stream, overdue, items))
+                self._jobs.start(
+                    stream_id, functools.partial(self._pull_missing, stream, overdue, items)
+                )
                 await asyncio.sleep(0)
-        self._publish_obstacles(obstacles, streams)
+        self._publish_blockers(blockers, streams)
 
-    def _find_obstacle(self, stream: Stream, items: dict[str, SurveyItem]) -> Obstacle | None:
+    def _find_blocker(self, stream: Stream, items: dict[str, StreamListing]) -> Blocker | None:
         replica, peers = self._replica, self._list_peers(stream)
         lost_nodes = set(stream.replicas) - peers
         if not replica.streams.is_damaged(stream):
             lost_nodes.discard(replica.name)
-        return find_obstacle(stream, items, peers, lost_nodes)
+        return find_blocker(stream, items, peers, lost_nodes)
 
-    def _publish_obstacles(self, obstacles: dict[str, Obstacle], surveyed: list[Stream]) -> None:
-        previous = self._replica.obstacles
-        changed = {key: value for key, value in obstacles.items() if previous.get(key) != value}
-        for obstacle, stream_ids in group_obstacles(changed.items()).items():
-            level = logging.ERROR if obstacle.damaged_nodes else logging.INFO
-            logger.log(level, "%s", describe_obstacle(obstacle, stream_ids))
-        # A stream with a running job was not surveyed, so its obstacle stands.
+    def _publish_blockers(self, blockers: dict[str, Blocker], listed: list[Stream]) -> None:
+        previous = self._replica.blockers
+        changed = {key: value for key, value in blockers.items() if previous.get(key) != value}
+        for blocker, stream_ids in group_blockers(changed.items()).items():
+            level = logging.ERROR if blocker.damaged_nodes else logging.INFO
+            logger.log(level, "%s", describe_blocker(blocker, stream_ids))
+        # A stream with a running job was not listed, so its blocker stands.
         pulling_ids = {stream_id for stream_id in previous if stream_id in self._jobs}
-        pulling_ids -= {stream.stream_id for stream in surveyed}
-        self._replica.obstacles = {key: previous[key] for key in sorted(pulling_ids)} | obstacles
+        pulling_ids -= {stream.stream_id for stream in listed}
+        self._replica.blockers = {key: previous[key] for key in sorted(pulling_ids)} | blockers
 
     def _list_peers(self, stream: Stream) -> set[str]:
         removed_names = self._replica.context.directory.list_removed_names()
         return set(stream.replicas).difference(removed_names, [self._replica.name])
 
-    async def _survey_peers(self, streams: list[Stream]) -> dict[str, dict[str, SurveyItem]]:
+    async def _list_peer_streams(
+        self, streams: list[Stream]
+    ) -> dict[str, dict[str, StreamListing]]:
         replica = self._replica
         streams_by_peer: dict[str, list[Stream]] = {}
         for stream in streams:
@@ -178,11 +184,11 @@ class Repairer:
                 if peer != replica.name:
                     streams_by_peer.setdefault(peer, []).append(stream)
         requests = {
-            peer: Survey(replica.epochs, shared_streams)
+            peer: ListStreams(replica.epochs, shared_streams)
             for peer, shared_streams in streams_by_peer.items()
         }
         transport = replica.context.transport
-        replies = await call_replicas(transport, requests, SurveyReply, SURVEY_TIMEOUT_SECONDS)
+        replies = await call_replicas(transport, requests, StreamListings, LISTING_TIMEOUT_SECONDS)
         for reply in replies.values():
             replica.epochs.observe(reply.epochs)
         return {
@@ -191,14 +197,16 @@ class Repairer:
             if replica.epochs.is_current(peer, reply)
         }
 
-    async def _recover(
-        self, stream: Stream, missing: BatchSet, items: dict[str, SurveyItem]
+    async def _recover_stream(
+        self, stream: Stream, missing: BatchSet, items: dict[str, StreamListing]
     ) -> None:
-        await self._pull(stream, missing, items)
+        await self._pull_missing(stream, missing, items)
         await self._replica.store.log.flush()
         self._replica.streams.add_recovery(stream.stream_id)
 
-    async def _pull(self, stream: Stream, batches: BatchSet, items: dict[str, SurveyItem]) -> None:
+    async def _pull_missing(
+        self, stream: Stream, batches: BatchSet, items: dict[str, StreamListing]
+    ) -> None:
         if self._replica.store.find_missing(stream.stream_id, batches):
             async with self._pull_slots:
                 await self._replica.pull_batches(stream, batches, items)

@@ -1,4 +1,4 @@
-"""A replica's start: take the node's name under a new epoch, and judge the disk."""
+"""A replica's start: take the node's name under a new epoch, and classify the disk."""
 
 import contextlib
 import functools
@@ -107,6 +107,12 @@ async def mark_superseded(disk: Disk) -> None:
 
 
 class _Start:
+    """One attempt to begin an epoch.
+
+    The disk is classified against the checkpoint that this attempt has read, and the commit fails
+    if that checkpoint has changed since.
+    """
+
     def __init__(
         self,
         context: NodeContext,
@@ -141,8 +147,8 @@ class _Start:
             await self._require_free_name(previous, last, history)
         forgotten_epoch = registry.generation.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
         epoch = max(last.epoch, forgotten_epoch) + 1
-        history = advance_history(history, last, epoch, self._judge_disk)
-        trust, _ = self._judge_disk(last)
+        history = advance_history(history, last, epoch, self._classify_disk)
+        trust, _ = self._classify_disk(last)
         # The verdict on an epoch that the disk has not claimed can hide that on an earlier one.
         is_old = trust == Trust.DAMAGED or self._local_checkpoint.is_old_disk(last.epoch)
         self._local_checkpoint.record_verdict(is_damaged=is_old)
@@ -181,11 +187,13 @@ class _Start:
         return checkpoint, history
 
     async def _invalidate_peer_cursors(self) -> None:
-        """0.1.0 changes runs without notices, so nodes that were upgraded earlier may lack some."""
+        """0.1.0 changes runs without notifications, so nodes that were upgraded earlier may lack
+        some.
+        """
         registry = self._context.registry
         for node in await registry.list_nodes():
             if node.protocol_version >= FIRST_WITNESS_PROTOCOL_VERSION:
-                await registry.invalidate_notice_cursor(node.name)
+                await registry.invalidate_notification_cursor(node.name)
 
     async def _require_same_generation(self) -> None:
         if await self._context.registry.has_generation_changed():
@@ -220,7 +228,7 @@ class _Start:
         last = self._local_checkpoint.add_later_positions(update_positions(last))
         return history.map_absent_disks(update_positions), last, revision
 
-    def _judge_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
+    def _classify_disk(self, checkpoint: Checkpoint) -> tuple[Trust, list[TableEntry]]:
         lost_entries = find_lost_entries(checkpoint.positions, self._log.replayed_segments)
         if (
             lost_entries is None

@@ -20,8 +20,8 @@ from forkline.replication.witness.witness_messages import (
     ReadCopy,
     RecallOpenRun,
     RecallRun,
-    Recollection,
     StaleMetadataError,
+    WitnessedRun,
     WitnessReply,
     WitnessRuns,
 )
@@ -127,7 +127,7 @@ class ConfirmedRuns:
         Its list of late streams may therefore be incomplete.
         """
         run, is_confirmed = await self.inspect_or_recall(run_id)
-        return run if is_confirmed or _is_settled(run) else await self.confirm_run(run)
+        return run if is_confirmed or _is_confirmed_final(run) else await self.confirm_run(run)
 
     async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
         """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
@@ -160,7 +160,7 @@ class ConfirmedRuns:
 
     async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
-        await self.homes.get_layout()  # the commit leaves notices for the home group
+        await self.homes.get_layout()  # the commit leaves notifications for the home group
         while True:
             try:
                 run = await self._registry.modify_run(run_id, change)
@@ -194,14 +194,14 @@ class ConfirmedRuns:
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
         except (UnavailableError, StorageFullError):
-            if not _is_settled(run):
+            if not _is_confirmed_final(run):
                 if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
                     raise
                 return run, False
             await self.audit.require_any()
             # The audit may have seen another store than the first read.
             current = await self._registry.find_run(run_id)
-            if current is None or not (includes_run(current, run) and _is_settled(current)):
+            if current is None or not (includes_run(current, run) and _is_confirmed_final(current)):
                 raise UnavailableError(
                     f"run {run_id!r} has changed in the metadata store"
                 ) from None
@@ -241,11 +241,11 @@ class ConfirmedRuns:
 
     async def _recall_run(self, request: RecallRun | RecallOpenRun) -> Run:
         context = self._context
-        recollection = await context.transport.call(
-            Endpoint(context.settings.name), request, Recollection, RECALL_TIMEOUT_SECONDS
+        witnessed_run = await context.transport.call(
+            Endpoint(context.settings.name), request, WitnessedRun, RECALL_TIMEOUT_SECONDS
         )
-        context.directory.remember_nodes(recollection.nodes)
-        return recollection.run
+        context.directory.remember_nodes(witnessed_run.nodes)
+        return witnessed_run.run
 
     async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
         if not (await self.homes.get_layout()).version:
@@ -273,7 +273,7 @@ class ConfirmedRuns:
             await self._registry.replace_run(replace(run, is_unconfirmed=False), run)
 
 
-def _is_settled(run: Run) -> bool:
+def _is_confirmed_final(run: Run) -> bool:
     return run.state in ("sealed", "deleted") and not run.is_unconfirmed
 
 

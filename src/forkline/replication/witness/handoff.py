@@ -32,13 +32,18 @@ from forkline.rpc.transport import Handlers, call_replicas
 
 INTERVAL_SECONDS = 0.1
 # The node of rank k leaves a step to the others for k squared times this long.
-TURN_SECONDS = 0.25
+TAKEOVER_SECONDS = 0.25
 STEP_TIMEOUT_SECONDS = 2.0
 
 logger = logging.getLogger(__name__)
 
 
 class Handoffs:
+    """Performs the steps of a handoff, and answers other nodes' requests for them.
+
+    Each step can be repeated by any node, so a handoff ends although the node that began it fails.
+    """
+
     def __init__(
         self, homes: HomeGroups, replica: Replica, witness: Witness, jobs: Jobs[LayoutId]
     ) -> None:
@@ -49,10 +54,10 @@ class Handoffs:
         self._copy_jobs = jobs
         self._followed_id: LayoutId | None = None
         self._copied_id: LayoutId | None = None  # of the last handoff whose copy is complete
-        # The layout that awaits a step, and since when. A node that starts has the first turn.
+        # The layout that awaits a step, and since when. A node that starts has the first rank.
         self._due: tuple[LayoutId, float] | None = None
-        self._has_first_turn = True
-        self._settled_view: object = None  # the last layout and nodes that called for no step
+        self._has_first_rank = True
+        self._stable_view: object = None  # the last layout and nodes that called for no step
 
     def get_handlers(self) -> Handlers:
         return {CopySlots: self.copy_slots}
@@ -60,7 +65,7 @@ class Handoffs:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(repeat_forever(self._seek_admission, INTERVAL_SECONDS))
-            group.create_task(repeat_forever(self._advance_in_turn, INTERVAL_SECONDS))
+            group.create_task(repeat_forever(self._advance_after_delay, INTERVAL_SECONDS))
             group.create_task(repeat_forever(self._follow_layout, INTERVAL_SECONDS))
 
     async def copy_slots(self, request: CopySlots) -> HomeReply:
@@ -116,18 +121,18 @@ class Handoffs:
                 await witness.update_header(copied_slots=slots)
             self._followed_id = layout.layout_id
 
-    async def _advance_in_turn(self) -> None:
+    async def _advance_after_delay(self) -> None:
         layout, now = self._witness.layout, asyncio.get_running_loop().time()
-        has_first_turn, self._has_first_turn = self._has_first_turn, False
+        has_first_rank, self._has_first_rank = self._has_first_rank, False
         view = layout.layout_id, self._context.directory.nodes
-        if view == self._settled_view or not (layout.source_groups or self._plan_change(layout)):
-            self._due, self._settled_view = None, view
+        if view == self._stable_view or not (layout.source_groups or self._plan_change(layout)):
+            self._due, self._stable_view = None, view
             return
         if self._due is None or self._due[0] != layout.layout_id:
             self._due = layout.layout_id, now
         nodes = self._context.directory.nodes.values()
         rank = sum(n.name < self._replica.name and n.membership != "removed" for n in nodes)
-        if has_first_turn or now >= self._due[1] + rank**2 * TURN_SECONDS:
+        if has_first_rank or now >= self._due[1] + rank**2 * TAKEOVER_SECONDS:
             await self._advance_layout()
             await self._witness.check_store()
 

@@ -19,10 +19,10 @@ from forkline.metadata.group_layout import (
 from forkline.metadata.model import get_replication_factor
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness.witness_messages import AuditHome, HomeReply
-from forkline.rpc.transport import Request
+from forkline.rpc.transport import PeerRequest
 
 H = TypeVar("H", bound=HomeReply)
-BuildRequest: TypeAlias = Callable[[Names, LayoutId], Request]
+BuildRequest: TypeAlias = Callable[[Names, LayoutId], PeerRequest]
 
 # Affects only latency: a node that has stored another layout says so in its reply.
 MAX_LAYOUT_AGE_SECONDS = 1.0

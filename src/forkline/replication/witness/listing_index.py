@@ -110,7 +110,9 @@ class _Search:
         bounds = self._get_bounds(self._order)
         bounds = _Bounds(max(after, bounds.after), bounds.before)
         for count in limit, max(limit, MAX_SCANNED_ENTRIES):
-            scans = {term: self._scan(self._order, term, bounds, count) for term in self._terms}
+            scans = {
+                term: self._scan_term(self._order, term, bounds, count) for term in self._terms
+            }
             ends = {t: found[-1] if len(found) == count else _END for t, found in scans.items()}
             rarest = max(ends, key=ends.__getitem__)
             matches = list(self._select_matches(scans[rarest], rarest))
@@ -125,7 +127,7 @@ class _Search:
         if (bounds := self._get_bounds(other)) == ("", _END):
             return None
         for term in self._terms:
-            positions = self._scan(other, term, bounds, MAX_SCANNED_ENTRIES)
+            positions = self._scan_term(other, term, bounds, MAX_SCANNED_ENTRIES)
             if len(positions) < MAX_SCANNED_ENTRIES:
                 return [encode_position(self._order, *decode_position(other, p)) for p in positions]
         return None
@@ -143,7 +145,7 @@ class _Search:
             _END if start is None else encode_position(order, start, "") + _END,
         )
 
-    def _scan(self, order: RunOrder, term: str, bounds: _Bounds, limit: int) -> list[str]:
+    def _scan_term(self, order: RunOrder, term: str, bounds: _Bounds, limit: int) -> list[str]:
         prefix = f"{_KEY_PREFIXES[order]}{term}/"
         keys = self._table.scan(f"{prefix}{bounds.after}\x01", prefix + bounds.before, limit)
         return [key[len(prefix) :] for key in keys]

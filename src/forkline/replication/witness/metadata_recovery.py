@@ -101,6 +101,11 @@ async def open_witness(
 
 
 class _Recovery:
+    """One start's decision whether the store is usable, and this node's part in rebuilding it.
+
+    The replica serves no run before `admit_store` has returned.
+    """
+
     def __init__(
         self,
         context: NodeContext,
@@ -129,7 +134,7 @@ class _Recovery:
         is_same_cluster = cluster is not None and cluster.value == header.cluster_id
         if is_same_cluster and registry.generation.number > header.generation.number:
             if registry.generation.state == "recovering":
-                await self._take_part()
+                await self._join_recovery()
                 raise NodeRestartError("the recovery of the metadata store has ended")
             if registry.generation.state == "current":
                 try:
@@ -216,7 +221,7 @@ class _Recovery:
             cluster = Entry(CLUSTER_ID_KEY, cluster_id, revision)
         return cluster
 
-    async def _take_part(self) -> None:
+    async def _join_recovery(self) -> None:
         for node in self._copies.nodes.values():
             await self._registry.merge_node(node)
         loop = asyncio.get_running_loop()
@@ -397,7 +402,7 @@ class _Recovery:
             layout=(await self._registry.read_layout())[0],
             anchor=None,
             late_anchor=None,
-            noticed_revision=0,
+            notified_revision=0,
         )
         await self._copies.write(header, nodes={})
 

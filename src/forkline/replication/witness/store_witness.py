@@ -70,8 +70,9 @@ class Witness:
         self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
         self._epoch = 0
-        # No value that has taken a run off this disk is newer, unless its notice is still to come.
-        self._departure_revision = copies.header.noticed_revision
+        # No value that has taken a run off this disk is newer, unless its notification is still to
+        # come.
+        self._departure_revision = copies.header.notified_revision
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
@@ -117,7 +118,7 @@ class Witness:
         """Take note of the epoch that this process has begun. The next check stores it."""
         if epoch <= self.get_stored_epoch():
             with suppress(UnavailableError):
-                await self._refuse(f"it has given out epoch {epoch} twice", {})
+                await self._refuse_store(f"it has given out epoch {epoch} twice", {})
             raise NodeRestartError("the metadata store was replaced during the start")
         self._epoch = epoch
 
@@ -262,7 +263,7 @@ class Witness:
         elif changes:
             await self._require_anchors()
         if changes or fields:
-            await self._write(changes, latest.values(), nodes, fields)
+            await self._write_copies(changes, latest.values(), nodes, fields)
         for run_id, copy in copies.items():
             if copy is None:
                 self._departure_revision = max(self._departure_revision, latest[run_id].revision)
@@ -275,7 +276,7 @@ class Witness:
     async def _find_departed_runs(self, first_values: list[Run]) -> dict[str, Run]:
         """Return the store's value of each run that has left this node since its `first_values`.
 
-        The disk drops its copy of such a run, and no notice would correct a delayed value.
+        The disk drops its copy of such a run, and no notification would correct a delayed value.
         """
         name = self._name
         runs = {
@@ -291,7 +292,7 @@ class Witness:
             if not current.has_replica(name) and includes_run(current, runs[current.run_id])
         }
 
-    async def _write(
+    async def _write_copies(
         self,
         changes: list[tuple[RunCopy | None, RunCopy | None]],
         runs: Iterable[Run],
@@ -311,7 +312,7 @@ class Witness:
             stored,
             anchor=anchor,
             late_anchor=late_anchor,
-            completeness=self._judge_completeness(nodes or {}),
+            completeness=self._compute_completeness(nodes or {}),
         )
         header = replace(header, **fields)
         nodes = None if nodes == self.copies.nodes else nodes
@@ -319,7 +320,7 @@ class Witness:
         if changes or nodes or is_due or header != stored:
             await self.copies.write(replace(header, uptime_seconds=uptime_seconds), changes, nodes)
 
-    def _judge_completeness(self, nodes: Mapping[str, Node]) -> Completeness:
+    def _compute_completeness(self, nodes: Mapping[str, Node]) -> Completeness:
         if self.has_all_runs and self.may_vote:
             return "complete"
         own, stored = nodes.get(self._name), self.copies.nodes.get(self._name)
@@ -362,7 +363,9 @@ class Witness:
                 await self._refuse_node(witnessed)
         layout, revision = layout_read.result()
         if not layout.includes(self.layout):
-            await self._refuse(f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision})
+            await self._refuse_store(
+                f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision}
+            )
         if _get_epoch(nodes, self._name) < self._epoch:
             raise NodeRestartError("the metadata store was replaced during the start")
         if self.refusal:
@@ -393,17 +396,17 @@ class Witness:
         if includes_node(current, witnessed):
             raise UnavailableError("the metadata store changed while it was compared with the disk")
         reason = f"it lacks a start or a drain of node {witnessed.name!r}"
-        await self._refuse(reason, {NODES_PREFIX + witnessed.name: revision})
+        await self._refuse_store(reason, {NODES_PREFIX + witnessed.name: revision})
 
     async def _refuse_run(self, current: Run | None, witnessed: Run) -> NoReturn:
         evidence = {RUNS_PREFIX + witnessed.run_id: current.revision if current else 0}
-        await self._refuse(
+        await self._refuse_store(
             f"it has {_describe_run(current)} of run {witnessed.run_id!r}, "
             f"and the disk has {_describe_run(witnessed)}",
             evidence,
         )
 
-    async def _refuse(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
+    async def _refuse_store(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:
         await self._mark_stale(reason, {**await self._require_generation(), **evidence})
 
     async def _mark_stale(self, reason: str, evidence: Mapping[str, int]) -> NoReturn:

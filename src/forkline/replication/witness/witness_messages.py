@@ -8,7 +8,7 @@ from forkline.metadata.model import Node, Run
 from forkline.replication.replica_messages import QuorumReply
 from forkline.replication.witness.listing_index import IndexPage
 from forkline.replication.witness.witness_store import Completeness
-from forkline.rpc.transport import Request
+from forkline.rpc.transport import PeerRequest
 from forkline.schema import RunFilter
 
 
@@ -22,7 +22,7 @@ class HomeReply(QuorumReply, frozen=True):
     has_layout: bool  # False: the node has stored another layout, and the reply is no vote
 
 
-class WitnessRuns(Request, frozen=True):
+class WitnessRuns(PeerRequest, frozen=True):
     """Store `runs` durably. Reply: `WitnessReply`. Fails if the store is behind the disk."""
 
     runs: list[Run]
@@ -34,7 +34,7 @@ class WitnessReply(HomeReply, frozen=True):
     outdated_run_ids: list[str]  # the node has later values of these
 
 
-class CheckStore(Request, frozen=True):
+class CheckStore(PeerRequest, frozen=True):
     """Adopt `epochs`, and fail if a new comparison finds the store behind the node's disk.
 
     Reply: whether the node may vote in its home group.
@@ -43,21 +43,21 @@ class CheckStore(Request, frozen=True):
     epochs: dict[str, int]
 
 
-class AuditHome(Request, frozen=True):
+class AuditHome(PeerRequest, frozen=True):
     """Like `CheckStore`, as a vote of a home group. Reply: `HomeReply`."""
 
     replicas: tuple[str, ...]
     layout_id: LayoutId
 
 
-class CopySlots(Request, frozen=True):
+class CopySlots(PeerRequest, frozen=True):
     """Copy the node's slots from the store. Reply: `HomeReply`. Fails until they are copied."""
 
     replicas: tuple[str, ...]
     layout_id: LayoutId
 
 
-class ReadCopy(Request, frozen=True):
+class ReadCopy(PeerRequest, frozen=True):
     """Reply: `CopyReply`. Needs no metadata store if the node has stored the layout."""
 
     run_id: str
@@ -71,7 +71,7 @@ class CopyReply(HomeReply, frozen=True):
     run: Run | None
 
 
-class SearchCopies(Request, frozen=True):
+class SearchCopies(PeerRequest, frozen=True):
     """Like `AuditHome`, and search the copies after the position `after`. Reply: `SearchReply`."""
 
     run_filter: RunFilter
@@ -86,31 +86,31 @@ class SearchReply(HomeReply, frozen=True):
     anchor: Run | None  # as in `WitnessHeader`
 
 
-class RecallRun(Request, frozen=True):
-    """Find a sealed or deleted run on the nodes' disks. Reply: `Recollection`."""
+class RecallRun(PeerRequest, frozen=True):
+    """Find a sealed or deleted run on the nodes' disks. Reply: `WitnessedRun`."""
 
     run_id: str
 
 
-class RecallOpenRun(Request, frozen=True):
-    """Find an open run that a majority of its home group has stored. Reply: `Recollection`."""
+class RecallOpenRun(PeerRequest, frozen=True):
+    """Find an open run that a majority of its home group has stored. Reply: `WitnessedRun`."""
 
     run_id: str
 
 
-class Recollection(msgspec.Struct, frozen=True):
+class WitnessedRun(msgspec.Struct, frozen=True):
     run: Run
     nodes: list[Node]  # its replicas
 
 
-class CheckExpiry(Request, frozen=True):
+class CheckExpiry(PeerRequest, frozen=True):
     """Reply: `QuorumReply`. Fails unless the replica's own clocks say that retention has ended."""
 
     run_id: str
     replicas: tuple[str, ...]
 
 
-class ListCopies(Request, frozen=True):
+class ListCopies(PeerRequest, frozen=True):
     """Reply: `CopyPage`. Served only during a recovery of the metadata store."""
 
     after: str

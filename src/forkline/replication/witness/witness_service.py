@@ -19,9 +19,9 @@ from forkline.replication.witness.witness_messages import (
     ReadCopy,
     RecallOpenRun,
     RecallRun,
-    Recollection,
     SearchCopies,
     SearchReply,
+    WitnessedRun,
     WitnessReply,
     WitnessRuns,
 )
@@ -31,6 +31,11 @@ COPY_TIMEOUT_SECONDS = 0.75
 
 
 class WitnessService:
+    """The peer requests that a `Witness` answers.
+
+    It confirms a value only after the witness has accepted it and made it durable.
+    """
+
     def __init__(self, replica: Replica, witness: Witness, homes: HomeGroups) -> None:
         self._replica = replica
         self._witness = witness
@@ -93,18 +98,18 @@ class WitnessService:
         epochs = self._replica.get_epochs(request.replicas)
         return SearchReply(epochs, has_layout, page, witness.copies.header.anchor)
 
-    async def recall_run(self, request: RecallRun) -> Recollection:
+    async def recall_run(self, request: RecallRun) -> WitnessedRun:
         return self._add_nodes(await self._recalls.get(request.run_id))
 
-    async def recall_open_run(self, request: RecallOpenRun) -> Recollection:
+    async def recall_open_run(self, request: RecallOpenRun) -> WitnessedRun:
         run, *others = await self._read_copies(request.run_id, needs_copy=True)
         if run is None or run.state != "open" or any(other != run for other in others):
             raise UnavailableError(f"run {request.run_id!r} is not open, or is changing")
         return self._add_nodes(run)
 
-    def _add_nodes(self, run: Run) -> Recollection:
+    def _add_nodes(self, run: Run) -> WitnessedRun:
         nodes = self._replica.context.directory.nodes
-        return Recollection(run, [node for name, node in nodes.items() if run.has_replica(name)])
+        return WitnessedRun(run, [node for name, node in nodes.items() if run.has_replica(name)])
 
     async def _prepare_vote(self, layout_id: LayoutId) -> bool:
         """Raise if this node may not vote. Returns whether it has stored the layout."""

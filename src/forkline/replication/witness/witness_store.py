@@ -78,7 +78,8 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # explains a higher epoch in the store.
     epoch_before_start: int = 0
     uptime_seconds: float = 0.0
-    noticed_revision: int = 0  # as in `NoticeCursor`; 0: the disk must be compared with all runs
+    # as in `NotificationCursor`; 0: the disk must be compared with all runs
+    notified_revision: int = msgspec.field(default=0, name="noticed_revision")
     copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
 
     @property
@@ -101,7 +102,7 @@ class WitnessStore:
 
     async def load(self) -> bool:
         """Replace `header` and `nodes` by the stored ones. Returns whether there are any."""
-        values = await self._run(self._read_values, (HEADER_KEY, NODES_KEY))
+        values = await self._run_operation(self._read_values, (HEADER_KEY, NODES_KEY))
         if HEADER_KEY not in values:
             return False
         version = msgspec.msgpack.decode(values[HEADER_KEY])["format_version"]
@@ -121,7 +122,9 @@ class WitnessStore:
     async def _index_copies(self) -> None:
         after = ""
         while runs := await self.list_runs(after, MIGRATION_PAGE_SIZE):
-            await self._run(self._table.write, {k: b"" for r in runs for k in list_index_keys(r)})
+            await self._run_operation(
+                self._table.write, {k: b"" for r in runs for k in list_index_keys(r)}
+            )
             after = runs[-1].run_id
         await self.write(self.header)
 
@@ -146,23 +149,23 @@ class WitnessStore:
     async def read_copies(self, run_ids: Collection[str]) -> dict[str, RunCopy]:
         copies = {run_id: copy for run_id in run_ids if (copy := self.get_cached_copy(run_id))}
         if keys := [COPIES_PREFIX + run_id for run_id in run_ids if run_id not in copies]:
-            copies |= _decode_copies(await self._run(self._read_values, keys))
+            copies |= _decode_copies(await self._run_operation(self._read_values, keys))
         return copies
 
     async def list_runs(self, after: str, limit: int) -> list[Run]:
         """Return the first `limit` runs whose IDs sort after `after`."""
         start, end = f"{COPIES_PREFIX}{after}\x01", COPIES_PREFIX + PREFIX_END
-        values = await self._run(self._table.scan, start, end, limit)
+        values = await self._run_operation(self._table.scan, start, end, limit)
         return [copy.run for copy in _decode_copies(values).values()]
 
     async def search_copies(self, run_filter: RunFilter, after: str, limit: int) -> IndexPage:
-        return await self._run(search_index, self._table, run_filter, after, limit)
+        return await self._run_operation(search_index, self._table, run_filter, after, limit)
 
     async def list_sealed_before(self, uptime_seconds: float, after: str, limit: int) -> list[str]:
         """Return the index keys, after the key `after`, of unpinned runs with an earlier seal."""
         start = f"{after or EXPIRY_PREFIX}\x01"
         end = _format_expiry_key(max(uptime_seconds, 0), "")
-        return list(await self._run(self._table.scan, start, end, limit))
+        return list(await self._run_operation(self._table.scan, start, end, limit))
 
     async def write(
         self,
@@ -180,7 +183,7 @@ class WitnessStore:
                 values[COPIES_PREFIX + changed.run.run_id] = encoded
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
-        await self._run(self._table.write, values)
+        await self._run_operation(self._table.write, values)
         self.header = header
         self.nodes = self.nodes if nodes is None else nodes
 
@@ -190,7 +193,7 @@ class WitnessStore:
             values |= self._table.scan(key, f"{key}\x01", 1)
         return values
 
-    async def _run(self, operation: Callable[..., T], *arguments: object) -> T:
+    async def _run_operation(self, operation: Callable[..., T], *arguments: object) -> T:
         try:
             return await self._disk.run(functools.partial(operation, *arguments))
         except CorruptDataError as error:

@@ -1,1 +1,1 @@
-"""HTTP/1.1 over TCP and TLS. It knows no route: `http_context.HttpApplication` decides on requests."""
+"""HTTP/1.1 over TCP and TLS. It knows no route: an `HttpApplication` decides on requests."""

@@ -11,7 +11,7 @@ from forkline.records.kernels.workspace import build_word_table, thread_memory
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.server.http.channels import SocketChannel
 from forkline.server.http.decompression import CONTENT_ENCODINGS
-from forkline.server.http.http_context import ConvertedRequests, Request, ServerContext
+from forkline.server.http.http_context import ConvertedRequests, HttpRequest, ServerContext
 from forkline.server.http.kernels.poll_state import (
     MAX_TEMPLATE_COUNT,
     TICKET_HEADER_SIZE,
@@ -52,7 +52,7 @@ class FastPath:
         self._open_channel, self._schedule_poll = open_channel, schedule_poll
         self._get_acknowledgement = lru_cache(64)(self._encode_acknowledgement)
         self._run_indexes: dict[str, int] = {}
-        self._requests: list[Request] = []  # one of each run, by the kernels' index
+        self._requests: list[HttpRequest] = []  # one of each run, by the kernels' index
         self._overload_response = build_problem_response(
             OverloadedError("the run's submissions arrive faster than this process can store them")
         )
@@ -127,7 +127,9 @@ class FastPath:
         tickets_start = 0
         for run, is_last, records_each, count, body_size, tickets_end, buffers_end in groups:
             request, tickets = self._requests[run], bytes(self._tickets[tickets_start:tickets_end])
-            respond = partial(self._respond, request, tickets, records_each, is_last, start_ns)
+            respond = partial(
+                self._send_responses, request, tickets, records_each, is_last, start_ns
+            )
             records = b"".join(buffers[buffers_end - count : buffers_end])
             converted = ConvertedRequests(
                 request.resource_id, records, count, records_each, body_size, arrival_times, respond
@@ -144,11 +146,11 @@ class FastPath:
                     self._refusals[is_last, :count].tobytes(),
                     self._overload_response,
                 )
-                self._respond(self._requests[0], tickets, 0, is_last, 0, 0, count, response)
+                self._send_responses(self._requests[0], tickets, 0, is_last, 0, 0, count, response)
 
-    def _respond(
+    def _send_responses(
         self,
-        request: Request,
+        request: HttpRequest,
         tickets: bytes,
         records_each: int,
         is_last: int,

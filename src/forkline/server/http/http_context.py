@@ -20,7 +20,7 @@ _LARGE_BODY_FRACTION = 0.75
 GroupResponder: TypeAlias = Callable[[int, int, Response | None], None]
 
 
-class Request(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """All that follows from a head's bytes. Requests with equal heads share one instance."""
 
     head: RequestHead
@@ -51,15 +51,15 @@ class HttpApplication(Protocol):
 
     signing_key: bytes | None  # of tokens; None if requests need none
 
-    def prepare_request(self, head: bytes) -> Request:
+    def prepare_request(self, head: bytes) -> HttpRequest:
         """Return what follows from `head`. Raises `BadRequestError` if it is malformed."""
 
     def handle_request(
-        self, request: Request, body: bytes, respond: Callable[[Response], None]
+        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
     ) -> None:
         """Call `respond` exactly once, now or later."""
 
-    def is_permitted_submission(self, request: Request) -> bool:
+    def is_permitted_submission(self, request: HttpRequest) -> bool:
         """Return whether `request` may submit the records of its body."""
 
     def get_append_delay(self, arrival_time: float, size: int) -> float:
@@ -80,7 +80,7 @@ class HttpApplication(Protocol):
 
 class HttpMetrics(Protocol):
     def count_response(
-        self, request: Request | None, status: int, duration_ns: int, count: int = 1
+        self, request: HttpRequest | None, status: int, duration_ns: int, count: int = 1
     ) -> None: ...
 
     def count_connections(self, count: int) -> None: ...

@@ -22,7 +22,7 @@ from forkline.errors import (
     OverloadedError,
     RequestTimeoutError,
 )
-from forkline.server.http.http_context import Request, ServerContext
+from forkline.server.http.http_context import HttpRequest, ServerContext
 from forkline.server.http.http_limits import MAX_HEAD_BYTES, WRITE_BUFFER_BYTES
 from forkline.server.http.kernels.socket_kernels import CONTINUE
 from forkline.server.http.parsing import (
@@ -103,7 +103,7 @@ class HttpConnection:
         self._request_tick = request_tick
         is_expected = has_responded or request_tick > 0
         self._deadline_tick = math.inf if is_expected else idle_tick + server.limits.read_ticks
-        self._request: Request | None = None
+        self._request: HttpRequest | None = None
         self._body: FixedSizeBody | ChunkedBody | None = None
         self._pending = b""
         self._charged_bytes = 0
@@ -215,7 +215,7 @@ class HttpConnection:
         self._charge_bytes(len(data))
         self._pending = data
 
-    def _begin_body(self, request: Request, data: bytes, request_tick: int) -> None:
+    def _begin_body(self, request: HttpRequest, data: bytes, request_tick: int) -> None:
         body_size = request.head.body_size
         # Only received bytes are charged: a declared size alone must not exhaust the budget.
         self._server.check_budget(body_size or 0, body_size or 0)
@@ -254,7 +254,7 @@ class HttpConnection:
         self._pending += data
         self._channel.pause_reading()
 
-    def _dispatch_request(self, request: Request, body: bytes) -> None:
+    def _dispatch_request(self, request: HttpRequest, body: bytes) -> None:
         self._state = _HANDLING
         self._start_ns = perf_counter_ns()
         self._server.application.handle_request(request, body, self._send_response)

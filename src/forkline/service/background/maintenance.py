@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
-from forkline.replication.archive_manager import get_turn
+from forkline.replication.archive_manager import get_replica_rank
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
@@ -18,7 +18,7 @@ from forkline.service.scaling.run_mover import RunMover
 from forkline.service.scaling.run_size import count_stored_records
 
 INTERVAL_SECONDS = 0.25
-TURN_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
+TAKEOVER_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
 # The first late stream of a run is closed after this long, and each later one after twice as long.
 LATE_STREAM_SECONDS = 30.0
 MAX_LATE_STREAM_SECONDS = 86_400.0
@@ -27,6 +27,12 @@ MAX_CONCURRENT_EVACUATIONS = 16
 
 
 class Maintenance:
+    """Closes the streams of this replica that are due.
+
+    A stream's replicas act in the order of their ranks, and each transition is a compare-and-swap,
+    so several may try at once.
+    """
+
     def __init__(
         self, lifecycle: Lifecycle, replica: Replica, poller: MetadataPoller, jobs: Jobs[str]
     ) -> None:
@@ -70,10 +76,12 @@ class Maintenance:
                 continue
             self._watch_run(run)
             due_since[stream.stream_id] = self._due_since.get(stream.stream_id, now)
-            # Whoever fenced the stream has the first turn.
-            turn = get_turn(stream, self._replica.name) + (stream.state == "fenced")
-            if now - due_since[stream.stream_id] >= turn * TURN_SECONDS:
-                self._jobs.start(stream.stream_id, functools.partial(self._close, run, stream))
+            # Whoever fenced the stream has the first rank.
+            rank = get_replica_rank(stream, self._replica.name) + (stream.state == "fenced")
+            if now - due_since[stream.stream_id] >= rank * TAKEOVER_SECONDS:
+                self._jobs.start(
+                    stream.stream_id, functools.partial(self._close_stream, run, stream)
+                )
         self._due_since = due_since
         for values in self._incomplete_counts, self._seen_since:
             for stream_id in [key for key in values if key not in self._replica.streams.states]:
@@ -117,7 +125,7 @@ class Maintenance:
             != self._incomplete_counts.get(stream.stream_id)
         )
 
-    async def _close(self, run: Run, stream: Stream) -> None:
+    async def _close_stream(self, run: Run, stream: Stream) -> None:
         is_leaving = stream.state == "open" and not self._leaving_names.isdisjoint(stream.replicas)
         if stream.kind == "records" and (stream.is_evacuated or is_leaving):
             async with self._evacuation_slots:
@@ -143,21 +151,21 @@ class Maintenance:
         """The nodes take turns, since each compaction reads the whole store."""
         context, registry = self._context, self._context.registry
         names = sorted(context.directory.nodes.keys() - context.directory.list_removed_names())
-        turn = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
-        if names and names[turn % len(names)] == self._replica.name:
+        period_index = int(context.get_unix_time() / METADATA_COMPACTION_SECONDS)
+        if names and names[period_index % len(names)] == self._replica.name:
             await registry.store.compact()
             for name in context.directory.list_removed_names():
-                await self._discard_notices(name)
+                await self._discard_notifications(name)
 
-    async def _discard_notices(self, node_name: str) -> None:
+    async def _discard_notifications(self, node_name: str) -> None:
         """A removed node that rejoins finds no cursor, and so compares all runs with its disk."""
         registry = self._context.registry
-        cursor, revision = await registry.read_notice_cursor(node_name)
+        cursor, revision = await registry.read_notification_cursor(node_name)
         if (await self._context.directory.refresh())[node_name].membership != "removed":
             return
         if cursor:
-            await registry.commit_notice_cursor(node_name, None, revision)
-        while (notices := (await registry.list_notices(node_name, ""))[0]) and not (
-            await registry.read_notice_cursor(node_name)
+            await registry.commit_notification_cursor(node_name, None, revision)
+        while (notifications := (await registry.list_notifications(node_name, ""))[0]) and not (
+            await registry.read_notification_cursor(node_name)
         )[0]:
-            await registry.clear_notices(node_name, notices, 0)
+            await registry.clear_notifications(node_name, notifications, 0)

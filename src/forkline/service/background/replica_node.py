@@ -11,7 +11,7 @@ from forkline.concurrency import Jobs, limit_duration, retry_until_available, wa
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
-from forkline.replication.archive_manager import Archiver
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.hosts import Host
@@ -115,7 +115,7 @@ async def _serve_and_maintain(
 ) -> None:
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
-        archiver = Archiver(replica, lifecycle.quorums, lifecycle.runs, reducers)
+        archiver = ArchiveManager(replica, lifecycle.quorums, lifecycle.runs, reducers)
         reconciler = Reconciler(replica, archiver, witness, group)
         retention = Retention(lifecycle, replica, witness)
         await retry_until_available(lambda: _load_first_metadata(reconciler))

@@ -31,7 +31,7 @@ CANDIDATE_COUNT = 3  # the members with the last names; the last one that answer
 MAX_SILENCE_SECONDS = 1.0
 REPORT_TIMEOUT_SECONDS = 1.0
 # After a change, the run's clients and rates need this long to follow it.
-SETTLING_SECONDS = 0.8
+COOLDOWN_SECONDS = 0.8
 MIN_REMAINING_SECONDS = 1.5  # a run that ends sooner is not worth moving
 MIN_TRACKED_RATE = 10.0  # a quieter run is forgotten as soon as no node reports it
 EXCLUSION_SECONDS = 5.0  # of a group that could not take a stream
@@ -60,7 +60,7 @@ class Balancer:
         self._estimates: dict[str, RunEstimate] = {}  # by run ID
         self._utilizations: dict[str, float] = {}  # by node
         self._excluded_until: dict[Names, float] = {}
-        # The runs that are being moved or are settling, with their new routed groups.
+        # The runs that are being moved or are in their cooldown, with their new routed groups.
         self._routes: dict[str, tuple[Names, ...]] = {}
 
     async def run(self) -> None:
@@ -188,7 +188,7 @@ class Balancer:
                 groups = "; ".join(map(", ".join, self._routes[run_id]))
                 seconds = self._loop.time() - started_at
                 logger.info("routed run %s to %s in %.3f s", run_id, groups, seconds)
-                await asyncio.sleep(SETTLING_SECONDS)
+                await asyncio.sleep(COOLDOWN_SECONDS)
         except UnfitGroupError as error:
             self._excluded_until[error.group] = self._loop.time() + EXCLUSION_SECONDS
         finally:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from forkline.metadata.group_layout import Names
-from forkline.rpc.transport import Request
+from forkline.rpc.transport import PeerRequest
 from forkline.service.scaling.balancing_plan import BusyRun
 
 # A run that ends within this time can have a successor, and a new run is expected to send by then.
@@ -22,7 +22,7 @@ class RunLoad(NamedTuple):
     loads: dict[str, float]  # by node
 
 
-class LoadForecast(Request, frozen=True):
+class LoadForecast(PeerRequest, frozen=True):
     """From the balancer, while any run is busy. Loads are in records a second. Reply: None."""
 
     loads: dict[str, float]  # by node

@@ -9,17 +9,17 @@ from forkline.metadata.model import Stream, get_run_id
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.recovery.hosts import Host
 from forkline.replication.replica import Replica
-from forkline.rpc.transport import Handlers, Request
+from forkline.rpc.transport import Handlers, PeerRequest
 
 MIN_WINDOW_SECONDS = 0.1
 MIN_REPORTED_SHARE = 1 / 64  # of a node's rate; a quieter stream is not worth moving
 
 
-class GetRates(Request, frozen=True):
+class GetRates(PeerRequest, frozen=True):
     """Reply: `NodeRates`, in records a second since the previous request."""
 
 
-class GetUtilization(Request, frozen=True):
+class GetUtilization(PeerRequest, frozen=True):
     """Reply: the fraction of the node's CPU time that was not idle since the previous request."""
 
 
