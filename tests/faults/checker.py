@@ -162,7 +162,7 @@ class RunChecker:
         if fields.get("metadata", {}).keys() in (
             {"forkline_incomplete"},
             {"forkline_incomplete", "forkline_options"},
-        ):  # the marks of an open run
+        ):  # `find_lifecycle_errors` checks which exports have these marks
             del fields["metadata"]
         return normalize_record(fields) != normalize_record(sent.fields)
 

@@ -37,12 +37,31 @@ def find_lifecycle_errors(
             is_backward = reached_at[later_state] < operation.started_at
             if is_backward and not _is_permitted(operation, state, later_state):
                 yield "single_seal", operation, f"the run is {state} after it was {later_state}"
+    yield from _find_mark_errors(states, reached_at["sealed"], operations)
     config = CONFIG_DEFAULTS | config
     for operation in operations:
         if operation.status in (200, 201):
             for name, value, expected in _list_run_fields(operation, config):
                 if value != expected:
                     yield "contract", operation, f"{name} is {value!r}, expected {expected!r}"
+
+
+def _find_mark_errors(
+    states: list[tuple[Operation, str]], sealed_at: float, operations: list[Operation]
+) -> Iterator[tuple[Guarantee, Operation, str]]:
+    """Every exported record of an open or incomplete run is marked, and none of a complete run."""
+    open_until = max((o.started_at for o, state in states if state == "open"), default=-math.inf)
+    seals = (o for o, state in states if state == "sealed" and o.kind in RESULT_KINDS)
+    result = next((parse_result(o) for o in seals if o.status == 200), None)
+    has_gap = result and (result["is_incomplete"] or result.get("lost_disks"))
+    for operation in operations:
+        if operation.kind not in ("export", "late_export") or operation.status != 200:
+            continue
+        marks = {'"forkline_incomplete"' in line for line in operation.response.splitlines()}
+        if False in marks and (True in marks or has_gap or operation.ended_at < open_until):
+            yield "contract", operation, "a record of an open or incomplete run is not marked"
+        if True in marks and result and not has_gap and sealed_at < operation.started_at:
+            yield "contract", operation, "a record of a complete run is marked as incomplete"
 
 
 def _infer_state(operation: Operation) -> str | None:

@@ -46,6 +46,11 @@ def encode_explanation(lines, state):
     return f'{{"result":{encode_result(lines, state, is_labelled=False)},"branch_count":1}}'
 
 
+def encode_marked_export(lines):
+    marks = {"metadata": {"forkline_incomplete": "run 'run' was not sealed"}}
+    return "\n".join(json.dumps(json.loads(line) | marks) for line in lines)
+
+
 def build_history():
     """Return sequential operations by name."""
     steps = {
@@ -54,6 +59,7 @@ def build_history():
         "submit": ("submit", f"{A}\n{B}\n{A}", 200, encode_receipt([A, B, A])),
         "timeout": ("submit", C, NO_REPLY, "TimeoutError()"),
         "first_read": ("labelled_read", "", 200, encode_result([A, B, C], "provisional")),
+        "open_export": ("export", "", 200, encode_marked_export([A, B, C])),
         "second_read": ("labelled_read", "", 200, encode_result([A, B, C], "provisional")),
         "last_submit": ("submit", D, 200, encode_receipt([D])),
         "seal": ("seal", "", 200, encode_result(SEALED, "sealed", is_labelled=False)),
@@ -246,6 +252,12 @@ VIOLATIONS = {
         "late_export",
         lambda: {"response": json.dumps(json.loads(LATE) | {"metadata": {"attempt": 1}})},
     ),
+    "open_export_unmarked": ("contract", "open_export", lambda: {"response": f"{A}\n{B}\n{C}"}),
+    "complete_export_marked": (
+        "contract",
+        "export",
+        lambda: {"response": encode_marked_export(SEALED)},
+    ),
     "unlisted_read_is_not_kept": (
         "monotonic_reads",
         "first_read",
@@ -276,6 +288,23 @@ def test_injected_violation_is_found(name):
     assert guarantee in find_violated(history)
 
 
+def test_export_of_an_incomplete_run_must_be_marked():
+    history = build_history()
+    history = {name: history[name] for name in ("create", "submit", "seal", "export")}
+    config = {"expected_workers": 5}
+    for name, changes in {
+        "create": {"request": json.dumps(config), "response": encode_run("open", **config)},
+        "seal": {"request": '{"allow_incomplete": true}'}
+        | build_sealed_reply([A, B], is_labelled=False, is_incomplete=True, **config),
+        "export": {"response": encode_marked_export([A, B])},
+    }.items():
+        history[name] = replace(history[name], **changes)
+    assert find_violated(history) == set()
+
+    history["export"] = replace(history["export"], response=f"{A}\n{B}")
+    assert find_violated(history) == {"contract"}
+
+
 def test_concurrent_reads_may_differ():
     history = build_history()
     history["second_read"] = replace(
@@ -290,7 +319,7 @@ def test_concurrent_reads_may_differ():
 def test_seal_must_hold_what_a_concurrent_read_returned():
     history = build_history()
     history["first_read"] = replace(history["first_read"], ended_at=math.inf)
-    for name in ("second_read", "explain", "export"):
+    for name in ("open_export", "second_read", "explain", "export"):
         del history[name]
     for name, is_labelled in (("seal", False), ("sealed_read", True)):
         history[name] = replace(
@@ -302,6 +331,7 @@ def test_seal_must_hold_what_a_concurrent_read_returned():
 
 def test_unlisted_results_with_one_digest_must_agree():
     history = build_history()
+    del history["open_export"]
     for name, estimate in (("first_read", 0.7), ("second_read", 0.8)):
         reply = build_provisional_reply([A, B, C], is_labelled=False, estimate=estimate)
         history[name] = replace(history[name], kind="read", **reply)
