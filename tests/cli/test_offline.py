@@ -37,6 +37,11 @@ def test_pool_equals_the_library(run_command, write_records):
     assert_pools(outcome.parse_json(), RECORDS, confidence=0.9, fixed_kinds=["observation"])
 
 
+def test_gate_names_standard_input(run_command):
+    outcome = run_command("check", "-", "--at-least", 0, stdin=encode_ndjson(RECORDS))
+    assert outcome.stdout.startswith("PASS: <stdin> is at least")
+
+
 def test_empty_file_among_others_is_reported(run_command, write_records):
     empty_path = write_records([], "empty.jsonl")
     outcome = run_command("pool", write_records(RECORDS), empty_path)

@@ -69,7 +69,9 @@ def test_command_lists_newest_first_with_scores(cluster, client):
 def test_labels_of_a_sealed_run_are_edited(cluster, client):
     result, original = client.get_result("c"), client.get_run("c").labels
     command = [sys.executable, "-m", "forkline", "runs", "label", "c", "--url", cluster.urls[1]]
-    subprocess.run([*command, "release=9", "--remove", "suite"], check=True, timeout=120)
+    command += ["release=9", "--remove", "suite"]
+    output = subprocess.check_output(command, text=True, timeout=120)
+    assert output == f"Labels of c: model={MODEL}, release=9\n"
     assert client.get_run("c").labels == {"model": MODEL, "release": "9"}
     assert list_ids(client, labels={"release": "9"}) == ["c"]
     assert list_ids(client, labels={"suite": "c"}) == []

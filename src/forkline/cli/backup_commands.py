@@ -17,8 +17,9 @@ def back_up_cluster(
     connection: ConnectionOptions,
     as_json: JsonFlag = False,
 ) -> None:
-    """Copy every run, with its result, late records and pin, and the IDs of deleted runs.
+    """Copy every run to a directory.
 
+    The backup includes results, late records, pins and the IDs of deleted runs.
     The cluster keeps serving. Sealed runs that the directory already has are not fetched again.
     """
     from forkline.backup import write_backup

@@ -28,7 +28,7 @@ def render_runs(runs: Iterable[RunInfo]) -> RenderableType:
             _describe_state(run),
             format_progress(run),
             _format_time(run.created_at),
-            _format_labels(run),
+            format_labels(run),
         )
         for run in runs
     ]
@@ -52,7 +52,7 @@ def render_run(run: RunInfo) -> RenderableType:
         "Cluster by": run.cluster_by,
         "Branch depth": "" if run.branch_depth is None else str(run.branch_depth),
         "Require scores": "yes" if run.require_scores else "",
-        "Labels": _format_labels(run),
+        "Labels": format_labels(run),
         "Created": f"{_format_time(run.created_at)} UTC",
         "Sealed": f"{_format_time(run.sealed_at)} UTC" if run.sealed_at else "",
         "Nodes": ", ".join(run.nodes),
@@ -108,7 +108,8 @@ def _format_score(run: RunInfo) -> str:
     return f"{score} ({run.result_metric})" if run.result_metric else score
 
 
-def _format_labels(run: RunInfo) -> str:
+def format_labels(run: RunInfo) -> str:
+    """Return the labels of `run` as NAME=VALUE, sorted by name."""
     return ", ".join(f"{name}={value}" for name, value in sorted(run.labels.items()))
 
 

@@ -151,9 +151,10 @@ def check_run(
     selection: ImportSelection,
     connection: ConnectionOptions,
 ) -> None:
-    """Gate on the interval of a sealed run, or of files, whatever their missing scores are.
+    """Gate on the interval of a sealed run, or of files.
 
     Exits with 0 if the whole interval meets the bounds, 1 if none of it does, and otherwise 3.
+    A missing score counts as the least favourable one.
     """
     from forkline.cli.gate_rule import compute_result_interval
     from forkline.cli.markdown import print_report

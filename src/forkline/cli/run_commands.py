@@ -264,10 +264,12 @@ def edit_labels(
     as_json: JsonFlag = False,
 ) -> None:
     """Set or remove labels of a run, which may be sealed."""
+    from forkline.cli.cluster_views import format_labels
+
     changes = dict.fromkeys(remove or ()) | parse_assignments("a label", labels)
     with connection.open_client() as client:
         run = client.edit_labels(run_id, changes)
-    print_outcome(f"Labels of {run_id}: {run.labels}", run, as_json)
+    print_outcome(f"Labels of {run_id}: {format_labels(run) or 'none'}", run, as_json)
 
 
 def pin_run(run_id: RunId, connection: ConnectionOptions, as_json: JsonFlag = False) -> None:

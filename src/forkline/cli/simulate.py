@@ -141,7 +141,7 @@ def run_demo(
     batch_size: BatchSize = 1,
     as_json: JsonFlag = False,
 ) -> None:
-    """Run the main job on a temporary cluster that loses a node."""
+    """Simulate a run on a temporary cluster that loses a node."""
     import asyncio
     import tempfile
 

@@ -30,6 +30,7 @@ from forkline.errors import (
 )
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.consistency import check_consistency
+from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.records.export_mark import (
@@ -110,7 +111,7 @@ class FileSource:
         allow_unused_options: bool = False,
     ) -> None:
         gc.set_threshold(GC_THRESHOLD)
-        self.name = format_names(paths)
+        self.name = format_names([get_file_name(path) for path in paths])
         self._print_diagnostic_once = functools.cache(print_diagnostic)
         self.files = FileSet(
             paths, options, self._print_diagnostic_once, allow_unused_options=allow_unused_options

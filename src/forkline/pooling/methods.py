@@ -1,6 +1,6 @@
 """The entry points of pooling, as rounds of queries. They choose the method.
 
-Records that all have scores are pooled by test (`per_test`), and any others as means (`method`).
+Records that all have scores are pooled by test (`scores`), and any others as means (`means`).
 """
 
 from dataclasses import replace
@@ -74,7 +74,7 @@ def compute_explanation(columns: RecordColumns, options: PoolingOptions) -> Roun
     return msgspec.structs.replace(explanation, result=result, reference_intervals=references)
 
 
-def check_metric(result: Result) -> None:
+def check_metric(result: Result, message_prefix: str = "") -> None:
     """Raise `InvalidRequestError` if `result` has records but no metric to estimate."""
     if not result.record_count or result.estimate is not None:
         return
@@ -92,7 +92,7 @@ def check_metric(result: Result) -> None:
         message = f"metric must be one of {list(result.metrics)}, got {result.metric!r}"
     else:
         message = f"metric {result.metric!r} has no estimate, because every score is null"
-    raise InvalidRequestError(message, field="metric")
+    raise InvalidRequestError(message_prefix + message, field="metric")
 
 
 def needs_union(a: RecordColumns, b: RecordColumns) -> bool:
@@ -116,7 +116,7 @@ def compute_comparison(
     metric = _choose_metric(options, *runs)
     for side, run in enumerate(runs):
         if result := (yield from route_queries(side, _report_no_estimate(run, options, metric))):
-            check_metric(result)
+            check_metric(result, f"side {'AB'[side]} of the comparison: ")
     if not needs_union(a, b):
         pooled = yield from gather_rounds(
             route_queries(side, _pool_by_test(run, options, metric))

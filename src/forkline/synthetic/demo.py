@@ -1,4 +1,4 @@
-"""The main job on a local cluster that loses a node halfway."""
+"""A synthetic run on a local cluster that loses a node halfway."""
 
 import asyncio
 

@@ -33,6 +33,15 @@ def test_single_records_get_the_paired_t_interval():
     assert comparison.all_tests.interval == comparison.interval
 
 
+def test_error_names_the_side_that_lacks_the_metric():
+    with_metric = [build_record(0, {"a": {"acc": 1}})]
+    without_metric = [build_record(0, {"a": 1})]
+    with pytest.raises(InvalidRequestError, match=r"^side A .*\['score'\], got 'acc'"):
+        compare(without_metric, with_metric, metric="acc")
+    with pytest.raises(InvalidRequestError, match=r"^side B .*\['score'\], got 'acc'"):
+        compare(with_metric, without_metric, metric="acc")
+
+
 def test_scores_that_are_not_negative_allow_for_an_unseen_zero_in_either_run():
     a, b = ([build_record(0, name_scores([1] * 199 + [x]))] for x in (0.99, 0.98))
     interval = compare(a, b).interval

@@ -119,7 +119,7 @@ def estimate_score_variances(
 
 
 def find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:
-    """Return which precisions are those of `records.scores.compute_precision` for equal scores."""
+    """Return which precisions are those of `score_summary.compute_precision` for equal scores."""
     counts = columns.sample_counts.astype(np.float64)
     rates = 0.5 / (counts + 1)
     squared_widths = counts / (columns.precisions * rates * (1 - rates))
