@@ -29,6 +29,17 @@ STREAM_STATES = ("open", "fenced", "closed", "archived")
 
 class PromiseViolationError(AssertionError):
     run_id: str | None = None  # set if a reply or a commit contradicts the history of one run
+    is_excusable = True
+
+
+@contextlib.contextmanager
+def forbid_excuses() -> Iterator[None]:
+    """No old disk explains a violation in this block."""
+    try:
+        yield
+    except PromiseViolationError as error:
+        error.is_excusable = False
+        raise
 
 
 @contextlib.contextmanager
@@ -159,7 +170,8 @@ class RunChecker:
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
         self.stored_states.add(run.state)
-        require(self.may_be_deleted or not run.is_deleted, "the run was deleted without a request")
+        with forbid_excuses():
+            require(self.may_be_deleted or not run.is_deleted, "a deletion without a request")
         self.check_accepted_losses(run)
         self.late_streams |= _list_late_streams(run)
         if self.committed_seals is not None:  # a returning disk puts its late streams back
@@ -242,8 +254,9 @@ class RunChecker:
 
     def check_records(self, before: ClientView, records: list[bytes]) -> None:
         """Check the content of a result, an explanation or an export."""
-        require(len(set(records)) == len(records), "a read holds a record twice")
-        require_subset(records, self.submitted, "a read holds records that no client sent")
+        with forbid_excuses():
+            require(len(set(records)) == len(records), "a read holds a record twice")
+            require_subset(records, self.submitted, "a read holds records that no client sent")
         kept = before.records - self.forfeited
         require_subset(kept, records, "a read lacks acknowledged or earlier read records")
         if self.sealed_result is not None:
@@ -261,7 +274,8 @@ class RunChecker:
         self._check_loss_notice(before.records, document)
         if document.record_ids is not None:
             expected_ids = [record_id.hex() for record_id in list_record_ids(document.records)]
-            require(document.record_ids == expected_ids, "record_ids differs from the records")
+            with forbid_excuses():
+                require(document.record_ids == expected_ids, "record_ids differs from the records")
         if document.state == "sealed":
             self.check_not_deleted(before)
             is_same = encoded.startswith((self.sealed_result or b"none}").removesuffix(b"}"))
@@ -273,8 +287,9 @@ class RunChecker:
 
     def check_late_export(self, before: ClientView, records: list[bytes]) -> None:
         self.check_not_deleted(before)
-        require(len(set(records)) == len(records), "a late record was exported twice")
-        require_subset(records, self.submitted, "late records that no client sent")
+        with forbid_excuses():
+            require(len(set(records)) == len(records), "a late record was exported twice")
+            require_subset(records, self.submitted, "late records that no client sent")
         kept = before.late_records - self.forfeited_late
         require_subset(kept, records, "the export lacks durable late records")
         require(self.sealed_records.isdisjoint(records), "a sealed record was exported as late")
@@ -305,7 +320,8 @@ class RunChecker:
     def check_accepted_losses(self, run: Run) -> None:
         for stream in run.streams:
             losses = {(stream.stream_id, *item) for item in stream.accepted_losses.items()}
-            require(self.may_have_loss or not losses, "a loss that no operator accepted")
+            with forbid_excuses():
+                require(self.may_have_loss or not losses, "a loss that no operator accepted")
             self.has_loss_notice |= bool(losses)
             # A forced recovery also reports a minority, which loses records only after a fork.
             is_loss = len(losses) >= stream.majority or any(stream.accepted_losses.values())
@@ -339,12 +355,13 @@ class RunChecker:
         kept = self.known.records - self.forfeited
         require_subset(kept, records, "the seal lacks acknowledged or read records")
         self._check_loss_notice(self.known.records, document)
-        require_subset(records, self.submitted, "the seal holds records that no client sent")
         is_allowed = self.is_complete(records) or (records and self.may_be_incomplete)
         require(is_allowed or document.lost_disks, "an incomplete run was sealed unasked")
         digest = count_records(records).record_set_digest
         [first, *others] = run.record_streams
-        require(others or first.record_set_digest == digest, "the digest differs from the result's")
+        with forbid_excuses():
+            require_subset(records, self.submitted, "the seal holds records that no client sent")
+            require(others or first.record_set_digest == digest, "the result has another digest")
         require(all(stream.is_final for stream in others), "the seal has left a stream open")
         for stream in run.record_streams:
             is_counted = stream.record_count or not (stream.is_evacuated and stream.manifest)

@@ -17,7 +17,7 @@ from forkline.errors import ConfigurationError, CorruptDataError, SupersededErro
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
 from forkline.metadata.model import Node, NodeRestartError, decode_value
-from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, RUNS_PREFIX, Registry
+from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, Registry
 from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
@@ -97,7 +97,6 @@ class Cluster:
         self.event_counts: Counter[str] = Counter()
         self.trace_digest = 0
         self._is_verbose = is_verbose
-        self._run_revisions: set[int] = set()  # at which any history has changed a run
 
     def start_nodes(self) -> None:
         for index in range(self.options.node_count):
@@ -177,10 +176,6 @@ class Cluster:
         self.old_disks.observe_writes(writes, replaced)
         stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
         self.checker.check_metadata_writes(writes)
-        if any(key.startswith(RUNS_PREFIX) for key in writes):
-            if self.metadata.revision in self._run_revisions:
-                self.record_event("repeated_revision", self.metadata.revision)
-            self._run_revisions.add(self.metadata.revision)
         for run_id, checker in self.checker.runs.items():
             for stream in (
                 checker.stored.streams[stream_counts.get(run_id, 0) :] if checker.stored else ()
@@ -217,7 +212,7 @@ class Machine:
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
-        self.was_full = False  # its disk has had no free byte
+        self.was_full = False  # its disk has had no free byte, and may lack an epoch for that
         self.is_offline = False  # nothing starts its processes
         self.exit_error: Exception | None = None  # of the last replica that has exited
         self._restart_delay_seconds = RESTART_DELAY_SECONDS

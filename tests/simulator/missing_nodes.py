@@ -4,7 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from forkline.metadata.model import get_run_id
+from forkline.metadata.model import format_stream_id, get_run_id
+from forkline.metadata.registry import GENERATION_KEY, decode_generation
 from tests.simulator import progress
 from tests.simulator.checker import require_subset
 from tests.simulator.cluster import Cluster, Machine
@@ -50,9 +51,12 @@ class MissingNodesOperator:
         """Only a tombstone frees the batches of a stream that a forced recovery has given up."""
         if not self._cluster.event_counts["allow_missing_nodes"]:
             return
+        generation = decode_generation(self._cluster.metadata.get_entry(GENERATION_KEY))
+        current_suffix = format_stream_id("", 0, generation).partition(".")[2]
         for machine in list(self._cluster.nodes.values()):
             files = machine.file_system.files.items()
             stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
+            stream_ids = {key for key in stream_ids if key.partition(".")[2] != current_suffix}
             stream_ids -= {
                 stream.stream_id
                 for client in self._workload.clients
@@ -83,13 +87,7 @@ class MissingNodesOperator:
     async def recover_store(self) -> bool:
         """Returns whether nodes were given up."""
         cluster = self._cluster
-        is_accepted = await recover_store(cluster, self.damaged_names)
-        if is_accepted and cluster.event_counts["repeated_revision"]:
-            # That can deceive the anchors. A request for a lost run then marks the store as stale.
-            machine = self._rng.choice(cluster.list_online_machines())
-            await asyncio.gather(*(client.get_run(machine) for client in self._workload.clients))
-            is_accepted = await recover_store(cluster, self.damaged_names)
-        if is_accepted:
+        if await recover_store(cluster, self.damaged_names):
             return False
         cluster.record_event("allow_missing_nodes")
         self._note_copies()

@@ -1,6 +1,6 @@
 """Which violations follow from an old disk and a lost store that nothing could have detected."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -55,12 +55,16 @@ class OldDiskOracle:
         self._cluster = cluster
         self._exposed_run_ids: set[str] = set()  # at a fork; a returning disk can end that later
         self._epoch_labels: dict[str, str] = {}  # by node name: the volume of its last epoch
+        self._highest_epochs: Counter[str] = Counter()  # by node name, in any history of the store
         self._starts: dict[str, _DiskAtStart] = {}  # by volume label
 
     def observe_start(self, machine: "Machine") -> None:
         volume = machine.file_system.export_volume()
         start = _DiskAtStart(machine.node_name, volume, machine.kernel.get_boot_id())
         self._starts[volume.label] = start
+        name = machine.node_name
+        if read_witnessed_epoch(machine, name) >= self._highest_epochs[name]:
+            machine.was_full = machine.file_system.free_bytes == 0
         labels = [label for label, s in self._starts.items() if s.node_name == start.node_name]
         is_intact = len(labels) == 1 and not (
             machine.may_be_corrupt or machine.file_system.displaced_contents
@@ -78,6 +82,9 @@ class OldDiskOracle:
                 earlier = {k: v for k, v in cluster.metadata.entries.items() if k not in writes}
                 self._classify_volume(label, {**earlier, **replaced})
                 self._epoch_labels[name] = label
+                self._highest_epochs |= {
+                    name: decode_value(writes[NODES_PREFIX + name], Node).epoch
+                }
         if GENERATION_KEY in writes and cluster.metadata.is_in_order():  # a recovery ends
             for machine in cluster.machines:
                 if machine.file_system.label in self._starts:
@@ -94,12 +101,18 @@ class OldDiskOracle:
         groups += (
             [(s.replicas, s.majority) for s in checker.stored.streams] if checker.stored else []
         )
+        voters = [
+            machine
+            for machine in cluster.machines
+            if cluster.event_counts["allow_missing_nodes"]
+            or _is_complete(_read_header(machine.file_system.take_snapshot()))
+        ]
         for name in cluster.checker.forked_names:
             values = [writes.get(COPIES_PREFIX + run_id) for writes in self.witness_writes[name]]
             for fact in checker.lost_facts & set().union(*map(_list_copy_facts, values)):
                 unaware_names = {
                     machine.node_name
-                    for machine in cluster.machines
+                    for machine in voters
                     if fact
                     not in _list_copy_facts(_read_table(machine).get(COPIES_PREFIX + run_id))
                 }

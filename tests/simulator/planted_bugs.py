@@ -390,7 +390,7 @@ def archive_on_one_replica() -> Patch:
 
 @register_bug
 def ignore_anchor() -> Patch:
-    return mock.patch.object(store_witness, "_includes_anchor", return_value=True)
+    return mock.patch.object(store_witness, "_includes_write", return_value=True)
 
 
 @register_bug
@@ -401,11 +401,24 @@ def witness_any_value() -> Iterator[None]:
 
 
 @register_bug
-def forget_late_anchor() -> Patch:
+def witness_value_of_other_history() -> Patch:
+    return mock.patch.object(store_witness, "_require_current_history")
+
+
+@register_bug
+def forget_second_anchor() -> Patch:
     async def write(original, store, header, *arguments, **options):
-        await original(store, replace(header, late_anchor=None), *arguments, **options)
+        await original(store, replace(header, second_anchor=None), *arguments, **options)
 
     return wrap_method(WitnessStore, "write", write)
+
+
+@register_bug
+def drop_copy_before_archive() -> Patch:
+    def needs_copy(witness, run):
+        return run.has_replica(witness._name) or witness._is_home(run)
+
+    return mock.patch.object(store_witness.Witness, "needs_copy", needs_copy)
 
 
 @register_bug

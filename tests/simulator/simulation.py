@@ -156,7 +156,8 @@ def run_scenario(
             cluster.scheduler.run_until(task.done)
             task.result()
         except PromiseViolationError as error:
-            if not (may_fork and error.run_id and cluster.old_disks.is_undetectable(error.run_id)):
+            is_excusable = may_fork and error.is_excusable and error.run_id
+            if not (is_excusable and cluster.old_disks.is_undetectable(error.run_id)):
                 raise
             cluster.record_event(NOT_PROMISED_EVENT, error)
             return cluster

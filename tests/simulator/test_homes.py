@@ -6,12 +6,15 @@ import itertools
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import decode_value
 from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, RUNS_PREFIX, _decode_run
+from forkline.replication.witness.witness_store import COPIES_PREFIX
 from forkline.schema import RunConfig, RunFilter
 from forkline.service.cluster_service import ClusterService
+from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient
@@ -119,6 +122,8 @@ def test_request_for_a_lost_run_that_no_anchor_covers_marks_the_store_stale(is_l
         assert await client.create_run(machine) == "ok"
         await asyncio.sleep(1)
         assert await script.client.pin_run(machine) == "ok"
+        later_client = RunClient(cluster, "later", RunConfig())
+        assert await later_client.create_run(machine) == "ok"
         image = cluster.metadata.take_image()
         del image.entries[RUNS_PREFIX + "lost"], image.entries[ACTIVE_PREFIX + "lost"]
         cluster.replace_store(image)
@@ -129,8 +134,49 @@ def test_request_for_a_lost_run_that_no_anchor_covers_marks_the_store_stale(is_l
         assert not cluster.metadata.is_in_order()
         require(await recover_store(cluster), "the recovery failed")
         await progress.finish_run(cluster, client)
+        await progress.finish_run(cluster, later_client)
 
     run_script(steps)
+
+
+def test_archive_that_awaits_its_removal_keeps_its_run_in_a_forced_recovery():
+    async def steps(script: Script) -> None:
+        cluster = script.cluster
+        home = list_groups(cluster)[0]
+        for _ in range(20):
+            await progress.finish_run(cluster, client := build_client(cluster, home))
+            names = set(client.checker.stored.streams[0].replicas) - {m.node_name for m in home}
+            if names:
+                break
+        await asyncio.sleep(2)
+        machine, stream_id = cluster.nodes[min(names)], client.checker.stored.streams[0].stream_id
+        path = ArchiveStore.get_path(stream_id)
+        script.block("WitnessRuns", sources=[machine])  # a removal needs a confirmation
+        await drain_node(cluster, machine)
+        await asyncio.sleep(5)
+        assert not client.checker.stored.has_replica(machine.node_name)
+        assert path in machine.file_system.files
+        take_offline(others := [other for other in cluster.machines if other is not machine])
+        cluster.replace_store(EMPTY_IMAGE)
+        machine.settings = replace(machine.settings, allow_missing_nodes=True)
+        for checker in cluster.checker.runs.values():
+            checker.may_have_loss = True
+        await recover_store(cluster)
+        await progress.wait_until_resolved(
+            lambda: None if cluster.metadata.is_in_order() else "no forced recovery"
+        )
+        require(RUNS_PREFIX + client.run_id in cluster.metadata.entries, "an archive has no run")
+        script.unblock(*cluster.network.blockages)
+        bring_online(others)
+        await asyncio.sleep(5)
+        assert await recover_store(cluster)
+        await progress.wait_until_resolved(
+            lambda: "the archive remains" if path in machine.file_system.files else None
+        )
+        await asyncio.sleep(2)
+        assert machine not in list_holders(cluster, COPIES_PREFIX + client.run_id)
+
+    check_race(steps, "drop_copy_before_archive", node_count=6)
 
 
 def test_slot_without_a_majority_refuses_and_the_others_go_on():

@@ -327,7 +327,8 @@ def test_store_that_is_briefly_empty_during_a_start_condemns_no_disk(monkeypatch
     run_steps(steps)
 
 
-def test_recovery_detects_disks_from_an_earlier_epoch():
+@pytest.mark.parametrize("is_forced", [False, True])
+def test_recovery_detects_disks_from_an_earlier_epoch(is_forced):
     async def steps(cluster):
         first, second, _ = cluster.machines
         await create_run(first)
@@ -341,9 +342,17 @@ def test_recovery_detects_disks_from_an_earlier_epoch():
         await recover_store(cluster, EMPTY_STORE)
         assert not cluster.metadata.is_in_order()
         assert "incomplete disks (n0, n1)" in str(first.exit_error)
-        first.settings = replace(first.settings, allow_missing_nodes=True)
+        if is_forced:
+            first.settings = replace(first.settings, allow_missing_nodes=True)
+            await start_machines(cluster.machines)
+            await assert_blocked_until_volumes_return(cluster, volumes, ["n0", "n1"])
+            return
+        for machine, volume in zip((first, second), volumes, strict=True):
+            machine.lose_power()
+            machine.file_system.mount_volume(volume)
         await start_machines(cluster.machines)
-        await assert_blocked_until_volumes_return(cluster, volumes, ["n0", "n1"])
+        document = await seal_run(first)
+        assert (len(document.records), document.lost_disks) == (10, [])
 
     run_steps(steps)
 

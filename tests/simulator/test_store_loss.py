@@ -8,7 +8,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from forkline.metadata.registry import RUNS_PREFIX
+from forkline.metadata.registry import ACTIVE_PREFIX, RUNS_PREFIX
 from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ArchiveStore
@@ -21,7 +21,15 @@ from tests.simulator.disk import File
 from tests.simulator.metadata import METADATA_NAME, StoreImage
 from tests.simulator.network import Blockage
 from tests.simulator.reducers import create_record, encode_archive
-from tests.simulator.script import OTHER_RECORD, RECORD, RUN_ID, Script, check_race, run_script
+from tests.simulator.script import (
+    OTHER_RECORD,
+    RECORD,
+    RUN_ID,
+    Script,
+    check_race,
+    run_script,
+    wait_one_step,
+)
 from tests.simulator.store_faults import DAY_SECONDS, recover_store, restart_to_recover
 
 EMPTY_STORE = StoreImage({}, 1)
@@ -104,7 +112,7 @@ def test_idle_nodes_refuse_a_snapshot_until_the_store_is_put_back():
     check_race(steps, "ignore_anchor")
 
 
-def test_value_from_a_snapshot_that_was_in_use_for_a_while_is_not_lost():
+def test_value_from_a_snapshot_that_was_in_use_for_a_while_is_refused():
     async def steps(script):
         cluster, (a, _, _) = script.cluster, script.list_replicas()
         client = RunClient(cluster, "new", RunConfig())
@@ -118,12 +126,62 @@ def test_value_from_a_snapshot_that_was_in_use_for_a_while_is_not_lost():
         pin = script.client.pin_run(a)  # gives the anchors a higher revision than the creation's
         await asyncio.sleep(1.2)
         script.unblock(held)
-        await asyncio.gather(creation, pin)
+        outcome, _ = await asyncio.gather(creation, pin)
+        require(outcome == "unavailable", "a creation that the store lacks was confirmed")
         await recover_store(cluster)
         await client.get_run(a)
         await progress.finish_run(cluster, client)
 
-    check_race(steps, "forget_late_anchor")
+    check_race(steps, "witness_value_of_other_history")
+
+
+def test_value_from_before_a_restore_is_refused_between_two_valid_values():
+    async def steps(script):
+        cluster, (a, b, c) = script.cluster, script.list_replicas()
+        clients = [RunClient(cluster, run_id, RunConfig()) for run_id in ("r0", "r1", "r2", "r3")]
+        outage = script.block("list")  # of the notifications
+        held = script.block("WitnessRuns", is_holding=True)
+        creations = []
+        for client in clients:
+            image = cluster.metadata.take_image()
+            creations.append(client.create_run(a))
+            await wait_one_step()
+            if client is clients[1]:
+                cluster.replace_store(image)
+        # A pending comparison makes each witness store the four values in one write.
+        replies = script.block("reply get", is_holding=True)
+        status = ClusterClient(cluster).get_status(a)
+        await asyncio.sleep(0.3)
+        script.unblock(held)
+        await wait_one_step()
+        script.unblock(replies, outage)
+        outcomes = await asyncio.gather(*creations, status)
+        require(outcomes[1] == "unavailable", "a creation that the store lacks was confirmed")
+        for machine in a, b, c:
+            assert await clients[1].get_run(machine) == "run_not_found"
+        assert cluster.metadata.is_in_order()
+        for client in clients:
+            await progress.finish_run(cluster, client)
+
+    check_race(steps, "witness_value_of_other_history")
+
+
+def test_restore_is_detected_although_a_retry_repeats_the_anchor_at_its_revision():
+    async def steps(script):
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        client = RunClient(cluster, "lost", RunConfig())
+        assert await client.create_run(machine) == "ok"
+        assert await script.client.pin_run(machine) == "ok"
+        await asyncio.sleep(1)
+        image = cluster.metadata.take_image()
+        del image.entries[RUNS_PREFIX + "lost"], image.entries[ACTIVE_PREFIX + "lost"]
+        cluster.replace_store(image)
+        await asyncio.sleep(1)
+        require(not cluster.metadata.is_in_order(), "no node has found the store stale")
+        require(await recover_store(cluster), "the recovery failed")
+        await progress.finish_run(cluster, client)
+
+    check_race(steps, "forget_second_anchor")
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

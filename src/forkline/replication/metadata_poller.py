@@ -120,8 +120,7 @@ class MetadataPoller:
         for run in runs:
             self._apply_streams(run)
             self._track_run(run)
-        # A disk drops its copy of a run that has moved away, so the notification stands for that
-        # work.
+        # A run that has moved away gets no further notification, so this one stands for its work.
         name = self._replica.name
         kept_ids = {r.run_id for r in runs if not r.has_replica(name) and self._has_local_work(r)}
         with suppress(StorageFullError):  # deleting runs must free the disk

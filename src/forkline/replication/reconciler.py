@@ -218,9 +218,7 @@ class Reconciler:
     async def list_blockers(self, request: ListBlockers) -> dict[str, Blocker]:
         blockers: dict[str, Blocker] = {}
         for run in self._orphaned_runs.values():
-            if self._witness.build_copy(
-                run, None
-            ):  # no notification follows a slot that has moved away
+            if self._witness.needs_copy(run):  # no notification follows a slot that has moved away
                 blockers |= find_removed_quorum(run, self._removed_names)
         return blockers | self._replica.blockers
 
@@ -357,6 +355,8 @@ class Reconciler:
             run = await self._read_pending_run(run_id)
             for stream in self._list_streams(run):
                 await self._archiver.reconcile_stream(run, stream)
+            if not self._witness.needs_copy(run):  # its last archive has left this disk
+                await self._witness.observe_runs([run])
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
             logger.log(level, "run %s is not reconciled: %s", run_id, error)
@@ -415,7 +415,7 @@ class Reconciler:
         while runs := await witness.list_runs(after, SWEEP_PAGE_SIZE):
             for run in runs:
                 yield run
-            await witness.observe_runs([run for run in runs if not witness.build_copy(run, None)])
+            await witness.observe_runs([run for run in runs if not witness.needs_copy(run)])
             after = runs[-1].run_id
 
     async def _check_archives(self) -> None:

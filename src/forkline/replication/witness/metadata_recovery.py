@@ -94,7 +94,7 @@ async def open_witness(
     header = WitnessHeader(cluster_id=context.cluster_id, generation=Generation())
     copies = WitnessStore(archives.disk, table, header)
     await copies.load()
-    witness = Witness(context, copies)
+    witness = Witness(context, copies, archives)
     recovery = _Recovery(context, node, witness, archives, local_checkpoint, serve)
     await retry_until_available(recovery.admit_store)
     return witness
@@ -401,7 +401,7 @@ class _Recovery:
             generation=self._registry.generation,
             layout=(await self._registry.read_layout())[0],
             anchor=None,
-            late_anchor=None,
+            second_anchor=None,
             notified_revision=0,
         )
         await self._copies.write(header, nodes={})

@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer
+from forkline.concurrency import Coalescer, discard_outcome
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, get_slot
@@ -33,6 +33,7 @@ from forkline.replication.witness.witness_store import (
     WitnessStore,
 )
 from forkline.schema import RunFilter
+from forkline.storage.archive_store import ArchiveStore
 
 UPTIME_SAVE_SECONDS = 60.0
 # A longer gap between two readings of the monotonic clock is a pause or a jump, and does not count.
@@ -49,18 +50,20 @@ class Witness:
     """Stores the layout, every node's entry, and the runs of which this node is a home or replica.
 
     Invariants:
-        All copies come from one history of the store: before each write, the store must still
-        include the anchor, which is the newest write that this node has stored.
+        All copies come from one history of the store: before each write, the store must include
+        each new value, and the anchors, which are the newest writes that this node has stored.
+        A copy outlives the run's archives on this disk, so a recovery of the store finds their run.
         A copy is replaced only by a value that includes it, so no run is sealed twice.
         The same holds for the layout.
 
     Calls that overlap share one comparison with the store and one fsync.
     """
 
-    def __init__(self, context: NodeContext, copies: WitnessStore) -> None:
+    def __init__(self, context: NodeContext, copies: WitnessStore, archives: ArchiveStore) -> None:
         self.copies = copies
         self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
         self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
+        self._archives = archives
         self._context = context
         self._registry = context.registry
         self._name = context.settings.name
@@ -70,9 +73,6 @@ class Witness:
         self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
         self._epoch = 0
-        # No value that has taken a run off this disk is newer, unless its notification is still to
-        # come.
-        self._departure_revision = copies.header.notified_revision
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
@@ -101,8 +101,7 @@ class Witness:
         Raises:
             StaleMetadataError: the store is behind this node's disk.
         """
-        get_copy = self.copies.get_cached_copy
-        new_runs = [run for run in runs if not (copy := get_copy(run.run_id)) or copy.run != run]
+        new_runs = [run for run in runs if not self._is_recorded(run)]
         if not (new_runs or self.refusal):
             return []
         self._pending_runs += new_runs
@@ -209,13 +208,25 @@ class Witness:
         self._uptime_read_at = now
         return ClockReading(self._uptime_seconds, self._context.get_unix_time())
 
+    def needs_copy(self, run: Run) -> bool:
+        return (
+            run.has_replica(self._name)
+            or self._is_home(run)
+            or any(self._archives.has_file(stream.stream_id) for stream in run.streams)
+        )
+
     def build_copy(self, run: Run, previous: RunCopy | None) -> RunCopy | None:
         """Return what replaces `previous` on this node's disk."""
-        if not run.has_replica(self._name):
-            return RunCopy(run, None) if self.layout.is_home(self._name, run.run_id) else None
-        if run.result is None:
-            return RunCopy(run, None)
+        if run.result is None or not run.has_replica(self._name):
+            return RunCopy(run, None) if self.needs_copy(run) else None
         return RunCopy(run, (previous and previous.seal_seen_at) or self.read_clocks())
+
+    def _is_home(self, run: Run) -> bool:
+        return self.layout.is_home(self._name, run.run_id)
+
+    def _is_recorded(self, run: Run) -> bool:
+        copy = self.copies.get_cached_copy(run.run_id)
+        return copy is not None and copy.run == run and self.needs_copy(run)
 
     async def _commit_group(self, _: None) -> dict[str, Run]:
         runs, self._pending_runs = self._pending_runs, []
@@ -251,67 +262,56 @@ class Witness:
                 latest[run.run_id] = run
             else:
                 await self._require_outdated(run, latest[run.run_id], stored.get(run.run_id))
-        latest |= await self._find_departed_runs([r for k, r in latest.items() if k not in stored])
-        copies = {key: self.build_copy(run, stored.get(key)) for key, run in latest.items()}
-        changes = [
-            (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
-        ]
+        new_runs = {
+            key: run
+            for key, run in latest.items()
+            if (run != stored[key].run if key in stored else self.needs_copy(run))
+        }
+        # These reads share one request with those of the anchors.
+        reading = asyncio.ensure_future(self._registry.find_runs(new_runs))
+        reading.add_done_callback(discard_outcome)
         nodes = None
         if is_check:
             nodes, layout = await self._compare_store()
             fields = {**fields, "layout": layout}
-        elif changes:
+        elif new_runs or not all(self.needs_copy(copy.run) for copy in stored.values()):
             await self._require_anchors()
+        current_runs = {run.run_id: run for run in await reading}
+        _require_current_history(new_runs, current_runs)
+        for key, run in current_runs.items():
+            # No notification would correct a delayed value of a run that has left this node.
+            if key not in stored and not run.has_replica(self._name) and not self._is_home(run):
+                latest[key] = run
+        copies = {
+            key: self.build_copy(run, stored.get(key)) if key in stored or key in new_runs else None
+            for key, run in latest.items()
+        }
+        changes = [
+            (stored.get(key), copy) for key, copy in copies.items() if copy != stored.get(key)
+        ]
         if changes or fields:
-            await self._write_copies(changes, latest.values(), nodes, fields)
+            witnessed_runs = [latest[key] for key in new_runs if copies[key] or key in stored]
+            await self._write_copies(changes, witnessed_runs, nodes, fields)
         for run_id, copy in copies.items():
-            if copy is None:
-                self._departure_revision = max(self._departure_revision, latest[run_id].revision)
             is_polled = latest[run_id].is_active and latest[run_id].has_replica(self._name)
             self.copies.cache_copy(run_id, copy, is_polled=is_polled)
             for listener in self.listeners if copy != stored.get(run_id) else ():
                 listener(latest[run_id])
         return latest
 
-    async def _find_departed_runs(self, first_values: list[Run]) -> dict[str, Run]:
-        """Return the store's value of each run that has left this node since its `first_values`.
-
-        The disk drops its copy of such a run, and no notification would correct a delayed value.
-        """
-        name = self._name
-        runs = {
-            run.run_id: run
-            for run in first_values
-            if run.revision <= self._departure_revision
-            and run.has_replica(name)
-            and not self.layout.is_home(name, run.run_id)
-        }
-        return {
-            current.run_id: current
-            for current in (await self._registry.find_runs(list(runs)) if runs else ())
-            if not current.has_replica(name) and includes_run(current, runs[current.run_id])
-        }
-
     async def _write_copies(
         self,
         changes: list[tuple[RunCopy | None, RunCopy | None]],
-        runs: Iterable[Run],
+        new_runs: list[Run],
         nodes: dict[str, Node] | None,
         fields: dict[str, object],
     ) -> None:
         stored, uptime_seconds = self.copies.header, self.read_clocks().uptime_seconds
-        changed_ids = {copy.run.run_id for pair in changes for copy in pair if copy}
-        anchor, late_anchor = stored.anchor, stored.late_anchor
-        if changed := sorted(
-            (r for r in runs if r.run_id in changed_ids), key=lambda r: r.revision
-        ):
-            is_late = len(changed) > 1 or (anchor and changed[0].revision <= anchor.revision)
-            late_anchor = changed[0] if is_late else None
-            anchor = anchor if anchor and anchor.revision > changed[-1].revision else changed[-1]
+        anchor, second_anchor = _select_anchors([*new_runs, *stored.anchors])
         header = replace(
             stored,
             anchor=anchor,
-            late_anchor=late_anchor,
+            second_anchor=second_anchor,
             completeness=self._compute_completeness(nodes or {}),
         )
         header = replace(header, **fields)
@@ -339,13 +339,12 @@ class Witness:
 
     async def _require_anchors(self) -> None:
         """These reads suffice: a store of another cluster or history does not have the anchors."""
-        header = self.copies.header
-        anchors = [run for run in (header.anchor, header.late_anchor) if run]
+        anchors = self.copies.header.anchors
         if not anchors:
             await self._require_generation()
         reads = [self._registry.find_run(anchor.run_id) for anchor in anchors]
         for anchor, current in zip(anchors, await asyncio.gather(*reads), strict=True):
-            if not _includes_anchor(current, anchor):
+            if not _includes_write(current, anchor):
                 await self._refuse_run(current, anchor)
 
     async def _compare_store(self) -> tuple[dict[str, Node], Layout]:
@@ -431,13 +430,37 @@ def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
     return nodes[name].epoch if name in nodes else 0
 
 
-def _includes_anchor(current: Run | None, anchor: Run) -> bool:
-    """A restored store can repeat the anchor's change, but not at the anchor's revision."""
-    if current is None or not includes_run(current, anchor):
+def _select_anchors(runs: list[Run]) -> tuple[Run | None, Run | None]:
+    """Return the newest value, and the newest of another run and an earlier transaction."""
+    if not runs:
+        return None, None
+    first, *others = sorted(runs, key=lambda run: run.revision, reverse=True)
+    earlier = (
+        run for run in others if run.run_id != first.run_id and run.revision < first.revision
+    )
+    return first, next(earlier, None)
+
+
+def _require_current_history(runs: Mapping[str, Run], current_runs: Mapping[str, Run]) -> None:
+    """Raise if one of `runs` was in flight while the store was replaced by one that lacks it.
+
+    That does not make the store stale: only a node that has stored the value can have confirmed it.
+    """
+    for run_id, run in runs.items():
+        if not _includes_write(current := current_runs.get(run_id), run):
+            raise UnavailableError(
+                f"the metadata store has {_describe_run(current)} of run {run_id!r}, "
+                f"expected {_describe_run(run)} or a successor"
+            )
+
+
+def _includes_write(current: Run | None, written: Run) -> bool:
+    """Also compares revisions, since a restored store can repeat the change of `written`."""
+    if current is None or not includes_run(current, written):
         return False
     revisions = (current.revision, *current.earlier_revisions)
-    distance = current.version - anchor.version
-    return distance >= len(revisions) or revisions[distance] == anchor.revision
+    distance = current.version - written.version
+    return distance >= len(revisions) or revisions[distance] == written.revision
 
 
 def _describe_run(run: Run | None) -> str:

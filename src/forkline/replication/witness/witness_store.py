@@ -70,9 +70,8 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     layout: Layout = Layout()
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
-    # The oldest copy of the last write, if it arrived with or after a newer one: it could be from
-    # another history, such as a snapshot that was in use for a while.
-    late_anchor: Run | None = None
+    # Detects a restored store on which a retry has repeated the anchor's commit at its revision.
+    second_anchor: Run | None = None
     completeness: Completeness = "partial"
     # This disk's newest own epoch when its last start began. While it has no later one, that start
     # explains a higher epoch in the store.
@@ -81,6 +80,10 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # as in `NotificationCursor`; 0: the disk must be compared with all runs
     notified_revision: int = msgspec.field(default=0, name="noticed_revision")
     copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
+
+    @property
+    def anchors(self) -> list[Run]:
+        return [run for run in (self.anchor, self.second_anchor) if run]
 
     @property
     def is_complete(self) -> bool:
