@@ -167,7 +167,14 @@ nulls and tags.
 
 Commit 467fa39, run once. Nine 2-core VMs (0 to 8) had `--replication-factor 3 --balance-above-rate 0`, and
 etcd was on three more (X, Y, Z). The groups were 1, 5, 7 and 0, 3, 6, and later 2, 4, 8. Three drivers ran
-for 410 s with `--rate 200` and seeds 3112 to 3114. [The guarantees](../docs/guarantees.md#fault-test) have the counts.
+for 410 s with `--rate 200` and seeds 3112 to 3114.
+
+| Measured | Result |
+|---|---|
+| Faults | Power loss of a node, of a group, of etcd, and of all servers and etcd; 6 partitions, 2 of them one-way; pauses; slow disks; packet loss; an emptied disk; a destroyed and replaced node; a drain; an added node |
+| Histories | 156,930 requests; 196,952 acknowledged and 72,581 late records; 2,970 provisional results and 568 sealed runs compared bit for bit, with means and with scores |
+| Placement | Runs moved 540 times and spread 226 times; 300 were seen on several groups |
+| Violations | None, and every node served every run at the end |
 
 | Second | Fault |
 |---|---|
