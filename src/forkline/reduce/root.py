@@ -80,6 +80,7 @@ class Root:
         self._tree = tree
         self._fan_in = fan_in
         self._counts: Memo[RecordCounts] = Memo(expiry_seconds=3600, max_value_count=4096)
+        self._part_counts: Memo[list[RecordCounts]] = Memo(expiry_seconds=3600, max_value_count=256)
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
@@ -98,9 +99,11 @@ class Root:
         return await self._counts.get(selection.compute_key(), count)
 
     async def count_parts(self, request: CountParts) -> list[RecordCounts]:
+        """Every replica of every stream joins a long seal, and each of them sends this request."""
         selection = request.selection
-        count = functools.partial(self._cache.read_parts, read=_count_records)
-        return await self._run_reduction("seal", selection.config, [selection], count)
+        read = functools.partial(self._cache.read_parts, read=_count_records)
+        count = functools.partial(self._run_reduction, "seal", selection.config, [selection], read)
+        return await self._part_counts.get(selection.compute_key(), count)
 
     async def prepare_seal(self, request: PrepareSeal) -> None:
         """Reduce the selection while the run is being fenced."""

@@ -11,12 +11,14 @@ from typing import Any
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel, compile_subroutine, prefetch
+from forkline.compiled.kernel_helpers import compile_inline_helper
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.evidence_index import CLASS_END, HELD_END, ID_COUNT, SINGLES_END
 
 _ONE = np.uint64(1)
 _ENTRIES_PER_CACHE_LINE = 16
 _PREFETCH_DISTANCE = 2
+_POSITION_PREFETCH_DISTANCE = 48
 # Clearing this many consecutive loads takes as long as clearing those of one segment.
 _CLEARED_LOADS_PER_SEGMENT = 512
 
@@ -76,11 +78,18 @@ def get_bounds(segments: Any, segment: Any, column: Any) -> Any:
     return np.uint64(segments[segment - 1, column]), np.uint64(segments[segment, column])
 
 
+@compile_inline_helper
+def _prefetch_position(column: Any, positions: Any, segment: Any) -> None:
+    """The log is in arrival order and `column` in record ID order, so each access is random."""
+    prefetch(column, positions[np.uint64(min(max(segment, 0), len(positions) - 1))])
+
+
 @compile_kernel
 def _scatter_weights(log: Any, positions: Any, weights: Any, loads: Any) -> None:
     segments, held_classes, parents = log
     loads[0] = 0
     for segment in range(1, len(segments)):
+        _prefetch_position(weights, positions, segment + _POSITION_PREFETCH_DISTANCE)
         weight = weights[positions[segment]] if positions[segment] >= 0 else 0
         for child in range(*get_bounds(segments, segment, CLASS_END)):
             loads[child] = loads[parents[child]] + weight
@@ -94,6 +103,7 @@ def _scatter_maxima(log: Any, positions: Any, values: Any, maxima: Any) -> None:
     segments, held_classes, parents = log
     maxima[0] = -1
     for segment in range(1, len(segments)):
+        _prefetch_position(values, positions, segment + _POSITION_PREFETCH_DISTANCE)
         value = values[positions[segment]] if positions[segment] >= 0 else -1
         for child in range(*get_bounds(segments, segment, CLASS_END)):
             maxima[child] = max(maxima[parents[child]], value)
@@ -107,6 +117,7 @@ def _gather_loads(log: Any, positions: Any, loads: Any, sums: Any) -> None:
     """Add the `loads` of each record's classes to `sums`, undoing the splits from last to first."""
     segments, held_classes, parents = log
     for segment in range(len(segments) - 1, 0, -1):
+        _prefetch_position(sums, positions, segment - _POSITION_PREFETCH_DISTANCE)
         total = 0
         for child in range(*get_bounds(segments, segment, CLASS_END)):
             total += loads[child]
