@@ -7,9 +7,7 @@ import signal
 PR_SET_PDEATHSIG = 1
 PR_SET_NAME = 15
 M_TRIM_THRESHOLD = -1
-M_TOP_PAD = -2
 M_MMAP_THRESHOLD = -3
-M_ARENA_MAX = -8
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -33,12 +31,3 @@ def retain_freed_memory() -> None:
     """
     _libc.mallopt(M_MMAP_THRESHOLD, 32 * 2**20)
     _libc.mallopt(M_TRIM_THRESHOLD, 128 * 2**20)
-
-
-def share_heap_among_threads() -> None:
-    """Have glibc serve all later threads from one heap, in which they reuse each other's pages.
-
-    Trimming that heap leaves it 192 MiB of free pages, instead of none.
-    """
-    _libc.mallopt(M_TOP_PAD, 192 * 2**20)
-    _libc.mallopt(M_ARENA_MAX, 1)

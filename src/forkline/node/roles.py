@@ -17,7 +17,6 @@ from forkline.errors import ConfigurationError
 from forkline.logs import configure_logging
 from forkline.metadata.model import NodeRestartError
 from forkline.node.children import STOP_SIGNAL, Child
-from forkline.node.linux import share_heap_among_threads
 from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.reduce.reducer_process import run_archiver, run_reducer
@@ -112,5 +111,4 @@ async def _run_in_background(
 ) -> None:
     """Run a role that holds only soft state, and so is stopped by cancellation."""
     os.nice(niceness)
-    share_heap_among_threads()
     await wait_unless_stopped(main(context, listener), stop)

@@ -74,6 +74,12 @@ class IndexCache:
     def size_bytes(self) -> int:
         return sum(entry.size_bytes for entry in self.indexes.values())
 
+    def count_largest_open_table(self) -> int:
+        """Return the most rows that the record table of an open run has."""
+        entries = self.indexes.values()
+        counts = (e.index.row_count for e in entries if e.index.table and e.is_stream_open)
+        return max(counts, default=0)
+
     async def read_indexes(
         self, reduction: Reduction, partition: int, read: Callable[[RunIndex, RecordOrder], T]
     ) -> list[T]:

@@ -8,7 +8,7 @@ from contextlib import closing
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext, serve_peers
-from forkline.pooling.index.arrays import MAPPING_POOL, prefault_heap
+from forkline.pooling.index.arrays import MAPPING_POOL
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS, MAX_EXTRA_THREAD_COUNT
 from forkline.reduce import reducer_messages
 from forkline.reduce.archive_builder import ArchiveBuilder
@@ -16,6 +16,7 @@ from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
 from forkline.reduce.progress_counter import ProgressCounter
+from forkline.reduce.reducer_heap import maintain_heap, share_heap_among_threads
 from forkline.reduce.root import Root
 from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
@@ -29,8 +30,6 @@ INDEX_BUDGET_FRACTION = 0.5
 # Freed index memory is kept for reuse, in addition to the indexes' budget.
 POOL_BUDGET_FRACTION = 0.125
 MAX_POOL_BYTES = 2**29
-# For three reduces of 40,000 workers. On a virtual machine, a first touch takes up to 3 ms a MiB.
-PREFAULTED_HEAP_BYTES = 160 * 2**20
 EVICTION_INTERVAL_SECONDS = 0.2
 EVICTION_SECONDS_PER_INDEX = 0.0005  # a pass visits every index, so many lengthen the interval
 # More than the queues admit, so that a large run never keeps a small one from its turn.
@@ -83,7 +82,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         async with asyncio.TaskGroup() as group:
             tailer = Tailer(endpoint, storage, cache, dispatcher, queues, Jobs(group))
             group.create_task(repeat_forever(tailer.poll_replica, MIN_POLL_INTERVAL_SECONDS))
-            group.create_task(_prepare_heap(cache, min(PREFAULTED_HEAP_BYTES, pool_bytes)))
+            group.create_task(maintain_heap(cache, pool_bytes))
             while True:
                 index_seconds = len(cache.indexes) * EVICTION_SECONDS_PER_INDEX
                 await asyncio.sleep(max(EVICTION_INTERVAL_SECONDS, index_seconds))
@@ -106,13 +105,7 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
         await asyncio.Future()
 
 
-async def _prepare_heap(cache: IndexCache, size_bytes: int) -> None:
-    """Prefault the heap once the indexes show that this process has large runs."""
-    while cache.size_bytes < size_bytes // 16:
-        await asyncio.sleep(EVICTION_INTERVAL_SECONDS)
-    await asyncio.to_thread(prefault_heap, size_bytes)
-
-
 def _configure_threads(executor: ThreadPoolExecutor) -> None:
+    share_heap_among_threads()
     asyncio.get_running_loop().set_default_executor(executor)
     sys.setswitchinterval(GIL_SWITCH_INTERVAL_SECONDS)

@@ -89,8 +89,8 @@ def allocate_zeros(shape: tuple[int, ...], dtype: DTypeLike, *, is_index: bool =
 def prefault_heap(size_bytes: int) -> None:
     """Touch and free `size_bytes` of the heap, so that no reduce waits for new pages. Blocks."""
     block_size = _MIN_MAPPED_SCRATCH_BYTES // 2
-    blocks = [np.ones(block_size, np.uint8) for _ in range(size_bytes // block_size)]
-    blocks.clear()
+    for block in [np.empty(block_size, np.uint8) for _ in range(size_bytes // block_size)]:
+        block[:: mmap.PAGESIZE] = 0
 
 
 class GrowingArray:
