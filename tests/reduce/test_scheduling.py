@@ -219,6 +219,27 @@ def test_rebuild_keeps_a_share_of_a_reducer_that_short_reads_saturate(monkeypatc
     assert step_counts["read"] < 4 * step_counts["rebuild"]
 
 
+def test_long_operations_do_not_lengthen_each_others_quanta(monkeypatch):
+    clock = SimpleNamespace(seconds=1.0)
+    monkeypatch.setattr(scheduling, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
+    queues, latencies = ReduceQueues(), []
+
+    def run_step():
+        time.sleep(0.001)  # lets the event loop submit the next read
+        clock.seconds += 0.01
+
+    async def run():
+        operations = [("poll", "unindexed")] * 2 + [("poll", "indexed")] * 4
+        long_reads = asyncio.gather(*(run_steps(queues, item, run_step, 60) for item in operations))
+        while not long_reads.done():
+            started_at = clock.seconds
+            await run_steps(queues, ("poll", "small"), run_step, 1)
+            latencies.append(clock.seconds - started_at)
+
+    run_on_executor(run)
+    assert max(latencies) < 0.3
+
+
 def test_small_run_is_read_while_the_queue_of_unindexed_runs_is_full():
     async def run():
         queues = ReduceQueues()

@@ -46,6 +46,7 @@ SLACK_SECONDS: dict[tuple[Purpose, CostClass], float] = {
 DEFAULT_SLACK_SECONDS = 0.1
 QUANTUM_SECONDS = 0.02
 # A later quantum is this fraction of the wait for it, so a rebuild also ends in a busy reducer.
+# All long operations share it. Otherwise each one's quantum would lengthen those of the others.
 QUANTUM_WAIT_FRACTION = 0.5
 MAX_QUANTUM_SECONDS = 0.2
 # A longer step is in a kernel or in I/O, without the interpreter lock, so no other waits for it.
@@ -119,13 +120,13 @@ class _Job:
     quantum_count: int = 0  # that it has used up
     used_seconds: float = 0.0  # of the current quantum
 
-    def suspend(self) -> None:
+    def suspend(self, long_operation_count: int) -> None:
         now = time.monotonic()
         self.used_seconds += now - (self.resumed_at or now)
         self.resumed_at = None
         waited_seconds = now - self.queued_at - self.used_seconds if self.quantum_count else 0
         extended_seconds = min(QUANTUM_WAIT_FRACTION * waited_seconds, MAX_QUANTUM_SECONDS)
-        if self.used_seconds >= max(QUANTUM_SECONDS, extended_seconds):
+        if self.used_seconds >= max(QUANTUM_SECONDS, extended_seconds / long_operation_count):
             self.queued_at, self.used_seconds = now, 0.0
             self.quantum_count += 1
 
@@ -213,7 +214,8 @@ class DeadlineExecutor(ThreadPoolExecutor):
     def _pause_job(self, job: _Job) -> None:
         assert job.turn
         with self._lock:
-            job.suspend()
+            operations = {item.operation for item in self._jobs if item.quantum_count}
+            job.suspend(max(1, len(operations)))
         self._start_threads(self._resume_jobs())
         job.turn.acquire()
 
