@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 
 import forkline
+from benchmarks.generator import RunSpec, Shape, build_generator, generate_record_lines
 from forkline import Client
 from forkline.node.local_cluster import LocalCluster
 from forkline.synthetic.generator import RecordGenerator
@@ -82,6 +83,17 @@ def measure_commands(run_id: str, path: Path) -> None:
     export_path.unlink()
 
 
+def measure_id_formats(path: Path, record_count: int) -> None:
+    """Time `forkline pool` of the main job's records of means, by the format of their IDs."""
+    build_generator()
+    for id_format in ("sha256", "name"):
+        spec = RunSpec("ids", 0, "shared", record_count, Shape(ids=id_format))
+        with path.open("wb") as file:
+            file.writelines(generate_record_lines(spec))
+        time_call(f"pool, {id_format} IDs", partial(run_command, "pool", str(path)))
+    path.unlink()
+
+
 def measure_table(run_id: str, path: Path) -> None:
     """Time the export of a scored run as a table, and the pooling of that."""
     time_call("runs export, CSV", partial(run_command, "runs", "export", run_id, "-o", str(path)))
@@ -131,6 +143,7 @@ def measure_deep_lineages(client: Client) -> None:
 def measure_size(directory: Path, record_count: int, has_scores: bool) -> None:
     """Time everything on a new cluster, and the restore of its backup on another."""
     path = directory / "records.jsonl"
+    measure_id_formats(path, record_count)
     write_records(path, record_count, has_scores)
     with LocalCluster(directory / "source") as cluster:
         os.environ["FORKLINE_URL"] = ",".join(cluster.urls)
