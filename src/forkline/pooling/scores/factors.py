@@ -45,10 +45,15 @@ class RecordSet:
     def test_counts(self) -> Integers:
         return self.columns.metrics.test_counts[self.positions]
 
-    @cached_property
+    @property
     def tree_factors(self) -> list["Factor"]:
         """The branches, and then the forks between strays and the trunk."""
-        return _find_tree_factors(self)
+        return [replace(factor, records=self) for factor in self._detached_tree_factors]
+
+    @cached_property
+    def _detached_tree_factors(self) -> list["Factor"]:
+        """They refer to a copy: a reference cycle would keep the run's index after its eviction."""
+        return _find_tree_factors(replace(self))
 
     @cached_property
     def clone_branch_counts(self) -> Integers:
