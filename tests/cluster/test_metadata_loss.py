@@ -63,6 +63,7 @@ def test_lost_sqlite_file_is_refused_and_recovered(start_cluster):
     with pytest.raises(ConfigurationError) as raised:
         start_cluster(4, data_directory=directory)
     assert "--recover-metadata" in "".join(raised.value.__notes__)
+    assert '"level": "info"' not in "".join(raised.value.__notes__)
 
     (directory / "metadata" / "metadata.sqlite3").write_bytes(b"damaged" * 1000)
     (directory / "node-3" / WITNESS_FILE_NAME).write_bytes(b"damaged" * 1000)

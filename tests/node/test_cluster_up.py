@@ -125,6 +125,8 @@ def test_second_launcher_leaves_the_first_intact(cluster: LocalCluster) -> None:
 
 
 def test_failed_node_start_reports_its_log(tmp_path: Path) -> None:
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "node-0.log").write_text("output of an earlier start\n")
     command = [sys.executable, "-m", "forkline", "cluster", "up", "--data-dir", str(tmp_path)]
     outcome = subprocess.run(
         [*command, "--nodes", "1", "--base-port", "0"],
@@ -136,6 +138,7 @@ def test_failed_node_start_reports_its_log(tmp_path: Path) -> None:
     assert outcome.returncode == 2
     assert "error: node-0 exited during start-up\n" in outcome.stderr
     assert "at least 16 characters" in outcome.stderr.splitlines()[-1]
+    assert "an earlier start" not in outcome.stderr
 
 
 def test_options_that_would_hide_data_are_refused(tmp_path: Path) -> None:

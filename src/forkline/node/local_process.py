@@ -23,7 +23,8 @@ READY_TIMEOUT_SECONDS = 300.0  # includes a first start, which compiles the kern
 STOP_TIMEOUT_SECONDS = 65.0  # above the sum of the supervisor's own timeouts
 POLL_INTERVAL_SECONDS = 0.03
 PROBE_TIMEOUT_SECONDS = 2.0
-LOG_TAIL_BYTES = 3000
+LOG_TAIL_LINE_COUNT = 20
+INFO_LEVEL_FIELD = '"level": "info"'
 # The command alone configures a process, whatever the caller's shell has exported.
 IGNORED_ENVIRONMENT_PREFIXES = ("FORKLINE_", "ETCD_")
 
@@ -61,6 +62,7 @@ class LocalProcess:
     ready_path: str  # answers 200 once the process serves
     ssl_context: ssl.SSLContext | None = None
     _process: subprocess.Popen[bytes] | None = None
+    _log_offset: int = 0  # where the output of the latest process begins
 
     @property
     def pid(self) -> int:
@@ -81,6 +83,8 @@ class LocalProcess:
             if not name.startswith(IGNORED_ENVIRONMENT_PREFIXES)
         }
         self.log_path.parent.mkdir(parents=True, exist_ok=True)
+        self.log_path.touch()
+        self._log_offset = self.log_path.stat().st_size
         self._process = spawn_process([*self.command, *arguments], environment, self.log_path)
 
     def send_signal(self, signal_number: signal.Signals) -> None:
@@ -145,11 +149,12 @@ class LocalProcess:
             return None, b""
 
     def attach_log_tail(self, error: Exception) -> Exception:
-        """Return `error`, with each of the last lines of the output as a note."""
+        """Return `error`, with the latest process's last lines, except at level info, as notes."""
         with self.log_path.open("rb") as log_file:
-            log_file.seek(max(0, self.log_path.stat().st_size - LOG_TAIL_BYTES))
+            log_file.seek(self._log_offset)
             lines = log_file.read().decode(errors="replace").splitlines()
-        for line in (f"the end of {self.log_path}:", *lines):
+        lines = [line for line in lines if INFO_LEVEL_FIELD not in line][-LOG_TAIL_LINE_COUNT:]
+        for line in (f"from {self.log_path}:", *lines):
             error.add_note(line)
         return error
 
