@@ -146,10 +146,12 @@ class MetadataPoller:
     async def _clear_notifications(self, notifications: list[Notification], revision: int) -> None:
         name, witness = self._replica.name, self._witness
         is_current = self._is_disk_current or witness.has_all_runs
-        cursor = self._cursor
+        cursor, header = self._cursor, witness.copies.header
+        if not is_current and header.is_complete and header.notified_revision:
+            return  # until the sweep ends, a later cursor would make this disk look rolled back
         if notifications:
             cursor = NotificationCursor(cursor.epoch, max(revision, cursor.revision + 1))
-        if is_current and witness.copies.header.notified_revision < cursor.revision:
+        if is_current and header.notified_revision < cursor.revision:
             await witness.update_header(notified_revision=cursor.revision)
         if not notifications:
             return

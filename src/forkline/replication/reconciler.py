@@ -309,7 +309,8 @@ class Reconciler:
             self._start_reconciling(run.run_id)
 
     def _mark_if_pending(self, run: Run) -> None:
-        if self._has_work(run):
+        # A running job may yet install an archive that this version removes.
+        if run.run_id in self._pending_versions or self._has_work(run):
             self._pending_versions[run.run_id] = max(
                 run.version, self._pending_versions.get(run.run_id, 0)
             )

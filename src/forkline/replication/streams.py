@@ -41,10 +41,10 @@ class StreamTable:
         self.has_recoveries = asyncio.Event()  # set while `_recovered_ids` is not empty
         self._node_name = node_name
         self._epoch = epoch
-        self._history = history  # as stored
+        self.history = history  # as stored
         self._retired_ids: set[str] = set()  # of `states`
         self._fenced_ids: list[str] = []
-        self._recovered_ids: set[str] = set()  # not yet in `_history`
+        self._recovered_ids: set[str] = set()  # not yet in `history`
         self._store = store
 
     def get_state(self, stream_id: str, revision: int) -> StreamState | None:
@@ -104,8 +104,8 @@ class StreamTable:
     def get_trust(self, stream_id: str, opened_epochs: dict[str, int]) -> Trust:
         """`opened_epochs` is the stream's `Stream.epochs`."""
         base_epoch = self._get_base_epoch(stream_id, opened_epochs)
-        trust = self._history.get_trust(base_epoch)
-        lost_batches = self._history.lost_batches.get(stream_id)
+        trust = self.history.get_trust(base_epoch)
+        lost_batches = self.history.lost_batches.get(stream_id)
         if trust == Trust.DAMAGED or (
             lost_batches and self._store.find_missing(stream_id, lost_batches)
         ):
@@ -138,7 +138,7 @@ class StreamTable:
         """Return the history with the new recoveries and without retired streams, if any is new."""
         if not self._recovered_ids:
             return None
-        history = self._history
+        history = self.history
         epochs = history.recovery_epochs | dict.fromkeys(
             map(hash_stream_id, self._recovered_ids), self._epoch
         )
@@ -155,7 +155,7 @@ class StreamTable:
 
     def adopt_history(self, history: DiskHistory) -> None:
         """The result of `plan_history` is stored."""
-        self._history = history
+        self.history = history
         self._recovered_ids = {
             stream_id
             for stream_id in self._recovered_ids & self.states.keys()
@@ -166,10 +166,10 @@ class StreamTable:
 
     def _get_base_epoch(self, stream_id: str, opened_epochs: dict[str, int]) -> int:
         opened_epoch = opened_epochs[self._node_name]
-        return self._history.recovery_epochs.get(hash_stream_id(stream_id), opened_epoch)
+        return self.history.recovery_epochs.get(hash_stream_id(stream_id), opened_epoch)
 
     def _is_loss_accepted(self, stream_id: str, base_epoch: int) -> bool:
         """An acceptance covers the disk that the node had then, and no later damage."""
         state = self.states.get(stream_id)
         epoch = state.accepted_losses.get(self._node_name, 0) if state else 0
-        return epoch > base_epoch and self._history.get_trust(epoch) > Trust.DAMAGED
+        return epoch > base_epoch and self.history.get_trust(epoch) > Trust.DAMAGED

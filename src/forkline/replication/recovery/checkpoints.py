@@ -119,7 +119,13 @@ class Checkpointer:
             if not self._revision:
                 stored, revision = await read_checkpoint(registry.store, name)
                 if stored is None or stored.epoch != self._checkpoint.epoch:
-                    raise UnavailableError(f"epoch {self._checkpoint.epoch} of {name} has ended")
+                    node, _ = await registry.read_node(name)
+                    if node is None or node.epoch != self._checkpoint.epoch:
+                        raise UnavailableError(
+                            f"epoch {self._checkpoint.epoch} of {name} has ended"
+                        )
+                    # On a restored store, a delayed commit of another epoch can match a revision.
+                    writes = encode_writes(name, self._checkpoint, self._streams.history) | writes
                 self._revision = revision
             committed = await registry.commit({CHECKPOINTS_PREFIX + name: self._revision}, writes)
             self._revision = committed or 0

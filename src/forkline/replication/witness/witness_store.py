@@ -71,7 +71,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # The copy with the highest revision. A store that has this write has every earlier one.
     anchor: Run | None = None
     # Detects a restored store on which a retry has repeated the anchor's commit at its revision.
-    second_anchor: Run | None = None
+    second_anchor: Run | None = msgspec.field(default=None, name="late_anchor")
     completeness: Completeness = "partial"
     # This disk's newest own epoch when its last start began. While it has no later one, that start
     # explains a higher epoch in the store.
