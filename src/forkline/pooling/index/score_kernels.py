@@ -393,6 +393,15 @@ def mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
 
 
 @compile_kernel
+def list_selected(is_selected: Any, indexes: Any) -> None:
+    """Write the indexes of the true elements to `indexes`, which has room for one more."""
+    count = np.uint64(0)
+    for index in range(len(is_selected)):  # branch-free
+        indexes[count] = index
+        count += np.uint64(is_selected[index])
+
+
+@compile_kernel
 def select_cells(cells: Any, is_selected: Any, output: Any) -> None:
     """Copy the cells of the selected tests to `output`: (keys, values, bounds)."""
     count = np.uint64(0)

@@ -90,7 +90,7 @@ class ScoreSnapshot:
 
     def _join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
-        return np.append(other_column, other_column.dtype.type(missing))[self._other_keys]
+        return np.append(other_column, other_column.dtype.type(missing)).take(self._other_keys)
 
     def _get_table(self, sample: Sample) -> CellTable:
         table = self.selection.get_table(sample.metric, sample.grouping)
@@ -157,7 +157,7 @@ class ScoreSnapshot:
         test_count, cells = np.count_nonzero(is_selected), table.cells
         subset = _Subset(None, is_selected, cells)
         if 2 * test_count < len(is_selected):
-            subset = _Subset(np.flatnonzero(is_selected), np.ones(test_count, np.bool_), cells)
+            subset = _Subset(_list_selected(is_selected), np.ones(test_count, np.bool_), cells)
         if sample.attempt_count:
             cells = replace(
                 cells.allocate_subset(0), bounds=np.zeros(1, np.int64), group_segments=_NO_GROUPS
@@ -270,7 +270,7 @@ class ScoreSnapshot:
             pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
             self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
         is_pair, pairs = self._cache[key]
-        return _count_values(pairs[np.flatnonzero(is_pair & self._select_tests(sample))])
+        return _count_values(pairs.take(_list_selected(is_pair & self._select_tests(sample))))
 
     def _sum_slices(self, sample: Sample, scale: float) -> dict[str, dict[str, list[int]]]:
         names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
@@ -290,7 +290,7 @@ class ScoreSnapshot:
 
     def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:
         differences = self._get_base(sample)[1]
-        tests = np.flatnonzero(self._select_tests(sample) & (differences > 0))
+        tests = _list_selected(self._select_tests(sample) & (differences > 0))
         count = len(tests)
         if count > limit:
             tests = tests[differences[tests] >= np.sort(differences[tests])[-limit]]
@@ -321,6 +321,13 @@ def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> 
     for name, value in sample.where.items():
         is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
     return is_selected
+
+
+def _list_selected(is_selected: Array) -> Array:
+    """Return `np.flatnonzero(is_selected)`, which mispredicts a branch for each sparse element."""
+    indexes = np.empty(np.count_nonzero(is_selected) + 1, np.int64)
+    kernels.list_selected(is_selected, indexes)
+    return indexes[:-1]
 
 
 def _count_values(values: Array) -> KeyedSums:

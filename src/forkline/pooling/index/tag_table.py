@@ -42,12 +42,11 @@ class TagColumn:
         values = sorted({*self.values, *other.values})
         codes = {value: code for code, value in enumerate(values)}
         own_codes, other_codes = (
-            np.array([*map(codes.get, column.values), len(values)], np.int32)[column.codes]
+            np.array([*map(codes.get, column.values), len(values)], np.int32).take(column.codes)
             for column in (self, other)
         )
-        return TagColumn(
-            values, np.minimum(own_codes, np.append(other_codes, len(values))[other_keys])
-        )
+        other_codes = np.append(other_codes, np.int32(len(values))).take(other_keys)
+        return TagColumn(values, np.minimum(own_codes, other_codes))
 
 
 class TagTable:
@@ -100,7 +99,7 @@ class TagTable:
         codes = {value: code for code, value in enumerate(values)}
         text_codes = np.full(len(spans), len(values), np.int32)
         text_codes[chosen_texts] = [codes[value] for value in chosen_values]
-        return TagColumn(values, text_codes[texts], int(np.count_nonzero(has_conflict)))
+        return TagColumn(values, text_codes.take(texts), int(np.count_nonzero(has_conflict)))
 
 
 @compile_kernel
