@@ -1,5 +1,6 @@
 """The index against a direct implementation of queries.py on Python sets."""
 
+import contextvars
 import random
 import threading
 from collections import Counter
@@ -11,17 +12,19 @@ from hypothesis import strategies as st
 
 from forkline.errors import CorruptDataError
 from forkline.pooling.index import evidence_snapshot, holder_lists
-from forkline.pooling.index.arrays import MappingPool
+from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, GrowingArray, MappingPool
 from forkline.pooling.index.fork_tree import NodeNames
 from forkline.pooling.index.kernel_threads import KernelThreads
 from forkline.pooling.index.key_table import KeyTable
+from forkline.pooling.index.record_chunk import iterate_large_chunks
 from forkline.pooling.index.run_index import RunIndex
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.queries import DistinctQuery, OverlapQuery
 from forkline.pooling.shared_evidence import find_shared_evidence, merge_shared_evidence
 from forkline.records.canonical import decode_ids, decode_path, join_sections, split_sections
 from forkline.records.encoding import deduplicate_records, encode_record
-from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.formats.batch import pack_coded_batch
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, RECORD_ID_SIZE
 from tests.pooling import record_strategies as strategies
 
 
@@ -235,3 +238,26 @@ def test_sizes_that_exceed_the_buffer_are_refused():
     for buffer in damaged:
         with pytest.raises(CorruptDataError):
             RunIndex(0).add_records(buffer)
+
+
+def test_growing_array_grows_at_once_to_its_expected_length():
+    def count_reallocations(final_length):
+        array, capacities = GrowingArray(np.int64), set()
+        for value in range(1000):
+            EXPECTED_GROWTH_FACTOR.set(max(1, final_length / max(1, array.length)))
+            array.extend(np.array([value]))
+            capacities.add(len(array.storage))
+        assert array.values.tolist() == list(range(1000))
+        return len(capacities)
+
+    assert contextvars.copy_context().run(count_reallocations, 1000) == 2
+    assert contextvars.copy_context().run(count_reallocations, 0) == 11
+
+
+def test_large_chunks_join_buffers_and_keep_the_order_of_their_records():
+    stored = [
+        encode_record({"worker_id": f"w{n}", "scores": {"a": 1, f"t{n}": 0}}) for n in range(60)
+    ]
+    buffers = [pack_coded_batch(stored[start : start + 20]) for start in (0, 20, 40)]
+    [chunk] = iterate_large_chunks(buffers)
+    assert chunk.record_ids.tobytes() == b"".join(record[:RECORD_ID_SIZE] for record in stored)

@@ -2,14 +2,14 @@
 
 import itertools
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol, TypedDict, TypeVar, Unpack
 
 import msgspec
 
 from forkline.documents import build_pooling_options
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
-from forkline.pooling.index.record_chunk import CHUNK_BYTES
+from forkline.pooling.index.record_chunk import join_buffers
 from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.pooling.kinds import build_fixed_mask
 from forkline.pooling.methods import check_metric, compute_explanation, compute_result
@@ -116,7 +116,7 @@ class LocalReduction:
         fixed_mask = build_fixed_mask(options.fixed_kinds)
         indexes = [RunIndex(fixed_mask, part, partition_count) for part in range(partition_count)]
         policy, record_count = ScorePolicy(options.score_range, metric=options.metric), 0
-        for buffer in _join_buffers(buffers):
+        for buffer in join_buffers(buffers):
             policy.check_records([buffer], record_count)
             rows = [index.add_records(buffer) for index in indexes]
             record_count += len(rows[0])
@@ -164,20 +164,3 @@ def answer_queries(snapshot: QuerySource, queries: Sequence[Query]) -> list[Any]
 def encode_records(records: Iterable[RecordLike]) -> Iterable[bytes]:
     """Return the stored form of each record. An error names the index of the record."""
     return ingest.iterate_encoded_records(records)
-
-
-def _join_buffers(buffers: Iterable[Buffer]) -> Iterator[Buffer]:
-    """Concatenate small buffers, because each call of the index has a fixed cost."""
-    pending: list[Buffer] = []
-    pending_size = 0
-    for buffer in buffers:
-        if pending_size + len(buffer) > CHUNK_BYTES and pending:
-            yield _concatenate_buffers(pending)
-            pending, pending_size = [], 0
-        pending.append(buffer)
-        pending_size += len(buffer)
-    yield _concatenate_buffers(pending)
-
-
-def _concatenate_buffers(buffers: list[Buffer]) -> Buffer:
-    return buffers[0] if len(buffers) == 1 else b"".join(buffers)

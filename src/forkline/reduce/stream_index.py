@@ -12,12 +12,12 @@ import numpy as np
 
 from forkline.batch_sets import BatchSet, iterate_ranges, subtract_batches, unite_batches
 from forkline.errors import CorruptDataError, LimitExceededError
-from forkline.pooling.index.arrays import Array, GrowingArray
+from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, Array, GrowingArray
 from forkline.pooling.index.kernel_threads import KERNEL_THREADS
-from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
+from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks, iterate_large_chunks
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.kinds import build_fixed_mask
-from forkline.records.formats.archive import iterate_archive_batches
+from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.spill_file import SpillFile
@@ -116,13 +116,17 @@ class StreamIndex:
         def add_files(files: StreamFiles) -> None:
             path = files.archive_path
             buffers = iterate_archive_batches(path) if path else files.iterate_batch_buffers()
+            count = (
+                read_archive_info(path).record_count if path else _get_record_counts(files).sum()
+            )
             chunks: Iterator[RecordChunk] = (
                 chunk for buffer in buffers for chunk in iterate_chunks(buffer, has_batches=True)
             )
-            if path or _get_record_counts(files).sum() >= _MIN_READ_AHEAD_RECORD_COUNT:
-                chunks = KERNEL_THREADS.iterate_ahead(chunks)
+            if count >= _MIN_READ_AHEAD_RECORD_COUNT:
+                chunks = KERNEL_THREADS.iterate_ahead(iterate_large_chunks(buffers))
             with self._thread_lock:
-                rows = [np.empty(0, np.uint32), *map(self._add_chunk, chunks)]
+                add_chunk = functools.partial(self._add_chunk, self.copy_count + int(count))
+                rows = [np.empty(0, np.uint32), *map(add_chunk, chunks)]
                 stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
@@ -158,8 +162,11 @@ class StreamIndex:
                     return order
         return self.index.sort_records(np.concatenate(part_rows))
 
-    def _add_chunk(self, chunk: RecordChunk) -> Array:
+    def _add_chunk(self, final_copy_count: int, chunk: RecordChunk) -> Array:
         pause_for_urgent_work()
+        factor = final_copy_count / max(1, self.copy_count)
+        max_factor = self._max_size_bytes / max(1, self.size_bytes)
+        EXPECTED_GROWTH_FACTOR.set(max(1, min(factor, max_factor)))  # in this job's context only
         rows = self.index.add_chunks([chunk])
         self.copy_count += len(rows)
         self.size_bytes = self._measure_size()

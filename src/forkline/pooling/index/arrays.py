@@ -5,6 +5,7 @@ import math
 import mmap
 import weakref
 from collections import deque
+from contextvars import ContextVar
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -17,6 +18,10 @@ _HUGE_PAGE_BYTES = 2**21
 # A smaller array of one reduce is on the heap, whose pages any later array can reuse, and which no
 # growing index takes. A node's malloc would map a larger one anew each time.
 _MIN_MAPPED_SCRATCH_BYTES = 2**25
+
+# The multiple of its length that a `GrowingArray` is expected to reach. Doubling up to it would
+# write twice as many new pages.
+EXPECTED_GROWTH_FACTOR: ContextVar[float] = ContextVar("expected_growth_factor", default=1)
 
 
 class MappingPool:
@@ -116,7 +121,8 @@ class GrowingArray:
     def reserve(self, row_count: int) -> Array:
         """Return the storage, with capacity for `row_count` rows after the current ones."""
         if self.length + row_count > len(self.storage):
-            capacity = max(self.length + row_count, len(self.storage) * 2)
+            expected_length = int(self.length * EXPECTED_GROWTH_FACTOR.get())
+            capacity = max(expected_length + row_count, len(self.storage) * 2)
             shape = capacity, *self.storage.shape[1:]
             storage, self._is_reused = _allocate_rows(shape, self.storage.dtype, True)
             storage[: self.length] = self.values

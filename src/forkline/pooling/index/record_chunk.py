@@ -5,7 +5,7 @@ a key once for each batch, and a test's name and tags about once for each chunk.
 record is an entry of its own. The reader checks every size that the indexes rely on.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,7 +27,12 @@ from forkline.errors import CorruptDataError
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.key_table import KEY_WORDS, TABLE_SEED, hash_text
 from forkline.records.encoding import Buffer
-from forkline.records.formats.batch import BATCH_HEADER_SIZE, read_batch_header, unpack_batches
+from forkline.records.formats.batch import (
+    BATCH_HEADER_SIZE,
+    read_batch_header,
+    split_batches,
+    unpack_batches,
+)
 from forkline.records.formats.block_decoder import (
     hash_names,
     measure_coded_record,
@@ -57,6 +62,8 @@ from forkline.records.record_layout import (
 
 # Indexing makes several passes over a chunk, so it should stay in the CPU's cache.
 CHUNK_BYTES = 2**21
+# Threads that index side by side wait for the interpreter lock about 16 times a chunk.
+LARGE_CHUNK_BYTES = 2**23
 _REFERENCE_BYTES = 9  # its entry, its mask and its key index
 
 # Columns of `RecordChunk.records`. The offsets are in `data`. The path starts after its header.
@@ -83,7 +90,9 @@ class RecordChunk:
     entry_texts: Array
 
 
-def iterate_chunks(buffer: Buffer, has_batches: bool) -> Iterator[RecordChunk]:
+def iterate_chunks(
+    buffer: Buffer, has_batches: bool, max_bytes: int = CHUNK_BYTES
+) -> Iterator[RecordChunk]:
     """Split a concatenation of batches, or else a record buffer, into chunks.
 
     Raises:
@@ -92,16 +101,40 @@ def iterate_chunks(buffer: Buffer, has_batches: bool) -> Iterator[RecordChunk]:
     data = view_bytes(buffer)
     cursor = 0, 0 if has_batches else len(data)
     while cursor[0] < len(data):
-        end_cursor, sizes = _measure_chunk(data, cursor)
+        end_cursor, sizes = _measure_chunk(data, cursor, max_bytes)
         if end_cursor == cursor:
             if cursor[0] < cursor[1]:
                 raise CorruptDataError(f"the stored record at offset {cursor[0]} is malformed")
             # The batch is of an earlier version, or else this raises the error.
-            yield from iterate_chunks(unpack_batches(data[cursor[0] :].data), False)
-            return
-        if sizes[0]:
+            batch, _ = next(split_batches(data[cursor[0] :].data))
+            yield from iterate_chunks(unpack_batches(batch), False, max_bytes)
+            end_cursor = cursor[0] + len(batch), 0
+        elif sizes[0]:
             yield _build_chunk(data, cursor, end_cursor[0], *sizes)
         cursor = end_cursor
+
+
+def iterate_large_chunks(buffers: Iterable[Buffer]) -> Iterator[RecordChunk]:
+    """Yield the records of `buffers`, each a concatenation of batches, in few chunks."""
+    for buffer in join_buffers(buffers):
+        yield from iterate_chunks(buffer, True, LARGE_CHUNK_BYTES)
+
+
+def join_buffers(buffers: Iterable[Buffer]) -> Iterator[Buffer]:
+    """Concatenate small buffers, because each call of the index has a fixed cost."""
+    pending: list[Buffer] = []
+    pending_size = 0
+    for buffer in buffers:
+        if pending_size + len(buffer) > CHUNK_BYTES and pending:
+            yield _concatenate_buffers(pending)
+            pending, pending_size = [], 0
+        pending.append(buffer)
+        pending_size += len(buffer)
+    yield _concatenate_buffers(pending)
+
+
+def _concatenate_buffers(buffers: list[Buffer]) -> Buffer:
+    return buffers[0] if len(buffers) == 1 else b"".join(buffers)
 
 
 def _build_chunk(
@@ -141,7 +174,7 @@ def _build_chunk(
 
 
 @compile_kernel
-def _measure_chunk(data: Any, cursor: Any) -> Any:
+def _measure_chunk(data: Any, cursor: Any, max_bytes: int) -> Any:
     """Return the cursor after the next chunk, and the sizes that `_build_chunk` takes.
 
     A cursor is an offset and the end of the raw records there, if any. The chunk ends before
@@ -151,7 +184,7 @@ def _measure_chunk(data: Any, cursor: Any) -> Any:
     record_count = reference_count = entry_count = text_size = 0
     while (
         offset < len(data)
-        and entry_count * KEY_SIZE + reference_count * _REFERENCE_BYTES + text_size < CHUNK_BYTES
+        and entry_count * KEY_SIZE + reference_count * _REFERENCE_BYTES + text_size < max_bytes
     ):
         if offset < raw_end:
             size, key_count = read_record_sizes(data, offset, raw_end - offset)
