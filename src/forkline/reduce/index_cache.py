@@ -13,11 +13,14 @@ from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, plan_partition_count
 from forkline.reduce.reducer_messages import Reduction
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
+from forkline.schema import RunConfig
 from forkline.settings import NodeSettings
 
 T = TypeVar("T")
@@ -45,6 +48,13 @@ MAX_SPILLED_BUDGET_FRACTION = 1 / 8
 MAX_SPILLING_BUDGET_FRACTION = 1 / 4
 # Spill files exist only while the disk has this multiple of its reserve free.
 MIN_FREE_RESERVE_MULTIPLE = 4
+# A reduce of means exchanges about 150 bytes a record with each further partition, which takes
+# longer than the queries on an index of at most this size. See journal/large-seals.md.
+MAX_WHOLE_BYTES_PER_RECORD = 3000
+MIN_MEASURED_RECORD_COUNT = 20_000  # the size of a smaller index does not predict its final size
+# The projected size of an index that stays whole, below and from MIN_PARTITIONED_RECORD_COUNT
+# records on. The second limit is higher, because dividing the index then takes a long rebuild.
+MAX_WHOLE_BUDGET_FRACTIONS = 0.55, 0.75
 
 
 class IndexKey(NamedTuple):
@@ -73,6 +83,33 @@ class IndexCache:
     @property
     def size_bytes(self) -> int:
         return sum(entry.size_bytes for entry in self.indexes.values())
+
+    def choose_partition_count(self, config: RunConfig, stream: Stream, record_count: int) -> int:
+        """Return P for a run of which this reducer is the root. It cannot change a result.
+
+        A run starts with one index. It gets the planned count for good once that index has scores,
+        is projected to be too large, or is lost.
+        """
+        planned_count = plan_partition_count(config, stream, record_count)
+        if planned_count == 1 or config.partition_count is not None:
+            return planned_count
+        key = IndexKey((stream.stream_id,), config.fixed_kinds, 0, 1)
+        if (entry := self.indexes.get(key)) is None:
+            is_small = record_count < MIN_PARTITIONED_RECORD_COUNT
+            is_whole = is_small and not self._is_outgrown(key)
+        elif entry.has_overflowed or entry.index.has_scores:
+            is_whole = False
+        elif entry.copy_count < MIN_MEASURED_RECORD_COUNT:
+            is_whole = True
+        else:
+            fraction = MAX_WHOLE_BUDGET_FRACTIONS[entry.copy_count >= MIN_PARTITIONED_RECORD_COUNT]
+            final_count = max(record_count, config.expected_workers or 0)
+            max_bytes = min(MAX_WHOLE_BYTES_PER_RECORD, fraction * self.budget_bytes / final_count)
+            is_whole = entry.size_bytes <= max_bytes * entry.copy_count
+        return 1 if is_whole else planned_count
+
+    def _is_outgrown(self, key: IndexKey) -> bool:
+        return any(_has_outgrown(other_key, key) for other_key in self.indexes)
 
     def count_largest_open_table(self) -> int:
         """Return the most rows that the record table of an open run has."""
@@ -121,7 +158,7 @@ class IndexCache:
         [(key, [selection])] = _list_keys(reduction, partition)
         if key not in self.indexes and (
             key.stream_ids in self.evicted_at
-            or any(_has_outgrown(other_key, key) for other_key in self.indexes)
+            or self._is_outgrown(key)
             or sum(entry.size_bytes for entry in self.indexes.values() if not entry.is_archived)
             > MAX_EAGER_BUDGET_FRACTION * self.budget_bytes
         ):

@@ -14,8 +14,8 @@ MIN_PLANNED_RECORD_COUNT = 5000
 MAX_RECORDS_PER_PARTITION = 400_000
 
 
-def choose_partition_count(config: RunConfig, stream: Stream, record_count: int) -> int:
-    """Return P for a stream of `record_count` records. It cannot change a result."""
+def plan_partition_count(config: RunConfig, stream: Stream, record_count: int) -> int:
+    """Return P for a stream of `record_count` records, unless its root keeps the index whole."""
     if config.partition_count is not None:
         return config.partition_count
     # A run that outgrows its partition count is indexed again, so plan for the expected size.

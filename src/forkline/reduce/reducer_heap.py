@@ -12,7 +12,7 @@ MIN_RETAINED_BYTES = 192 * 2**20
 # For three reduces of 40,000 workers. On a virtual machine, a first touch takes up to 3 ms a MiB.
 PREFAULTED_BYTES = 160 * 2**20
 # The root of a larger open run prefaults what its seal will allocate; see journal/large-seals.md.
-ROOT_BYTES_PER_RECORD = 800
+ROOT_BYTES_PER_RECORD = 700
 ROOT_BUDGET_FRACTION = 0.25  # of the indexes' budget, and in addition to it
 MAX_ROOT_BYTES = 2**30
 STEP_BYTES = 2**26

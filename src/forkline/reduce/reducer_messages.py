@@ -5,10 +5,11 @@ from typing import Literal
 
 import msgspec
 
+from forkline.metadata.model import Stream
 from forkline.replication.reducers import ResultState, Selection
 from forkline.results import SharedEvidence
 from forkline.rpc.transport import PeerRequest
-from forkline.schema import EvidenceKind, PoolingOptions
+from forkline.schema import EvidenceKind, PoolingOptions, RunConfig
 
 # Requests to the reducer that becomes the root of the tree.
 
@@ -40,6 +41,14 @@ class PrepareSeal(PeerRequest, frozen=True):
 
     selection: Selection
     min_worker_count: int
+
+
+class ChoosePartitionCount(PeerRequest, frozen=True):
+    """Reply: the number of partitions in which the callee would reduce the run, as its root."""
+
+    config: RunConfig
+    stream: Stream
+    record_count: int
 
 
 class CheckIdle(PeerRequest, frozen=True):

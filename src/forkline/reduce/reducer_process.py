@@ -62,6 +62,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
     handlers: Handlers = {
         Ping: storage.answer_ping,
         reducer_messages.CheckIdle: check_idle,
+        reducer_messages.ChoosePartitionCount: root.choose_partition_count,
         reducer_messages.PrepareSeal: root.prepare_seal,
         reducer_messages.CountSelection: root.count_selection,
         reducer_messages.CountParts: root.count_parts,

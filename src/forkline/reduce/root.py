@@ -26,10 +26,11 @@ from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
-from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, choose_partition_count
+from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, plan_partition_count
 from forkline.reduce.query_codec import encode_value
 from forkline.reduce.reducer_messages import (
     AnswerRound,
+    ChoosePartitionCount,
     CompareSelections,
     ComputeDocument,
     CountParts,
@@ -92,6 +93,11 @@ class Root:
         self._prepared_selections: dict[str, Selection] = {}  # by stream ID
         # By stream IDs, for the runs of which a partition has exceeded the memory budget.
         self._min_partition_counts: dict[tuple[str, ...], int] = {}
+
+    async def choose_partition_count(self, request: ChoosePartitionCount) -> int:
+        return self._cache.choose_partition_count(
+            request.config, request.stream, request.record_count
+        )
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
         selection = request.selection
@@ -313,10 +319,11 @@ class Root:
         """Run `operation` in its queue, and again with more partitions if one was too large."""
         stream_ids = tuple(selection.stream.stream_id for selection in selections)
         partition_count, record_count = self._min_partition_counts.get(stream_ids, 1), 0
+        choose = plan_partition_count if selections[1:] else self._cache.choose_partition_count
         for selection in selections:
             count_stored = functools.partial(self._reader.count_records, selection)
             count = await self._stored_counts.get(selection.compute_key(), count_stored)
-            chosen_count = choose_partition_count(selection.config, selections[0].stream, count)
+            chosen_count = choose(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
             record_count = max(record_count, count)
         while True:
@@ -342,8 +349,8 @@ class Root:
             )
 
     def _classify_cost(self, reduction: Reduction) -> CostClass:
-        if reduction.partition_count > 1:
-            return "partitioned"
+        if reduction.partition_count > 1 or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
+            return "partitioned"  # a whole index of that size is as slow to reduce
         if reduction.record_count < SMALL_RECORD_COUNT:
             return "small"
         return "unindexed" if self._cache.needs_build(reduction) else "indexed"

@@ -13,8 +13,8 @@ from forkline.errors import ForklineError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import LocalStorage
-from forkline.reduce.partition_placement import choose_partition_count
-from forkline.reduce.reducer_messages import Reduction
+from forkline.reduce.partition_placement import plan_partition_count
+from forkline.reduce.reducer_messages import ChoosePartitionCount, Reduction
 from forkline.reduce.remote_tailer import peek_parts
 from forkline.reduce.scheduling import ReduceQueues
 from forkline.replication.reducers import Selection
@@ -125,7 +125,10 @@ class Tailer:
         """Returns whether this reducer has a partition of the run."""
         stream, has_partition = item.stream, False
         selection = Selection("", item.config, stream, item.batches, holders=(), others=others)
-        partition_count = choose_partition_count(item.config, stream, item.record_count)
+        partition_count = plan_partition_count(item.config, stream, item.record_count)
+        if partition_count > 1 and item.config.partition_count is None:
+            request = ChoosePartitionCount(item.config, stream, item.record_count)
+            partition_count = await self._dispatcher.call_reducer(stream, 0, request, int)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)
         for partition in range(partition_count):
             if await self._dispatcher.is_preferred(self._endpoint, stream, partition):

@@ -22,6 +22,12 @@ from forkline.pooling.scores.metric_columns import build_metric_columns
 from forkline.records.encoding import Buffer
 from forkline.records.set_digest import hash_sorted_ids
 
+# The keys are half of an index, and doubling their array writes up to three times its size.
+# An index that reaches this size therefore reserves address space, which takes no memory.
+_RESERVING_ROW_COUNT = 2**16
+_RESERVED_KEYS_PER_KEY = 15
+_MAX_RESERVED_KEY_COUNT = 2**24
+
 
 @dataclass(frozen=True)
 class RecordOrder:
@@ -70,6 +76,10 @@ class RunIndex:
         return len(self._record_ids)
 
     @property
+    def has_scores(self) -> bool:
+        return not self._scores.is_empty
+
+    @property
     def size_bytes(self) -> int:
         table_bytes = self.table.size_bytes if self.table else 0
         partition_bytes = self.keys.size_bytes + self.evidence.size_bytes + self._scores.size_bytes
@@ -100,6 +110,9 @@ class RunIndex:
             # Rows are numbered by first appearance, so a first copy raises the running maximum.
             maxima = np.maximum.accumulate(np.concatenate([[first_row - 1], rows]))
             chunk = replace(chunk, records=chunk.records[maxima[1:] > maxima[:-1]])
+        if first_row < _RESERVING_ROW_COUNT <= self.row_count:
+            key_count = min(_RESERVED_KEYS_PER_KEY * len(self.keys), _MAX_RESERVED_KEY_COUNT)
+            self.keys.keys.reserve(key_count)
         keys = intern_chunk_keys(self.keys, chunk, *self._partition)
         if self.table:
             self.table.add_records(chunk, keys.entry_hashes)

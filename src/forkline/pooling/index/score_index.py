@@ -131,6 +131,10 @@ class ScoreIndex:
         parts = self._texts, self._key_lists, self._summaries, *self._key_columns, *self._arrays
         return sum(part.size_bytes for part in parts)
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._summaries.length
+
     def get_log(self) -> ScoreLog:
         """Return the current contents."""
         bounds = self._texts.bounds.values
