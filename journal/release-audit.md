@@ -119,3 +119,58 @@ forks of one preloaded process. With four workers on a busy machine and compiled
 before and one 1,660 s after; about 220 s of the difference is a search for a planted bug that became a script meanwhile.
 Pinned to two cores, the suite was stopped after 16 minutes, at over 94% and with no failure, so it still misses 15 minutes.
 The largest costs left are the fault tests (240 s), the simulator's seeds (200 s) and the two fuzzers (140 s).
+
+## A new user's walk through 0.3.0
+
+The source had just been moved and renamed, and most pages of the manual had changed that day. This audit followed the
+manual on ec8fa6e, on Python 3.11 and a busy machine: in a clean clone, with a wheel in a new environment, and with
+`forkline-client` alone.
+
+| Area | Check | Outcome |
+|---|---|---|
+| Installation | `scripts/demo` in the clone; the wheel with the `inspect` extra; the two commands of the client install | The demo passes in 177 s, with set-up and compilation |
+| Guides | The commands and programs of the README, the quick start, the design guide, and the pages on the CLI, Python, HTTP, records, importers, sandboxes, security and formats | Every printed number is the page's. The sample files were built to have the pages' counts |
+| Operations | A local cluster with etcd, tokens and the deployment guide's certificate commands: lost metadata, a fourth node, drain, remove, two emptied disks. Without TLS: backup and restore | As described, except below |
+| Web page | Each documented URL in Chromium | No console error |
+| Contributing | `scripts/setup --dev`, `scripts/test` on one file, the test and simulator commands with fewer seeds, the fault driver and its checker | They run |
+| Names | Paths, links and module names in the manual, docstrings and comments; every `from forkline... import` outside the journal and the experiments | Four docstrings named modules that no longer exist |
+| Experiments | Each commit is an ancestor and holds its script; each patch applies to its commit | One commit lacked its script. The scripts were not run |
+
+Not run: systemd and several hosts, `accept-loss` to its end, retention, the long fault tests, the benchmarks and the whole suite.
+
+### Calibration
+
+The methods had changed after most tables were written, so the tables were measured again, on four cores.
+
+| Table | Time | Difference |
+|---|--:|---|
+| Scores: 43 named scenarios | 181 s | None |
+| Scores: 120 random designs | 91 s | None. The README still had an earlier measurement, 240 designs at 93.3% or more; it is 92.5% |
+| Repeated looks | 133 s | None, but the printed command lacked `--trials 400` |
+| Plans | 25 s | None |
+| Copies of scores, on three cores | 111 s | Two median widths: 1.10 is 1.11, and 1.01 is 1.09 |
+| Means: 128 named scenarios, 14 pairs and the plot | 212 s | None. The README counted 127 |
+| Means: 400 random designs | 97 s | None |
+
+The single figures in the pages' lists of limits were not measured again.
+
+### Found and fixed
+
+| Defect | Fix |
+|---|---|
+| The manual allowed a minute for the first compilation, and the changelog 10 s more than in 0.2.0. Side by side, a node's kernels took 73 s in 0.2.0 and 121 s now; the first `pool` takes 30 s | Both corrected, and the README warns of it |
+| After a loss of its metadata, `cluster up` printed the last 3,000 bytes of a node's log: 14 lines, the first cut in half, four from the previous start, and the cause in the middle | It prints the failed start's own lines, except those at level info |
+| Comparing a run that declares the metric `acc` with one that lacks it said "metric must be one of ['score'], got 'acc'", to a user who had named neither | The error names the side |
+| Standard input was `-` in a gate's line and `<stdin>` in errors; `runs label` printed a Python dict; the help of `demo` spoke of "the main job" | One name; the form of `runs list`; reworded |
+| `forkline.tokens.create_token(...)`, as the security page had it, fails after `import forkline` | A complete example |
+| The operations page showed `runs seal` failing at once on damaged disks. The node does, but the command retries for 300 s | The page shows `cluster status` and says so |
+| `Limited by shared evidence` appears for one record with clusters, which no page explained | Defined for scores |
+| The simulator page's example of a planted bug found it in none of its 200 seeds | A bug and fault that fail 8 of 20 seeds |
+
+### Found and left
+
+- A read or seal of a run with a damaged majority prints nothing while it retries. A retry is right, because the disks
+  can return, but the first refusal already names the remedy and could be shown.
+- `cluster up` waits 300 s for its nodes, compilation included. A machine that is 2.5 times slower than this one would
+  exceed that at its first start.
+- With `forkline-client` alone, `forkline.pool` fails with "No module named 'numpy'". The sandbox page says that pooling needs the full package.
