@@ -69,7 +69,7 @@ show to be stale, because a retry had repeated the anchor's change at the same r
 | A refused client waits for the operator's pending request, up to 30 s, and still has ten attempts | As strict | `ignore_accepted_loss` |
 | A node whose disk cannot vote no longer counts toward the home quorum that must show a pin or deletion | Looser, to match the guarantees | No planted bug. An intact disk may never count as incomplete |
 | A recovery may refuse for a node whose full disk did not store its epoch | Looser | No planted bug |
-| After a repeated revision, the operator requests each run, and recovers if the store is then stale | Looser in those seeds only | No planted bug |
+| After a repeated revision, the operator requests each run, and recovers if the store is then stale | Looser. Removed again with the [second anchor](#a-value-from-before-a-restore) | |
 | After a forced recovery, the operator deletes a run whose logs hold a stream that its value lacks, and restarts those replicas | That run's final reads are 410. Its segments must then be freed | Reverting the fix fails a script |
 
 Two more came from the simulator itself: its clock gave two creations the same `opened_at`, and its workload routed a run to the one
@@ -80,6 +80,42 @@ replica that was left of a stream.
 `accept-loss` had refused such a run, since shrinking its stream would acknowledge on one disk. Shrinking and fencing it in one
 commit does not, and the evacuation that drains already use takes the rest. The successor needs no announcement: a reader with the old
 placement cannot find a majority. An ingress that has cached the run refuses one more submission.
+
+## A value from before a restore
+
+A node checked only the oldest and the newest value of a write against the store, and only at the next write. A value from before a restore
+could arrive between two valid ones. In seed 466957 at 3dd294b two nodes confirmed such a creation, one was replaced, and the run got 404.
+
+| Option | Outcome |
+|---|---|
+| Read every new value before the write, in the request of the anchors | Chosen. The same read replaces a special case for runs that have left the node |
+| Mark the store as stale if it lacks such a value | No: nobody may have confirmed it. The write is refused, and a node that has stored the value marks the store |
+| Store the store's current value in its place | Not built. Under frequent changes a caller would always be told that its value is outdated |
+| One anchor, now that no value is unchecked | Built, and extended. A retry can repeat the anchor's commit at its revision, which the simulated operator had been excused for |
+| A second anchor, of another run and transaction | Chosen. It reuses the stored field of the old second anchor. Two exact repetitions still deceive a node |
+| A chain of tokens, each committed on the condition of the previous one and of the new values | Would close that too. Not built: one more commit for each write, which any concurrent change fails |
+
+`scenarios.creations --open-runs 2000 --seconds 6`, three nodes and three etcd members on 18 cores of a shared machine, alternately:
+
+| | Before | After |
+|---|---|---|
+| Creations a second | 657, 790, 737 | 671, 716, 734 |
+| etcd CPU for each, ms | 6.9, 6.4, 6.6 | 7.0, 7.1, 6.9 |
+| Replica CPU for each, ms | 1.27, 1.14, 1.17 | 1.27, 1.26, 1.23 |
+
+In seed 625694 a node had dropped its copy of a run that had moved away, but not yet the archive, when the store was emptied. A forced recovery
+from that node knew no such run, so nothing removed the file. Deleting unknown archives was rejected, since one may be the only copy. A disk now
+keeps a run's copy as long as it has one of its archives.
+
+The simulator's excuses were narrowed at the same time. No old disk excuses an invented or repeated record, a wrong digest, or an unrequested
+deletion or loss. An unfilled disk is no member of an unaware quorum. A full disk is excused only until it has stored its epoch. The operator deletes a
+run only for streams from before the last forced recovery. The next run found three more faults, each now a script that fails without its fix:
+
+| Seeds at 4101cde | Fault | Fix |
+|---|---|---|
+| 1048076, 1055600 | A delayed checkpoint of the previous epoch matched a revision of the restored store. The live process took its epoch for ended, and freed no segment | The node's entry decides. The process then rewrites its history too |
+| 1030636, 1031763 | A node saw an emptied store, which was put back. It cleared notifications before its sweep had ended, so its intact disk looked rolled back | Such a disk clears none until then. Resetting its revision to 0 would have discarded evidence of a real rollback |
+| 1060968 | A run was deleted while its archive was being copied. The tombstone showed no work, and the file stayed | Any new version repeats a pending job |
 
 ## Cost of the tests
 

@@ -12,8 +12,10 @@ from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
 from forkline.service.cluster_service import ClusterService
+from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.checker import require
+from tests.simulator.planted_bugs import wrap_method
 from tests.simulator.script import (
     FIRST_RECORD,
     OTHER_RECORD,
@@ -445,3 +447,21 @@ def test_replicas_learn_of_a_drain_from_the_metadata_store():
         assert a.node_name not in script.checker.stored.streams[0].replicas
 
     run_script(steps, node_count=4)
+
+
+def test_archive_that_is_copied_during_its_deletion_is_removed():
+    async def install_slowly(install, *arguments):
+        await asyncio.sleep(3)
+        await install(*arguments)
+
+    async def steps(script):
+        a, _, c = script.list_replicas()
+        assert await script.client.seal(a) == "ok"
+        await asyncio.sleep(2)
+        with wrap_method(ArchiveStore, "install", install_slowly):
+            await script.restart(c, wipe=True)
+            await asyncio.sleep(1)
+            assert await script.client.delete_run(a) == "ok"
+        await asyncio.sleep(3)
+
+    run_script(steps)

@@ -4,11 +4,15 @@ Each script also runs with the planted bug that it guards against, which must br
 """
 
 import asyncio
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from forkline.errors import UnavailableError
 from forkline.metadata.registry import ACTIVE_PREFIX, RUNS_PREFIX
+from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.witness.store_witness import Witness
 from forkline.schema import RunConfig
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.archive_store import ArchiveStore
@@ -182,6 +186,45 @@ def test_restore_is_detected_although_a_retry_repeats_the_anchor_at_its_revision
         await progress.finish_run(cluster, client)
 
     check_race(steps, "forget_second_anchor")
+
+
+def test_delayed_checkpoint_of_an_earlier_epoch_does_not_stop_later_ones():
+    async def steps(script):
+        metadata, machine = script.cluster.metadata, script.cluster.machines[0]
+        keys = [prefix + machine.node_name for prefix in (CHECKPOINTS_PREFIX, HISTORIES_PREFIX)]
+        writes = {key: metadata.entries[key].value for key in keys}
+        await script.restart(machine)
+        await asyncio.sleep(1)
+        history = metadata.entries[keys[1]].value
+        assert history != writes[keys[1]]
+        metadata.commit({}, writes)  # as if a restored store had repeated the expected revision
+        assert await script.client.submit(machine, [RECORD]) == "ok"
+        await asyncio.sleep(1)
+        assert metadata.entries[keys[1]].value == history
+
+    run_script(steps)
+
+
+def test_intact_disk_that_awaits_a_sweep_does_not_count_as_rolled_back():
+    async def steps(script):
+        cluster, machine = script.cluster, script.cluster.machines[0]
+        outage = script.block("commit", sources=[machine])  # of the notification cursor
+        assert await script.client.pin_run(cluster.machines[1]) == "ok"
+        await asyncio.sleep(1)
+        original = cluster.metadata.take_image()
+        with mock.patch.object(
+            Witness, "iterate_and_record_runs", side_effect=UnavailableError("")
+        ):
+            cluster.replace_store(EMPTY_STORE)
+            await asyncio.sleep(2)
+            cluster.replace_store(original)
+            script.unblock(outage)
+            await asyncio.sleep(2)
+            for _ in range(2):  # the simulator checks the disk at each start
+                await script.restart(machine)
+                await asyncio.sleep(1)
+
+    run_script(steps)
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
