@@ -156,19 +156,19 @@ def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path)
 
 
 def test_peers_find_the_run_that_a_node_of_0_1_0_created_beside_them(start_cluster, monkeypatch):
-    """In a rolling upgrade, the last node of 0.1.0 still creates runs, and writes no notices."""
+    """In a rolling upgrade, the last node of 0.1.0 still creates runs, without notifications."""
 
     async def create_run_as_0_1_0():
         store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
         registry = Registry(store)
         await registry.load_generation(None)
         await registry.modify_node("node-2", lambda node: replace(node, protocol_version=1))
-        _, cursor_revision = await registry.read_notice_cursor("node-2")
-        await registry.commit_notice_cursor("node-2", None, cursor_revision)
+        _, cursor_revision = await registry.read_notification_cursor("node-2")
+        await registry.commit_notification_cursor("node-2", None, cursor_revision)
         run = await registry.get_run("template")
         stream_id = format_stream_id("unnoticed", 0, registry.generation)
         streams = (replace(run.streams[0], stream_id=stream_id, revision=0),)
-        monkeypatch.setattr(Registry, "_build_notices", lambda *_: {})
+        monkeypatch.setattr(Registry, "_build_notifications", lambda *_: {})
         await registry.create_run(replace(run, run_id="unnoticed", streams=streams))
         await store.close()
 
