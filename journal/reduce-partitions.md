@@ -41,7 +41,8 @@ nodes work anyway. Partitions helped only on Zipf evidence and on a cold index. 
 is unknown until a run is indexed, so it cannot choose P; `partition_count` can.
 
 **One partition for each replica above that.** The reason is memory, not speed: a million records of
-distinct evidence need an index of about 11 GB, more than a node's default budget.
+distinct evidence need an index of about 11 GB, more than a node's default budget. Runs of means whose index
+is small enough now stay whole: see [large-seals.md](large-seals.md).
 
 ## What failed
 

@@ -81,7 +81,7 @@ All five results were verified. **Saturation is 2.8 times one group's, against a
 groups ingest and the fourth reduces, so 3 is also the limit of this design: adding the fourth group to the route gained
 little. In the seal at 40,000/s, the root's reducer used 0.6 to 0.7 cores for 11 s, the other two 0.1 to 0.3, and nine
 machines none. One process thus does most of the work, on a machine that is slow to touch new memory, and waits for the rest.
-It was not profiled further.
+[large-seals.md](large-seals.md) has its profile, and the changes that brought it to 1.9 to 4.5 s.
 
 ### Changing the members
 
