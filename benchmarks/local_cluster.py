@@ -78,7 +78,7 @@ def start_cluster(options: argparse.Namespace) -> Iterator[System]:
                 wait_until(
                     lambda: description_path.exists() or launcher.poll() is not None,
                     str(description_path),
-                    timeout_seconds=180,
+                    timeout_seconds=900,
                 )
                 system = _describe_cluster(options, description_path)
                 system.ca_file = str(directory / "ca.pem") if options.tls else ""

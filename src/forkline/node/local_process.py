@@ -19,7 +19,7 @@ from forkline.errors import ConfigurationError, UnavailableError
 from forkline.node.linux import exit_with_parent
 
 LOOPBACK_HOST = "127.0.0.1"
-READY_TIMEOUT_SECONDS = 300.0  # includes a first start, which compiles the kernels
+READY_TIMEOUT_SECONDS = 900.0  # includes a first start, which compiles the kernels
 STOP_TIMEOUT_SECONDS = 65.0  # above the sum of the supervisor's own timeouts
 POLL_INTERVAL_SECONDS = 0.03
 PROBE_TIMEOUT_SECONDS = 2.0
