@@ -86,6 +86,13 @@ Twelve nodes of one core on one busy machine, 84,000/s offered, in turn and unve
 
 The first two rows show no regression from that scheduling, within their noise.
 
+Three nodes of 4 cores, with a read every 5 s during ingest at 50,000/s (`benchmarks.scenarios.large_run`), unverified:
+
+| Code | Seal | Longest read | Longest seal of a small run meanwhile | Reducers' CPU a record |
+|---|---|---|---|---|
+| Before (one trial) | 4.5 s | 4.4 s | 41 ms | 53 us |
+| With the changes (two trials) | 3.4 and 1.6 s | 1.7 and 1.2 s | 46 ms | 24 and 20 us |
+
 ## What limits it
 
 The root indexes a run in 15 to 20 s of CPU time on those machines, and 9 to 12 s of that is system time. A first touch
