@@ -132,17 +132,23 @@ Each run used new seeds, on machines of 8 cores, and its failures were fixed bef
 | 97489b9 | about 85,000 | 5 | 20 | 22,500 | 4 |
 | 3dd294b | 125,000 | 9 | 29 | 7,590 | 0 |
 | c5968fc | 107,000 | 5 | 26 | 7,584 | 0 |
+| 4101cde | 80,000 | 5 | 25 | 7,560 | 0 |
+| 22f71b9 | 120,000 | 0 | 24 | 7,524 | 0 |
 
-No run was clean. Three of the last five are fixed, and checked only by their own seeds, the scripts and 600 directed seeds. The failures
-of one run were mostly not those of the one before, so more causes of this rarity are likely.
+At 4101cde the random seeds were the first 1,000 to 6,000 of each block of 6,000 from 1,000,000 to 1,143,999; the run was stopped to test its fixes.
+At 22f71b9 they were 1,200,000 to 1,319,999. Its directed seeds start at 1,200,000 for each fault, and 73 of them ended.
+
+| Directed fault | Nodes | Seeds at 22f71b9 |
+|---|---|---|
+| `replace_store_without_majority`, `replace_store_and_damage_majority`, `replace_store_and_roll_back_disk` | 3 | 2,004 each |
+| `replace_store_and_roll_back_disk`; `remove_majority`; `restore_after_creation` | 5; 6; 9 | 504 each |
+
+One clean run bounds the failure rate at about 1 in 40,000 seeds (95%). Each earlier run found new causes, so rarer ones are likely.
 
 ## Open
 
-- **A delayed value between two anchors** (466957 at 3dd294b; probably 687924 at c5968fc). A node checks only the oldest and the newest value of a
-  write against the store. A value from before a restore can arrive in one write between two valid ones, if the restored store repeats its
-  revision. The first request for that run marks the store as stale. But in 466957 two nodes had confirmed such a creation, one
-  of them was replaced before any request, and the run got 404. Reading every value of a write would close this, at up to one more etcd read
-  for each change on each witness. That was not measured, so it was not built.
-- **An archive of a given-up run** (625694) stays on a node that has no copy of the run. It costs only disk space.
+- Two delayed commits that both repeat a node's anchors at their revisions hide a restore, until a request for a lost run.
+- Batches of a stream that a forced recovery has given up stay in the log until their run is deleted and the replica restarts. No status reports them.
+- A start on a full disk can make that node count as missing in a later recovery.
 - A file copy that starts on its original's kernel, after that process has ended, is trusted like a moved directory.
 - If only `witness.sqlite3` is rolled back, on a majority, a recovery with every node accepts it as it does a full disk.
