@@ -128,3 +128,9 @@ def test_directory_of_another_node_or_cluster_is_refused(tmp_path, cluster_id, n
     claim_directory(disk, b"cluster", "node-0", random.Random(0))
     with pytest.raises(IdentityError, match="node-0"):
         claim_directory(disk, cluster_id, name, random.Random(0))
+
+
+def test_listing_omits_a_file_that_is_renamed_meanwhile(tmp_path, monkeypatch):
+    (tmp_path / "identity.json").write_bytes(b"{}")
+    monkeypatch.setattr(LocalDisk, "list_names", lambda *_: ["processes.json.tmp", "identity.json"])
+    assert LocalDisk(str(tmp_path)).list_files(".") == {"identity.json": 2}

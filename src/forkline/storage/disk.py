@@ -82,7 +82,12 @@ class LocalDisk:
         return Path(self._root, path).stat().st_size
 
     def list_files(self, directory: str) -> dict[str, int]:
-        return {name: self.get_size(f"{directory}/{name}") for name in self.list_names(directory)}
+        sizes = {}
+        for name in self.list_names(directory):
+            # The supervisor replaces files in the data directory while its children start.
+            with contextlib.suppress(FileNotFoundError):
+                sizes[name] = self.get_size(f"{directory}/{name}")
+        return sizes
 
     def list_names(self, directory: str) -> list[str]:
         path = Path(self._root, directory)
