@@ -171,6 +171,16 @@ The single figures in the pages' lists of limits were not measured again.
 
 - A read or seal of a run with a damaged majority prints nothing while it retries. A retry is right, because the disks
   can return, but the first refusal already names the remedy and could be shown.
-- `cluster up` waits 300 s for its nodes, compilation included. A machine that is 2.5 times slower than this one would
-  exceed that at its first start.
 - With `forkline-client` alone, `forkline.pool` fails with "No module named 'numpy'". The sandbox page says that pooling needs the full package.
+
+## The upgrade audit, repeated after the files were moved
+
+At dd9ea0b, on a busy machine, 2,960 checks passed and 4 failed. No sealed result or record differed.
+
+| Failure | Cause | State |
+|---|---|---|
+| A replica failed at its start, and was restarted | It listed the data directory while the supervisor renamed a file there | Fixed, with a test |
+| `curl` refused the certificate in one old program | Its output shows that it ran without the audit's `.curlrc`, which the audit probably was rewriting | Not the product |
+| Two checks after a 0.1.0 node was started on an empty disk in the upgraded cluster | A sealed run's value in etcd then had version 0, a field that 0.1.0 does not know, so that node had written it. The other nodes marked the store as stale and asked for a recovery | **Open.** It is a refusal and no loss, but the old node should have been refused. The first audit did not meet it. The recovery was not tried |
+
+0.1.0 refuses an upgraded disk, but nothing in etcd makes it refuse an upgraded cluster.
