@@ -228,3 +228,66 @@ store with an old disk. In 24646, acknowledged records are missing with no `lost
 and the other's earlier clone took its name. The other three fixes have had only their seeds, the scripts and 800 new seeds.
 
 [The follow-up](old-disks.md) fixes the open rows, and narrows what is not promised.
+
+## Third check, for 0.3.0
+
+The rules for old disks, the export marks, the admission of requests and the check of witnessed values were new. The reviewer wrote none of them.
+
+### New promises and their checks
+
+| Promise | History | Other tests |
+|---|---|---|
+| Every exported record of an open or incomplete run is marked, and none of a complete run | `contract` | `cluster/test_api_contract.py`, also for `?raw=true` and earlier clients |
+| A provably old disk counts as empty in votes and recoveries | Only an old disk and a lost store one after the other | `simulator/test_old_disks.py`, `test_recovery_faults.py` |
+| Running nodes refuse an emptied or restored etcd, and the recovery loses nothing | Every check, now on separate machines too | `simulator/test_store_loss.py`, `cluster/test_metadata_loss.py` |
+| After a forced recovery, every unfinished stream with a missing replica has `lost_disks` | No | `simulator/`: `mark_only_missing_majority` |
+| `accept-loss` continues a run whose majority was removed; the status fails below the replication factor | No | `simulator/test_recovery_faults.py` |
+| An overloaded process refuses the runs that exceed their turn | Only that a 429 stores nothing. These histories had none | `server/test_admission.py` |
+
+### Changed tests, from 45ed330 to ffde350
+
+The simulator's author made the simulator's corrections in 4101cde, and the reviewer read them.
+
+| Change | As strict? | Reason, and what was done |
+|---|---|---|
+| The history checker ignored the export marks | **No** | A missing or false mark passed. Both are now violations, with three cases in `test_checker.py` |
+| After a repeated revision the operator requested every run | **No** | It hid a status that passes on a stale store, which a design can detect. Removed, and the system fixed |
+| `old_disks.py` ends a seed where no evidence existed | It excused too much | Any violation of an exposed run passed, and an unfilled disk counted as an unaware voter. Both are corrected. It also asks that every other node of three has seen the later epoch, where the guarantees say one in the recovery. In 1,425 new seeds of `replace_store_and_roll_back_disk` on 3 nodes, none failed and 39 ended, none of them through a recovery with such a running node. That rule stays |
+| A start on a full disk may justify a refused recovery | No. A trade-off, which costs only availability | A disk that had ever been full qualified. Now that ends at the next start after it has stored its epoch |
+| After a forced recovery the operator deletes runs with unlisted streams | No. It excuses leaked disk space | It comes after the run's final result is checked, and now covers only streams from before that recovery. No status tells a real operator to do this |
+| Unfilled disks do not count in the quorum that must show a pin or deletion | Looser, and justified | Such a disk cannot vote, so it is a node that is down. An intact disk that counts as unfilled fails the seed |
+| `test_recovery_detects_disks_from_an_earlier_epoch` expects a refusal | Stricter, but it had lost a case | The right volumes must again give a whole result without any option or `lost_disks` |
+| A race waits for its acknowledgement; searches inject one fault; a search became a script | Yes | Each still has to find its planted bug |
+
+"Not promised" said that no design could detect its cases. That was false for a sealed run that a restored etcd serves without its
+home group, since a node could refuse. It is now listed as a gap that another design could close. The other cases look like a
+promised fault, or follow from an operator's `--allow-missing-nodes`.
+
+### Histories on nine machines
+
+Nine 2-core VMs had `--replication-factor 3 --balance-above-rate 0`, with etcd on three more. Three drivers with `--rate 200` shared
+another. Each schedule ran once, on a new cluster. In the last two, a generator added 3,000 full-size records a second outside the history.
+
+| | 1933beb | 22f71b9 | dd9ea0b |
+|---|---|---|---|
+| Seconds, and first seed | 290, 4101 | 125, 4201 | 225, 4301 |
+| Power loss | 5 of one node; all nodes and etcd | 2 of one node; etcd; all nodes | 5 of one node; etcd; all nodes and etcd |
+| Partitions | 5: one one-way, one without a majority | 1 | 3: one one-way, one without a majority |
+| Pauses | One node for 13 s; all for 4 s | One node for 8 s | One node for 12 s; all for 4 s |
+| Disks | One emptied during a partition; one rolled back by 133 s; slow | One emptied during a partition | One emptied during a partition; one rolled back by 105 s; slow |
+| etcd, under running nodes, then `--recover-metadata` on one | Emptied | Restored to 72 s earlier | Restored to 158 s earlier |
+| Also | A drain; loss, reordering and duplication | A drain | A drain; packet loss |
+| Requests | 113,314 | 62,046 | 82,506 |
+| Acknowledged and late records | 141,007 and 57,550 | 84,442 and 28,407 | 107,126 and 33,404 |
+| Provisional results and sealed runs compared bit for bit | 2,169 and 406 | 835 and 230 | 1,164 and 310 |
+| Runs seen on several groups | 171 | 58 | 53 |
+| The generator's sealed runs, equal to `forkline.pool` | | 14 | 19 |
+| Violations | 0 | 0 | 0 |
+
+Every node served every run at the end, each drained node held nothing, and no reply was a 500. The histories have no full disk,
+corruption, clock step, destroyed machine or TLS, and no old disk at the time of a lost store.
+
+One slowness was seen and left. In the second history, from 25 s after the last fault, provisional reads of runs without a `partition_count` took a
+median of 0.1 s, and at most 0.55 s. With a `partition_count` of 2, 3 and 7 the medians were 0.7, 7.6 and 3.1 s, and some reads of each
+reached the driver's timeout of 12 s, although the runs had at most a few thousand records. The first history shows it too. The likely cause is that a reducer
+computes one partitioned poll at a time, and the driver polls about nine such runs. That was not profiled.
