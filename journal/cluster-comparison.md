@@ -62,3 +62,33 @@ Figures with an asterisk were measured on 0.2.0; the other comparisons are singl
 | Peak memory of `forkline compare` | 42 MiB | 42 MiB | 43 MiB |
 | Missing workers of an open run | 0.05 to 0.09 | 0.05 to 0.06 | 0.6 to 1.0 |
 | Missing workers of an archived run | 0.5 to 0.6 | 0.2 | 5.5 |
+
+## Second pass over cold comparisons
+
+Cold comparisons of 40,000 scored workers took 0.9 to 1.9 s. **Wrong guess:** that [one operation at a time](reduce-scheduling.md)
+had serialized the two rebuilds. A trace of each job's wall time, CPU time, page faults and context switches showed them
+side by side. But each took 1.3 to 1.5 s, where one thread alone needs 0.56 s, and the method then took 0.35 s.
+
+The trials compare two archived runs again and again, with the indexes' expiry shortened to 0.5 s and `--processes 4`. Other
+jobs ran on the machine, and the same code differed by 0.5 s between clusters, so the trace's counters are the better evidence.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Two indexing and two reading threads waited for the interpreter lock about 16 times a chunk | A rebuild joins buffers and takes chunks of 8 MiB | Context switches a side: 2,400 to 200-500. With the next row, the median of 14 comparisons fell from 1.60 to 1.26 s |
+| `np.flatnonzero` of each slice mispredicted its branches, and the join of tags converted to int64 | A branch-free kernel, and `take` | About 90 ms of the method's 540 ms of CPU in a profile |
+| A record set and its cached factors formed a reference cycle, which held the score log. So an expired index returned 91 of its 366 MiB to the mapping pool, and the rest at a full garbage collection | The cached factors refer to a copy | System time a side: 230-510 to 10-70 ms. Median of 6 comparisons: 1.0 s, from 1.4 s |
+| Doubling wrote each array's pages twice | Arrays grow to the length that the record count predicts | System time a side in a reducer's first comparison: 530-650 to 380-580 ms. Nothing once the pool has the mappings |
+
+The cycle was made by every scored reduce, and the memory that it held was outside the budget. We found it only because presized arrays
+gained nothing, and a log of the pool showed it nearly empty.
+
+| Not adopted | Why |
+|---|---|
+| No read-ahead thread | 1.3 to 1.9 s against 1.3 to 1.8 s; with large chunks 1.1 to 1.8 s against 1.1 to 1.5 s. Four trials each |
+| Chunks of 16 MiB | 1.2 to 1.8 s, and each step delays a small read for longer |
+| Keep a slice's gathered columns for its second round | About 18 ms of CPU, for 16 bytes for each test and tag |
+
+What remains is 0.45 s for the rebuilds and 0.33 s for the method, of which the twelve slices are over half. A reducer's first comparison
+also touches about 400 MiB of new pages, which takes 0.4 to 0.6 s on each side on this virtual machine. So the goal of 1 s is
+met by about half of the cold comparisons and missed by a reducer's first ([figures](release-measurements.md#scenarios)). Storing each test's
+mean with a sealed run would remove the rebuilds and the new pages, and was not built.

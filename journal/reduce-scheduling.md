@@ -130,6 +130,14 @@ A fixed quantum of 20 ms then starved the rebuilds of a takeover on a reducer th
 beside small ones of 1 to 5 s. A later quantum now lasts half as long as the job has waited for it. In a test with a simulated clock, a rebuild's share
 rose from 13% to over 20%. On the machines, the noise between trials hid its effect.
 
+That rule had a flaw, which `scenarios.memory_pressure` showed later: the wait included the quanta of the other long operations. With
+three or more, each lengthened the others' up to the limit of 200 ms, and a small read waited for a whole round of six. The long operations now share the extension.
+
+| Extension | Small reads, p99 | Small seals, slowest | Slowest full-size read | Slowest small read with a simulated clock |
+|---|---|---|---|---|
+| For each operation; the second trial had [larger chunks](cluster-comparison.md#second-pass-over-cold-comparisons) too | 1,016 and 1,827 ms | 929 and 1,605 ms | 4.3 and 4.8 s | 1,270 ms |
+| Shared, and otherwise as in that second trial | 143 ms | 91 ms | 3.4 s | Under 300 ms |
+
 The queues of 2 for small reads were a second limit. An operation holds its position while it waits for its replica, which took 20 to
 120 ms under load, so they allowed about ten reads a second. With one job running at a time, they need to bound only memory.
 
