@@ -189,3 +189,34 @@ sealed results were verified and then deleted.
 | Log of the largest node, MiB | 477-2,406 | 622-2,217 | 581-2,213 |
 
 The median seal took 136 ms and the p99 415 ms; reads took 58 and 182 ms.
+
+## Scenarios
+
+One 32-core AMD EPYC virtual machine. The scenario had CPUs 0-17 alone: three nodes of four cores and the generator, unless a row says
+otherwise. Other jobs used the other CPUs and the same disk, with a load average of 10 to 46. Every trial had a fresh cluster, and every sealed result was
+compared with offline pooling. Lists are in the order of the trials. The code changed between them: a figure with an asterisk is of
+`ffde350`, and the others include the changes up to `7c92926` ([comparisons](cluster-comparison.md#second-pass-over-cold-comparisons),
+[quanta](reduce-scheduling.md#one-operation-at-a-time)). The last trial of a row is of `849a504`, except for comparisons and polled runs.
+
+| Goal | `python -m benchmarks.scenarios.` | Measured | Verdict |
+|---|---|---|---|
+| Fresh read of 500,000 workers that still arrive: 2 s | `large_run --large-workers 560000 --large-rate 40000 --large-read-interval 3 --rate 1000 --workers 2000 --seconds 2` | The last read: 1.44\* s at about 510,000 workers, 1.32 s at 475,000, 0.72 s at 440,000. Seals: 2.0\*, 1.2, 0.9 s | Met |
+| The same, read every second | With `--large-workers 520000 --large-read-interval 1` | 2.3\* s at 475,000 and 2.9\* s at 510,000, since each read waits for the last | **Missed**; one trial, before the index was kept whole |
+| 500 open, polled runs of 40,000 workers: 8 GiB a node | `open_runs --nodes 1 --runs 167 --mode batch --rate 31500 --seconds 222 --workers 45000 --read-interval 30` | Peak of 5.2\* and 5.1 GiB. Reads: p50 68\* and 106 ms, p99 0.84\* and 2.5 s. The second had 28 replies of 429 | Met by one node; see below |
+| The same, read every 10 s | With `--read-interval 10` | 5.2 GiB. Reads: p50 1.4 s, **p99 50 s**, three replies of 503 | Memory met; the reducer is saturated. One trial, before `849a504` |
+| `submit_many`: 25,000 a second | `command_line 40000`, with `TMPDIR=/dev/shm` and unpinned nodes | 29,400\* and 28,600 a second | Met |
+| `forkline pool`, names against SHA-256: 1.3x | The same | 2.86\* against 3.23\* s, and 5.56 against 5.46 s, start-up included | Met: 0.89x and 1.02x |
+| Comparison of two scored runs of 40,000: 1 s | `comparison 40000 --processes 4`, two clusters on 8 shared CPUs | Archived: 0.74, 1.00, 1.30, 0.95, 0.84, 1.04 s. Open, first time: 1.55, 1.13 s. Indexed: 0.39 to 0.61 s. `forkline compare` of archived runs: 1.5, 2.1 s | Met if indexed; cold, **missed** in 4 of 8 |
+| 35 reads a second: p99 500 ms; seals 300 ms | `polled_runs --seconds 36` | Read p99 901\*, 1,329, 537 ms. Slowest of three seals: 427\*, 696, 746 ms | **Missed** |
+| Small runs past the memory budget: 500 ms, no 503 | `memory_pressure --fill-rate 80000 --seconds 10` | Read p99 1,016\*, 201, 129 ms. Slowest seal: 929\*, 98, 49 ms. No error | Met since the quanta are shared |
+| Retry burst of 35,000 a second: p99 100 ms | `retry_burst --seconds 10` | Retries: 72\*, 63, 97 ms. All acknowledgements: 52\*, 40, 42 ms | Met |
+| Beside 9,000-ID records: p99 100 ms | `noisy_run --seconds 8` | 73\*, 59, 61 ms. Read p99 1,621\*, 537, 323 ms | Met for acknowledgements |
+| Beside 16 MB of combining marks: p99 100 ms | With `--noise-type combining-marks` | 93\*, 54, 136 ms | **Missed** in one of three; not traced |
+
+**Open runs** ran on four shared CPUs, as one node with the 167 runs that it would index of 500. A node of a real cluster also stores the
+other 333, which was not measured. The peak is the proportional set size of all its processes, sampled every 2 s; the sum of resident sizes was 6.0 to 6.1 GiB.
+The latencies at 10 s have no trial of the earlier code beside them. At 17 reads a second of about 60 ms each, one reducer has no time left to index.
+
+**Polled runs** are limited in the same way. In the third trial, which was traced, the busiest reducer spent 56 to 74% of a core in jobs of over 20 ms, and the other two mostly 25 to 58%.
+Its slowest reduces, probably those of Zipf runs, took 110 to 145 ms of CPU each, and each run is read three times a second. A hash assigns the roots, so the p99 depends on how many such runs
+share a reducer. A root that is chosen by load, or a second reducer process, was not built.
