@@ -285,7 +285,7 @@ another. Each schedule ran once, on a new cluster. In the last two, a generator 
 | Violations | 0 | 0 | 0 |
 
 Every node served every run at the end, each drained node held nothing, and no reply was a 500. The histories have no full disk,
-corruption, clock step, destroyed machine or TLS, and no old disk at the time of a lost store.
+corruption, clock step, destroyed machine or TLS, and no old disk at the time of a lost store. A later change to `LocalDisk.list_files` (54b0e62) was only read.
 
 One slowness was seen and left. In the second history, from 25 s after the last fault, provisional reads of runs without a `partition_count` took a
 median of 0.1 s, and at most 0.55 s. With a `partition_count` of 2, 3 and 7 the medians were 0.7, 7.6 and 3.1 s, and some reads of each
