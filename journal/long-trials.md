@@ -20,7 +20,7 @@ and the growth of the page cache. `--timeline` keeps the part of that which told
 | Bursts of archives | In the same seconds, six archives were built and copied at once: 730 to 820 MB written in a second, each build with one fsync of 30 MB | One build and two copies at a time, with an fsync for each MiB |
 | **The disk's sustained bandwidth** | After 5 to 8 GB, writes took 2 to 7 ms instead of 0.3, and the disk gave 350 to 500 MB/s where the load needs 600. The host withheld no CPU | Archives yield to the log; [smaller batches](batch-coding.md) |
 | Too few connections | 3,072 connections carry 100,000/s only while a request takes under 31 ms. After a stall the cluster served 101,000 to 105,000/s with a quarter of its CPU idle, so a backlog took many seconds to drain | [Earlier sends](ingress-fast-path.md) |
-| First touch of memory | On one fresh machine, filling 50 GB took 137 s, and its first trial had a p99 of 500 ms from its first second. The second trial began at 31 ms | None: the log's page cache grows by 400 MB/s until segments are recycled. The benchmarks fill the memory first |
+| First touch of memory | On one fresh machine, filling 50 GB took 137 s, and its first trial had a p99 of 500 ms from its first second. The second trial began at 31 ms | None: the log's page cache grows by 400 MB/s until segments are recycled. We fill the memory before we measure |
 
 The three changes to segments and bursts were not timed alone. The discards are gone from the later traces.
 

@@ -11,7 +11,7 @@ second for the job as sandboxes send it.
 Two fresh 32-core AMD EPYC virtual machines that ran nothing else, with one virtual disk each. Series A alternated 0.2.0
 (`f80fab8`) and `7641bf1`; series B ran `c1f03fe`. Every trial had a fresh cluster and seed, and all its sealed results were verified.
 
-## Verdicts
+## Verdicts of the first pass
 
 | Goal | Measured | Verdict |
 |---|---|---|
@@ -30,7 +30,7 @@ been used before, one unverified trial of 55 s had no refusal and a p99 of 100 m
 and up to 211 ms once other jobs started and the host stole up to 11%.
 No 60 s trial of 0.2.0 ran, so we do not know whether the stalls are new. No rate was shown to hold p99 <= 50 ms for 60 s.
 
-## All trials
+## All trials of the first pass
 
 Times are milliseconds. Roles are ingress, replicas, reducers and archivers, in us a record. Lag is the generator's p99.
 
@@ -76,6 +76,49 @@ Times are milliseconds. Roles are ingress, replicas, reducers and archivers, in 
 
 `--sandboxes` did not start in series A, because `benchmarks/setup.sh` did not yet install etcd. The series' time limit ended a second
 trial of batches before it reported, and left out a third 60 s trial at 70,000/s and a second one of graded scores.
+
+## The second pass
+
+After the changes in [long-trials](long-trials.md), [named-records](named-records.md), [ingress-fast-path](ingress-fast-path.md) and
+[seal-latency](seal-latency.md). Three fresh machines of the same type, each with 60 GB of its memory filled first: C ran `4266e0c`, D `ffde350` and
+E `dd9ea0b`. Every trial had a fresh cluster and seed, and all its sealed results were verified. [The performance page](../docs/performance.md) has the rows.
+
+| Goal | Measured | Verdict |
+|---|---|---|
+| 100,000 a second at p99 50 ms for 60 s | 38 ms on C; 245, 375 and 45 ms on E | **Met in two of four.** The others' worst seconds had disk writes of 1 to 2.8 ms instead of 0.2, and the first also a contended host |
+| 6 times PostgreSQL | 6.2 to 7.3 times, on C | Met |
+| 75 us a record | 73.5 on C; 84.4, 79.5 and 77.0 on E | **Met in one of four** |
+| `--sandboxes`, 70,000 a second | p99 34 ms on C; 44 and 39 on E. Median seal 128 to 173 ms | Met |
+| New connections, TLS, graded scores | p99 40, 46 and 33 ms; one trial of 60 s each | Met |
+| Batches, 200,000 a second | p99 95 and 90 ms for 10 s on D; 211 ms for 30 s on E, with archives 22 s behind | **Missed** in latency. The nodes need 1 GB/s of the one disk |
+| Other IDs and metadata at 1.3 times the CPU | Against the SHA-256 trial beside each: UUIDs 1.37 and 1.41, names 1.46, SHA-1 1.52, base64 1.63, metadata 1.28 and 1.36, chunks 1.00 | **Missed** |
+| Seal p99 of 100 ms at 45,000 a second, and 250 at the peak | 161 ms for means and 299 for scores, of 108 seals each; 222 to 511 at the peak | **Missed** |
+| The same with Zipf evidence, 300 ms | Median 327 ms, slowest of 17 559 | **Missed** |
+| One core at 1,000 a second | 0.9 in one trial on E; 1.2 to 1.45 on a busy machine | Met on a quiet machine |
+
+The releases in turn on C, at 45,000 a second for 12 s, three times each:
+
+| Commit | CPU us a record | Ack p50, ms | Ack p99, ms | Median seal, ms | Read p99, ms |
+|---|---|---|---|---|---|
+| The baseline, `46fb72e` | 252, 222, 237 | 14, 12, 12 | 37, 26, 26 | 152, 122, 135 | 153, 113, 132 |
+| 0.1.0 | 178, 161, 175 | 13, 11, 13 | 29, 25, 29 | 152, 121, 124 | 215, 107, 168 |
+| 0.2.0 | 134, 143, 139 | 11, 12, 12 | 23, 25, 24 | 135, 155, 143 | 127, 107, 121 |
+| `4266e0c` | 93, 87, 90 | 17, 17, 17 | 29, 29, 29 | 74, 69, 80 | 58, 74, 61 |
+
+The common tick that saves CPU costs 5 ms of acknowledgement latency against 0.2.0.
+
+**Sending early at 3 MiB instead of 1 MiB** looked like a gain for UUIDs on a busy machine. Two trials of each on D, of 8 to 12 s, did not confirm it, so it stays at 1 MiB:
+
+| Load | 1 MiB: CPU us; p99 ms | 3 MiB |
+|---|---|---|
+| SHA-256 IDs, 45,000/s | 97, 89; 31, 30 | 98, 87; 30, 30 |
+| UUIDs, 45,000/s | 133, 126; 32, 32 | 131, 140; 33, 35 |
+| Metadata, 45,000/s | 124, 121; 32, 33 | 139, 136; 34, 35 |
+| Means, 100,000/s | 78, 78; 42, 40 | 78, 85; 61, 87 |
+| Batches, 200,000/s | 53, 52; 95, 90 | 50, 55; 72, 137 |
+| `--sandboxes`, 70,000/s | 124, 119; 38, 33 | 105, 118; 36, 41 |
+
+The host was contended during the second series at 3 MiB.
 
 ## Figures of 0.1.0
 
