@@ -1,0 +1,20 @@
+"""Markers under which only `assert_correct` counts as the expected failure, never a set-up."""
+
+import pytest
+
+
+class IncorrectBehaviorError(AssertionError):
+    """The product shows the bug that the test is about."""
+
+
+def assert_correct(condition: object, observation: object) -> None:
+    """Raise `IncorrectBehaviorError` with `observation` unless `condition` holds."""
+    if not condition:
+        raise IncorrectBehaviorError(observation)
+
+
+def xfail_with_trigger(reason: str, *, condition: bool = True) -> pytest.MarkDecorator:
+    """Run a test twice: it must pass with `has_trigger` False, and is an xfail with True."""
+    xfail = pytest.mark.xfail(condition, strict=True, raises=IncorrectBehaviorError, reason=reason)
+    cases = [pytest.param(False, id="control"), pytest.param(True, id="trigger", marks=xfail)]
+    return pytest.mark.parametrize("has_trigger", cases)
