@@ -3,8 +3,6 @@
 import asyncio
 import json
 import shutil
-import tarfile
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -26,8 +24,8 @@ from tests.cluster.helpers import (
     send_request,
     wait_until,
 )
+from tests.cluster.release_fixtures import extract_killed_cluster
 
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "release-0.1.0.tar.xz"
 OPTIONS = {"confidence": 0.9, "fixed_kinds": ["base_model"]}
 SEALED_RUN_IDS = ("archived", "just-sealed")
 
@@ -35,8 +33,7 @@ SEALED_RUN_IDS = ("archived", "just-sealed")
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("release-0.1.0")
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(directory)
+    extract_killed_cluster("release-0.1.0", directory)
     with LocalCluster(directory, processes=1) as upgraded_cluster:
         yield upgraded_cluster
 
@@ -116,10 +113,9 @@ def test_a_deleted_run_stays_deleted(client):
         client.create_run("deleted")
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, release):
-    with tarfile.open(FIXTURE_PATH.with_name(f"release-{release}-six-nodes.tar.xz")) as archive:
-        archive.extractall(tmp_path)
+    extract_killed_cluster(f"release-{release}-six-nodes", tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     options = {"data_directory": tmp_path, "node_arguments": ["--replication-factor", "3"]}
     for is_recovery in False, True:
@@ -133,16 +129,17 @@ def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, re
                     assert exported == normalize_records(run[kind])
                 assert run_id == "open" or client.export_result(run_id).decode() == run["result"]
             wait_until(lambda client=client: not client.get_cluster_status().problems)
+            groups = {frozenset(run.nodes) for run in client.list_runs()}
+        assert sorted(map(len, groups)) == [3, 3]
         cluster.stop()
         shutil.rmtree(tmp_path / "metadata")
         # Each group keeps a majority, but more disks are gone than a run's replicas could spare.
-        for name in () if is_recovery else ("node-0", "node-3"):
+        for name in () if is_recovery else map(min, groups):
             (tmp_path / name / "witness.sqlite3").unlink()
 
 
 def test_upgraded_runs_survive_the_loss_of_the_metadata(start_cluster, tmp_path):
-    with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(tmp_path)
+    extract_killed_cluster("release-0.1.0", tmp_path)
     runs = json.loads((tmp_path / "runs.json").read_text())
     start_cluster(data_directory=tmp_path).stop()
     shutil.rmtree(tmp_path / "metadata")

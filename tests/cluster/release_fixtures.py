@@ -1,0 +1,48 @@
+"""Extracts the data directories of killed clusters that earlier releases wrote."""
+
+import sqlite3
+import struct
+import tarfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_intdigest
+
+from forkline.node.linux_host import LinuxHost
+from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
+from forkline.replication.recovery.hosts import ProcessIdentity
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+SLOT_HEADER = struct.Struct("<QI")  # of a checkpoint file of 0.3.0: the checksum and the size
+
+
+def extract_killed_cluster(name: str, directory: Path) -> None:
+    """Extract the fixture `name` as if its nodes had been killed in `directory`, on this machine.
+
+    A checkpoint names the boot and the inodes of its writer. With those of another machine, every
+    disk would count as a copy of a node that may still run.
+    """
+    with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
+        archive.extractall(directory)
+    with closing(sqlite3.connect(directory / "metadata/metadata.sqlite3")) as database, database:
+        for node_directory in directory.glob("node-*"):
+            process = LinuxHost(str(node_directory)).identify_process()
+            key = (CHECKPOINTS_PREFIX + node_directory.name).encode()
+            if row := database.execute("SELECT value FROM entries WHERE key = ?", [key]).fetchone():
+                value = _replace_host(row[0], process)
+                database.execute("UPDATE entries SET value = ? WHERE key = ?", [value, key])
+            for path in node_directory.glob("checkpoint.*"):
+                content = path.read_bytes()
+                _, size = SLOT_HEADER.unpack_from(content)
+                value = _replace_host(content[SLOT_HEADER.size :][:size], process)
+                path.write_bytes(SLOT_HEADER.pack(xxh3_64_intdigest(value), len(value)) + value)
+
+
+def _replace_host(value: bytes, process: ProcessIdentity) -> bytes:
+    """Edit a checkpoint, or a slot with one, without types: it keeps the fields of its release."""
+    document = msgspec.msgpack.decode(value[1:])
+    document.get("checkpoint", document)["process"].update(
+        boot_id=process.boot_id, device=process.device, directory_inode=process.directory_inode
+    )
+    return value[:1] + msgspec.msgpack.encode(document)
