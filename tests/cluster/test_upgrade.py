@@ -113,6 +113,13 @@ def test_a_deleted_run_stays_deleted(client):
         client.create_run("deleted")
 
 
+async def read_group_names(cluster):
+    store = open_store(cluster.metadata.urls, login=cluster.metadata.login, timeout_seconds=10)
+    layout, _ = await Registry(store).read_layout()
+    await store.close()
+    return layout.group_names
+
+
 @pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, release):
     extract_killed_cluster(f"release-{release}-six-nodes", tmp_path)
@@ -129,7 +136,7 @@ def test_runs_of_six_nodes_move_to_their_home_groups(start_cluster, tmp_path, re
                     assert exported == normalize_records(run[kind])
                 assert run_id == "open" or client.export_result(run_id).decode() == run["result"]
             wait_until(lambda client=client: not client.get_cluster_status().problems)
-            groups = {frozenset(run.nodes) for run in client.list_runs()}
+        groups = asyncio.run(read_group_names(cluster))
         assert sorted(map(len, groups)) == [3, 3]
         cluster.stop()
         shutil.rmtree(tmp_path / "metadata")
