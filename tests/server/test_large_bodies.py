@@ -88,3 +88,12 @@ def test_configuration_with_too_many_values_is_refused(server):
     body = b'{"roster": [%b0]}' % (b"0," * documents.MAX_DOCUMENT_VALUES)
     response = httpx.put(f"{server.url}/v1/runs/r1", content=body, timeout=120)
     assert (response.status_code, response.json()["code"]) == (413, "limit_exceeded")
+
+
+def test_request_that_crosses_the_quota_is_stored_whole(start_cluster, run_id):
+    url = start_cluster(1, node_arguments=["--run-quota-gib=0.001"]).urls[0]
+    httpx.put(f"{url}/v1/runs/{run_id}", timeout=120)
+    assert submit_records(url, RECORDS[1:], run_id).status_code == 200
+    assert submit_records(url, RECORDS, run_id).status_code == 413
+    result = httpx.post(f"{url}/v1/runs/{run_id}/seal", timeout=120).json()
+    assert result["record_count"] == len(RECORDS) - 1

@@ -236,8 +236,8 @@ class AsyncClient:
     ) -> list[str]:
         """Send `records` in concurrent batches. Return their record IDs in order.
 
-        Batches are acknowledged separately. After an error some are stored, and sending all of
-        `records` again is safe.
+        Batches are acknowledged separately. After an error the earlier ones are stored, and
+        sending all of `records` again is safe.
 
         Raises:
             InvalidRecordError: `details["index"]` is the index of an invalid record.
@@ -261,6 +261,9 @@ class AsyncClient:
             for batch in batches:
                 on_progress(await submission.add(batch))
             on_progress(await submission.drain())
+        except Exception:
+            await submission.drain()  # the batches before a failure of the caller's code
+            raise
         finally:
             await submission.cancel()
         return submission.get_record_ids()

@@ -258,5 +258,8 @@ class BatchWindow:
             # The remaining records are still sent, so that every late record is stored.
             self._record_ids += batch.restore_order(error.details["record_ids"])
             self._late_record_ids += error.late_record_ids
-        except InvalidRecordError as error:
-            raise _locate_invalid_record(error, batch, len(self._record_ids)) from None
+        except Exception as error:
+            await self.cancel()  # A later `drain` must not replace this error by a later batch's.
+            if isinstance(error, InvalidRecordError):
+                raise _locate_invalid_record(error, batch, len(self._record_ids)) from None
+            raise

@@ -120,7 +120,9 @@ class ConnectionPool:
             connection.abort()
             if not isinstance(error, OSError):
                 raise
-            if connection.status >= 300:  # A proxy that refuses an upload may reset it.
+            # A proxy that refuses an upload may reset it. A node's refusal needs its body.
+            is_problem = b"problem+json" in connection.headers.get(b"content-type", b"")
+            if connection.status >= 300 and not is_problem:
                 return classify_reply(url, connection.status, connection.headers, b"")
             return classify_exchange_error(url, error)
 

@@ -156,7 +156,7 @@ class _Delivery:
         self._started_at = time.monotonic()
         self._attempts: dict[asyncio.Task[ApiReply | AttemptFailure], _Attempt] = {}
         self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
-        self._unanswered_urls: set[str] = set()  # of attempts that got past connecting
+        self._unanswered_urls: list[str] = []  # one for each attempt that got past connecting
         self._has_ambiguous_failure = False
         self._has_repeated = False  # after REPEAT_DELAY_SECONDS
         self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
@@ -240,7 +240,7 @@ class _Delivery:
 
     async def _try_node(self, url: str) -> ApiReply | None:
         """Start an attempt. Return None once it fails or stalls; a stalled one stays in flight."""
-        send = self._session.pool.send(url, self._request, self._unanswered_urls.add)
+        send = self._session.pool.send(url, self._request, self._unanswered_urls.append)
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
         failover_seconds = self._options.failover_seconds + self._upload_seconds
@@ -356,11 +356,18 @@ class _Delivery:
             self._hedges.record_reply(latency_seconds, has_overtaken=bool(overtaken))
 
     def _handle_failure(self, attempt: _Attempt, failure: AttemptFailure) -> None:
+        if not isinstance(failure.error, UnreachableError) and attempt.url in self._unanswered_urls:
+            self._unanswered_urls.remove(attempt.url)
         if failure.retry is RetryScope.NOWHERE:
             self._report_answer(attempt)
+            may_have_effect = self._is_outcome_unknown and self._request.method != "GET"
+            if may_have_effect and not failure.holds_for_all_attempts:
+                raise UnavailableError(
+                    f"the outcome of {self._request.method} {self._request.path} is unknown: one "
+                    f"attempt has no definite reply, and another was refused: {failure.error}"
+                ) from failure.error
             raise failure.error
         self._failures[attempt.url] = failure
-        self._unanswered_urls.discard(attempt.url)
         self._has_ambiguous_failure |= failure.is_outcome_unknown
         if not self._is_refused and (failure.is_reply or self._round_failure is None):
             self._round_failure = failure

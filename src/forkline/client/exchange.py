@@ -22,6 +22,13 @@ from forkline.errors import (
 from forkline.schema import RUN_ID_PATTERN
 
 TRANSIENT_STATUSES = frozenset({408, 502, 503, 504})
+_STABLE_REFUSALS = (
+    errors.InvalidRecordError,
+    errors.InvalidRequestError,
+    errors.NotFoundError,
+    errors.ConflictError,
+    errors.RunDeletedError,
+)
 # For a reply that a proxy or another server produced: the error class, and the meaning.
 _FOREIGN_ERRORS: dict[int, tuple[type[ForklineError], str]] = {
     401: (errors.UnauthenticatedError, "it requires other credentials"),
@@ -104,6 +111,18 @@ class AttemptFailure:
     @property
     def is_outcome_unknown(self) -> bool:
         return self.error.status >= 500 and not isinstance(self.error, UnreachableError)
+
+    @property
+    def holds_for_all_attempts(self) -> bool:
+        """Whether this refusal follows from the request's content or the cluster's stored state.
+
+        Between two attempts a token can expire, a quota can fill, and a run can be created.
+        """
+        if isinstance(self.error, errors.LimitExceededError):
+            return "field" in self.error.details
+        if isinstance(self.error, errors.RunNotFoundError):
+            return False
+        return isinstance(self.error, _STABLE_REFUSALS)
 
 
 def classify_connect_error(url: str, error: OSError, proxy_name: str | None) -> AttemptFailure:

@@ -171,6 +171,9 @@ class Client:
             for batch in batches:
                 on_progress(_run_blocking(submission.add(batch)))
             on_progress(_run_blocking(submission.drain()))
+        except Exception:
+            _run_blocking(submission.drain())  # the batches before a failure of the caller's code
+            raise
         finally:
             _run_blocking(submission.cancel())
         return submission.get_record_ids()

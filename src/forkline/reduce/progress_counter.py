@@ -71,7 +71,7 @@ class ProgressCounter:
         self._queues = queues
         self._reader = reader
         self._counters: Memo[_Counter] = Memo(EXPIRY_SECONDS, max_run_count)
-        self._selections: dict[str, list[Selection]] = {}  # of the waiting calls, by stream ID
+        self._selections: dict[str, list[Selection]] = {}  # of the waiting calls, by counter
         self._counts = Coalescer(self._count_selections)
         self._tasks = BackgroundTasks()
 
@@ -85,18 +85,19 @@ class ProgressCounter:
         return [task.result() if task.done() and not task.exception() else None for task in tasks]
 
     async def _count_stream(self, selection: Selection) -> Progress:
-        self._selections.setdefault(selection.stream.stream_id, []).append(selection)
-        return await self._counts.get(selection.stream.stream_id)
+        key = " ".join(item.stream_id for item in (selection.stream, selection.roster) if item)
+        self._selections.setdefault(key, []).append(selection)
+        return await self._counts.get(key)
 
-    async def _count_selections(self, stream_id: str) -> Progress:
+    async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
-        selections = self._selections.pop(stream_id)[::-1]
+        selections = self._selections.pop(key)[::-1]
         if selections[0].roster is None:
             async with self._admit(selections[0]):
                 if progress := await self._cache.count_indexed(selections):
                     return progress
         create = functools.partial(self._create_counter, selections[0])
-        counter = await self._counters.get(stream_id, create)
+        counter = await self._counters.get(key, create)
         for part in (part for selection in selections for part in selection.parts):
             await self._count_part(counter, part)
         return counter.progress

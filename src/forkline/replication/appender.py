@@ -48,6 +48,8 @@ class Submission(msgspec.Struct):
     future: asyncio.Future[None]
     # The outcome to report once the records are durable. Set for late records.
     durable_error: ForklineError | None = None
+    # It or an earlier part of its request was sent, so a quota can no longer refuse it.
+    may_be_stored: bool = False
 
 
 @dataclass(eq=False, slots=True)
@@ -98,7 +100,7 @@ class Appender:
     """Calls either `on_done` or `on_closed` exactly once for each submission.
 
     `on_closed` reports a stream that is fenced or full. A fenced submission may still be in the
-    stream: another replica may have stored it.
+    stream: another replica may have stored it. A full stream takes those with `may_be_stored`.
 
     Writers take turns in a request, and each has a window, so a busy run delays only itself.
     """
@@ -194,13 +196,14 @@ class Appender:
         batches, request_size = [], 0
         for writer in list(queue.ready_writers):
             del queue.ready_writers[writer]
+            if writer.is_full:
+                self._return_unsent(writer)
             submissions, size = [], 0
-            while writer.submissions and (writer.is_full or not writer.is_batch_full(size)):
+            while writer.submissions and not writer.is_batch_full(size):
                 submissions.append(writer.submissions.popleft())
                 size += submissions[-1].size
             writer.queued_bytes -= size
-            if writer.is_full:
-                self._on_closed(writer, submissions)
+            if not submissions:
                 continue
             try:
                 batches.append(self._build_batch(writer, submissions))
@@ -213,11 +216,19 @@ class Appender:
                 break
         return batches
 
+    def _return_unsent(self, writer: StreamWriter) -> None:
+        unsent = [item for item in writer.submissions if not item.may_be_stored]
+        writer.submissions = deque(item for item in writer.submissions if item.may_be_stored)
+        writer.queued_bytes -= sum(item.size for item in unsent)
+        if unsent:
+            self._on_closed(writer, unsent)
+
     def _build_batch(self, writer: StreamWriter, submissions: list[Submission]) -> _SentBatch:
         buffers, record_count = [], 0
         for submission in submissions:
             buffers += submission.buffers
             record_count += submission.record_count
+            submission.may_be_stored = True
         data, stream, sequence = self._pack_batch(buffers), writer.stream, writer.next_sequence
         writer.next_sequence += 1
         writer.in_flight_bytes += len(data)

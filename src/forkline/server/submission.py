@@ -143,7 +143,7 @@ class Submitter:
         late_ids: dict[str, None] = {}
         for index, records in enumerate(parts):
             try:
-                await self._runs.submit(request.resource_id, records)
+                await self._runs.submit(request.resource_id, records, is_continuation=index > 0)
             except RunSealedError as error:
                 late_ids.update(dict.fromkeys(error.late_record_ids))
             except OverloadedError as error:

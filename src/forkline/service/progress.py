@@ -101,10 +101,10 @@ async def _count_progress(
         parts = [_select_part(run, s, listings.get(s.replicas, {})) for s in run.record_streams]
         if not all(parts):
             continue
-        if (selection := unite_parts(run, filter(None, parts))).has_records:
-            selections.append(selection)
-        else:
+        if not (selection := unite_parts(run, filter(None, parts))).has_records:
             progress_by_id[run.run_id] = Progress(0, 0)
+        elif not run.awaits_roster:  # such a value is older than the records
+            selections.append(selection)
     counts = zip(selections, await reducers.count_progress(selections), strict=True)
     return progress_by_id | {item.run_id: progress for item, progress in counts if progress}
 
@@ -113,11 +113,10 @@ def _select_part(
     run: Run, stream: Stream, listings: dict[str, dict[str, StreamListing]]
 ) -> Selection | None:
     """Return None if `listings`, which are by node, may lack acknowledged batches of `stream`."""
-    stream_id = stream.stream_id
-    items = {node: listing[stream_id] for node, listing in listings.items() if stream_id in listing}
+    items = _select_intact_listings(stream, listings)
     if stream.is_final:
         batches = stream.manifest or {}
-    elif items and not any(item.is_damaged for item in items.values()):
+    elif len(items) >= stream.majority:
         batches = unite_batches(item.batches for item in items.values())
     else:
         return None
@@ -125,10 +124,17 @@ def _select_part(
     return Selection(run.run_id, RunConfig(), stream, batches, (*items,), get_roster(run))
 
 
+def _select_intact_listings(
+    stream: Stream, listings: dict[str, dict[str, StreamListing]]
+) -> dict[str, StreamListing]:
+    items = {node: listing.get(stream.stream_id) for node, listing in listings.items()}
+    return {node: item for node, item in items.items() if item and item.is_caught_up}
+
+
 async def _list_majority_streams(
     context: NodeContext, streams: list[Stream]
 ) -> dict[str, dict[str, StreamListing]]:
-    """List the batches of the first majority that answers, which has all acknowledged ones."""
+    """Collect listings until each stream has those of an intact majority, or no more arrive."""
     request = ListStreams({}, streams)
     calls = {
         context.transport.call(
@@ -137,7 +143,7 @@ async def _list_majority_streams(
         for name in streams[0].replicas
     }
     pending, listings = set(calls), dict[str, dict[str, StreamListing]]()
-    while pending and len(listings) < streams[0].majority:
+    while pending and any(len(_select_intact_listings(s, listings)) < s.majority for s in streams):
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         listings |= {
             calls[call]: call.result().items

@@ -98,12 +98,15 @@ class Submissions:
         buffers: list[bytes],
         record_count: int | None = None,
         arrival_times: Sequence[float] = (),
+        *,
+        is_continuation: bool = False,
     ) -> asyncio.Future[None]:
         """Store records. The future resolves once a majority of the run's replicas has them.
 
         `buffers` hold `record_count` stored records, or one each if that is None. The future fails
         with `RunSealedError` once those that missed the seal are stored as late records.
-        `arrival_times` are those of `Appender.append`.
+        `arrival_times` are those of `Appender.append`. `is_continuation` means that an earlier part
+        of the same request is stored, so the run's quota does not apply.
         """
         future: asyncio.Future[None] = self._loop.create_future()
         deadline = self._loop.time() + self._timeout_seconds
@@ -124,6 +127,7 @@ class Submissions:
             self._pending_run_bytes[run_id] = run_bytes + size
         record_count = len(buffers) if record_count is None else record_count
         submission = Submission(run_id, buffers, record_count, size, deadline, future)
+        submission.may_be_stored = is_continuation
         self._deadlines[future] = deadline
         if not self._is_expiry_scheduled:
             self._expire_submissions()
@@ -296,7 +300,7 @@ class Submissions:
     def _append_within_quota(self, writer: StreamWriter, submission: Submission, kind: str) -> None:
         if not submission.buffers:
             self._finish_submissions([submission], None)
-        elif writer.is_full:
+        elif writer.is_full and not submission.may_be_stored:
             message = (
                 f"the {kind} of run {submission.run_id!r} exceed their quota of "
                 f"{writer.quota_bytes:.0f} bytes on a node, which --run-quota-gib sets"

@@ -1,0 +1,34 @@
+"""A counter belongs to one stream and one roster."""
+
+import asyncio
+from contextlib import nullcontext
+from unittest import mock
+
+from msgspec.structs import replace
+
+from forkline.metadata.model import Stream
+from forkline.reduce.progress_counter import ProgressCounter
+from forkline.reduce.reducer_messages import CountProgress
+from forkline.replication.reducers import Selection
+from forkline.schema import RunConfig
+
+
+def test_count_without_the_roster_does_not_affect_a_count_with_it():
+    stream = Stream(stream_id="r#0", replicas=("a",), epochs={"a": 1}, opened_at=0)
+    early = Selection("r", RunConfig(), stream, {}, ("a",))
+    complete = replace(early, roster=replace(stream, stream_id="r#1", kind="roster"))
+
+    async def read_roster(selection):
+        return selection.roster and ["w0", "w1"]
+
+    async def count_missing_workers():
+        counter = ProgressCounter(
+            mock.Mock(read_roster=read_roster),
+            mock.Mock(count_indexed=mock.AsyncMock(return_value=None)),
+            mock.Mock(admit=lambda *_: nullcontext()),
+            max_run_count=10,
+        )
+        replies = [await counter.count_progress(CountProgress([s])) for s in (early, complete)]
+        return [progress.missing_worker_count for [progress] in replies]
+
+    assert asyncio.run(count_missing_workers()) == [None, 2]
