@@ -189,6 +189,11 @@ class IndexCache:
         for key, entry in self.indexes.items():
             entry.is_stream_open &= stream_id not in key.stream_ids
 
+    def discard_indexes(self, stream_id: str) -> None:
+        """Have the next reduce of a run build its indexes from the stored records."""
+        for key in [key for key in self.indexes if stream_id in key.stream_ids]:
+            del self.indexes[key]
+
     def mark_used(self, reduction: Reduction, partition: int) -> None:
         """Postpone the expiry of the reduction's indexes that exist."""
         for key, _ in _list_keys(reduction, partition):

@@ -41,6 +41,11 @@ class Memo(Generic[T]):
             self._timers.pop(key).cancel()
             del self._tasks[key]
 
+    def discard_values(self) -> None:
+        """Forget every value."""
+        for key in list(self._timers):
+            self.discard_value(key)
+
     def _keep_value(self, key: Hashable, task: asyncio.Task[T]) -> None:
         if task.cancelled() or task.exception():
             del self._tasks[key]

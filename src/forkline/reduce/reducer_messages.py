@@ -104,6 +104,12 @@ class CountStored(PeerRequest, frozen=True):
     selection: Selection
 
 
+class ListStoredIds(PeerRequest, frozen=True):
+    """Reply: the sorted distinct record IDs of one stream, read from the disk and concatenated."""
+
+    selection: Selection
+
+
 class ReadStreamPart(PeerRequest, frozen=True):
     """Reply: `StreamPart`, with the first of the selection's batches or a part of its archive."""
 

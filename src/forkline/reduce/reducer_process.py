@@ -74,6 +74,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         reducer_messages.ReadRoster: root.read_roster,
         reducer_messages.FindMissingWorkers: root.find_missing_workers,
         reducer_messages.CountStored: reader.count_stored,
+        reducer_messages.ListStoredIds: reader.list_stored_ids,
         reducer_messages.ReadStreamPart: reader.read_part,
         reducer_messages.AnswerRound: tree.answer_round,
         reducer_messages.ReleaseSnapshot: tree.release_snapshot,

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import logging
 import math
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from typing import TypeVar
@@ -12,7 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from forkline.errors import LimitExceededError
+from forkline.errors import CorruptDataError, LimitExceededError
 from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.pool import run_rounds
@@ -23,6 +24,7 @@ from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
 from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.set_digest import hash_sorted_ids
 from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
@@ -38,12 +40,14 @@ from forkline.reduce.reducer_messages import (
     FindMissing,
     FindMissingWorkers,
     ListRecordIds,
+    ListStoredIds,
     PartitionSums,
     PrepareSeal,
     ReadRoster,
     Reduction,
 )
 from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
+from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
@@ -56,6 +60,7 @@ from forkline.schema import (
     Roster,
 )
 
+C = TypeVar("C", RecordCounts, Result)
 K = TypeVar("K")
 T = TypeVar("T")
 
@@ -63,6 +68,8 @@ T = TypeVar("T")
 PREPARATION_EXPIRY_SECONDS = 10
 PARTITION_COUNT_EXPIRY_SECONDS = 3600
 PARTITION_HEADROOM_FACTOR = 1.25
+
+logger = logging.getLogger(__name__)
 
 
 class Root:
@@ -86,6 +93,7 @@ class Root:
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
+        self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._stored_counts: Memo[int] = Memo(expiry_seconds=1, max_value_count=256)
         self._queues = queues
@@ -100,16 +108,20 @@ class Root:
         )
 
     async def count_selection(self, request: CountSelection) -> RecordCounts:
-        selection = request.selection
-        count = functools.partial(self._read_index, selection, _count_records)
-        return await self._counts.get(selection.compute_key(), count)
+        return await self._verify_counts(request.selection, self._get_counts(request.selection))
 
     async def count_parts(self, request: CountParts) -> list[RecordCounts]:
         """Every replica of every stream joins a long seal, and each of them sends this request."""
         selection = request.selection
         read = functools.partial(self._cache.read_parts, read=_count_records)
         count = functools.partial(self._run_reduction, "seal", selection.config, [selection], read)
-        return await self._part_counts.get(selection.compute_key(), count)
+        part_counts, part_ids = await asyncio.gather(
+            self._part_counts.get(selection.compute_key(), count),
+            asyncio.gather(*map(self._read_stored_ids, selection.parts)),
+        )
+        for counts, record_ids in zip(part_counts, part_ids, strict=True):
+            self._check_stored(selection, counts, record_ids)
+        return part_counts
 
     async def prepare_seal(self, request: PrepareSeal) -> None:
         """Reduce the selection while the run is being fenced."""
@@ -135,7 +147,7 @@ class Root:
             explanation = await self._explanations.get(_compute_key(options, selection), explain)
             result = explanation.result
         elif state == "sealed" and not request.options:
-            result = await self._get_result(await self._find_prepared(selection), options, "seal")
+            result = await self._verify_counts(selection, self._get_sealed_result(selection))
             self._cache.mark_sealed(selection.stream.stream_id)
         elif state == "provisional" and request.allows_superset:
             key = selection.stream.stream_id, _compute_key(options)
@@ -196,8 +208,39 @@ class Root:
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if not _is_archived(selection):
             return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
-        parts = await asyncio.gather(*map(self._reader.read_archived_ids, selection.parts))
-        return await asyncio.to_thread(_unite_ids, parts) if selection.others else parts[0]
+        return await self._read_stored_ids(selection)
+
+    async def _read_stored_ids(self, selection: Selection) -> bytes:
+        if selection.others:
+            parts = await asyncio.gather(*map(self._read_stored_ids, selection.parts))
+            return await asyncio.to_thread(unite_ids, parts)
+        read = functools.partial(self._reader.list_stored_ids, ListStoredIds(selection))
+        return await self._stored_ids.get(selection.compute_key(), read)
+
+    async def _verify_counts(self, selection: Selection, computation: Awaitable[C]) -> C:
+        """Return the value of `computation`, after `_check_stored` if it can close a stream."""
+        if all(part.stream.state != "fenced" for part in selection.parts):
+            return await computation
+        counts, record_ids = await asyncio.gather(computation, self._read_stored_ids(selection))
+        self._check_stored(selection, counts, record_ids)
+        return counts
+
+    def _check_stored(
+        self, selection: Selection, counts: RecordCounts | Result, record_ids: bytes
+    ) -> None:
+        """Unless `counts` are those of `record_ids`, discard the run's cached state and raise."""
+        stored = len(record_ids) // RECORD_ID_SIZE, hash_sorted_ids(record_ids)
+        if (indexed := (counts.record_count, counts.record_set_digest)) != stored:
+            self._cache.discard_indexes(selection.stream.stream_id)
+            for memo in vars(self).values():
+                if isinstance(memo, Memo):
+                    memo.discard_values()
+            message = (
+                f"the index of run {selection.run_id!r} has the count and digest {indexed}, and "
+                f"its stored records {stored}"
+            )
+            logger.error(message)
+            raise CorruptDataError(message)
 
     async def _read_buffers(
         self, selection: Selection, consume: Callable[[Iterator[memoryview]], T]
@@ -236,13 +279,17 @@ class Root:
         )
         return add_sequential_interval(result)
 
-    async def _find_prepared(self, selection: Selection) -> Selection:
-        """Return the prepared selection if it has the same records: retries add only batches."""
+    async def _get_sealed_result(self, selection: Selection) -> Result:
+        """Reduce the prepared selection if it has the same records: retries add only batches."""
         if prepared := self._prepared_selections.get(selection.stream.stream_id):
-            counts = [await self.count_selection(CountSelection(s)) for s in (prepared, selection)]
+            counts = [await self._get_counts(item) for item in (prepared, selection)]
             if counts[0] == counts[1]:
-                return prepared
-        return selection
+                selection = prepared
+        return await self._get_result(selection, selection.config.get_pooling_options(), "seal")
+
+    async def _get_counts(self, selection: Selection) -> RecordCounts:
+        count = functools.partial(self._read_index, selection, _count_records)
+        return await self._counts.get(selection.compute_key(), count)
 
     async def _get_result(
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
@@ -429,14 +476,6 @@ def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:
 
 def _is_archived(selection: Selection) -> bool:
     return all(part.stream.state == "archived" for part in selection.parts)
-
-
-def _unite_ids(parts: list[bytes]) -> bytes:
-    record_ids = np.frombuffer(b"".join(parts), f"S{RECORD_ID_SIZE}")
-    record_ids = np.sort(record_ids, kind="stable")  # which merges the sorted parts
-    is_first = np.ones(len(record_ids), bool)
-    is_first[1:] = record_ids[1:] != record_ids[:-1]
-    return record_ids[is_first].tobytes()
 
 
 def _get_state(selection: Selection) -> ResultState:

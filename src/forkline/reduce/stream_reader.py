@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
-from forkline.records.formats.archive import read_record_ids
 from forkline.records.formats.roster_format import decode_roster
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
@@ -23,7 +22,8 @@ from forkline.reduce.local_storage import (
     StreamFiles,
     split_batches,
 )
-from forkline.reduce.reducer_messages import CountStored, ListRecordIds, ReadStreamPart, StreamPart
+from forkline.reduce.reducer_messages import CountStored, ListStoredIds, ReadStreamPart, StreamPart
+from forkline.reduce.stored_ids import read_stored_ids
 from forkline.replication.reducers import Selection
 from forkline.replication.replica_messages import ReportCorruption
 from forkline.rpc.transport import Endpoint
@@ -109,11 +109,12 @@ class StreamReader:
                 if not sources:
                     raise UnavailableError(f"cannot copy {stream.stream_id!r}: {error}") from None
 
-    async def read_archived_ids(self, part: Selection) -> bytes:
-        """Return the sorted record IDs of one archived stream, without copying its archive."""
+    async def list_stored_ids(self, request: ListStoredIds) -> bytes:
+        """Return the sorted record IDs of one stream, without an index or a copy of the stream."""
+        part = request.selection
         if self._context.settings.name not in part.stream.replicas:
-            return await self._dispatcher.call_reducer(part.stream, 0, ListRecordIds(part), bytes)
-        return await self.read_stream(part, {}, lambda f: read_record_ids(str(f.archive_path)))
+            return await self._dispatcher.call_reducer(part.stream, 0, request, bytes)
+        return await self.read_stream(part, part.batches, read_stored_ids)
 
     async def read_roster(self, selection: Selection) -> list[str] | None:
         """Return the sorted worker IDs that the selection's run expects, if it has a roster."""

@@ -28,6 +28,7 @@ _HALF_BITS = np.uint64(32)
 _LOW_HALF = np.uint64(2**32 - 1)
 _ONE = np.uint64(1)
 _PREFETCH_DISTANCE = 16
+_MIN_SLOT_COUNT = 32
 # Below this, tables grow fourfold, because growth inserts every item again.
 _MIN_DOUBLED_SLOT_COUNT = 2**21
 _REHASHED_KEYS_PER_CALL = 2**15
@@ -36,8 +37,8 @@ TABLE_SEED = tuple(np.frombuffer(secrets.token_bytes(8 * KEY_WORDS), np.uint64))
 
 
 def _allocate_slots(slots: Array, item_count: int) -> Array | None:
-    """Return empty slots, if `item_count` items would fill over 5/8 of `slots`."""
-    slot_count = len(slots)
+    """Return empty slots, if there are no `slots` or `item_count` items would fill over 5/8."""
+    slot_count = max(len(slots), _MIN_SLOT_COUNT)
     while slot_count * 5 < item_count * 8:
         slot_count *= 4 if slot_count < _MIN_DOUBLED_SLOT_COUNT else 2
     if slot_count == len(slots):
@@ -50,7 +51,7 @@ class KeyTable:
 
     def __init__(self) -> None:
         self.keys = GrowingArray(np.uint64, KEY_WORDS)
-        self.slots = np.zeros(32, np.uint32)
+        self.slots = np.zeros(_MIN_SLOT_COUNT, np.uint32)
 
     def __len__(self) -> int:
         return self.keys.length
@@ -60,8 +61,8 @@ class KeyTable:
         return self.keys
 
     def __setstate__(self, keys: GrowingArray) -> None:
-        self.keys, self.slots = keys, np.zeros(32, np.uint32)
-        self.intern(keys.values[:0])
+        self.keys, self.slots = keys, np.zeros(0, np.uint32)
+        self.intern(keys.values[:0])  # allocates and fills the slots
 
     @property
     def size_bytes(self) -> int:
@@ -109,7 +110,7 @@ class TextTable:
         self.bounds = GrowingArray(np.int64)
         self.prefixes = GrowingArray(np.int32)
         self._hashes = GrowingArray(np.uint64)
-        self._slots = np.zeros(32, np.uint32)
+        self._slots = np.zeros(_MIN_SLOT_COUNT, np.uint32)
         self._count = np.zeros(1, np.int64)
         self.bounds.pad_to(1)
 
