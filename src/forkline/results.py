@@ -4,8 +4,8 @@ from typing import Literal
 
 import msgspec
 
-METHOD_VERSION = "forkline/3"  # the method for runs in which some record has only a mean
-SCORE_METHOD_VERSION = "forkline-scores/2"  # the method for runs whose records all have scores
+METHOD_VERSION = "forkline/4"  # the method for runs in which some record has only a mean
+SCORE_METHOD_VERSION = "forkline-scores/3"  # the method for runs whose records all have scores
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
 ResultWarning = Literal[

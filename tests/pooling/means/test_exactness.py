@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/3": "dccb18a3102b2e2914e03f4426c8cd81eedbeaed8c9605fb637aafc24edce12a"
+    "forkline/4": "cc25c4e8105c0626e63303aa669fcd05adbcfcea83264f6efd44ba6b1b7db424"
 }
 
 

@@ -23,7 +23,7 @@ from tests.pooling.scores.score_builders import build_record, draw_run
 
 # A change of any bit needs a new method version.
 EXPECTED_DIGESTS = {
-    "forkline-scores/2": "fb03150f590af14f03b7c4559613149fc3bc6e524d67966582b38a72b5b95492"
+    "forkline-scores/3": "588366c242495d14b78ae3c75b9a30429196457d35bebdf4932e21ecd4bff88e"
 }
 OPTIONS = [
     PoolingOptions(),

@@ -14,12 +14,21 @@ from forkline.pooling.means.arithmetic import compute_mean, normalize_weights, s
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import View, build_view
 from forkline.pooling.means.units import Units, build_units, rank_names, select_one_row
-from forkline.pooling.queries import Integers, OwnerQuery, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.queries import (
+    Floats,
+    Integers,
+    OwnerQuery,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+)
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 Mask = NDArray[np.bool_]
 
-_SCORE_STEP = 0.25  # discrete scores are multiples of this
+_SCORE_STEP = 1 / 60  # discrete scores are multiples of this
+_ROUNDING_STEPS = (1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6)  # of estimates
+_FLOAT32_TOLERANCE = 2**-23
 # Ties are chance if either is reached by the pairs of replicates that differ by one point.
 _NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
 # Evidence sets that hold the average ID more often than this are samples of a pool.
@@ -59,7 +68,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     if covers or is_cloned.any():
         orders = _list_orders(columns, np.flatnonzero(is_cloned), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
-        # branch. Ties that may be chance all stay, because dropping them would bias it.
+        # branch. If any replicates differ, all ties stay, because dropping them would bias it.
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
         order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
         readings = [rows[_drop_clones(outcomes, each)[rows]] for each in (order, *orders)]
@@ -73,8 +82,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
             distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
         readings = [*distinct.values()]
     clone_counts[may_be_chance] = 1
-    private_fractions = (private_counts / view.sizes)[sets] * ~is_repeated
-    return [build_units(columns, rows, clone_counts, private_fractions) for rows in readings]
+    return (yield from gather_rounds(build_units(columns, r, clone_counts) for r in readings))
 
 
 def _is_negligible(columns: RecordColumns, is_omitted: Mask) -> bool:
@@ -101,14 +109,20 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
     counts, _, estimates, sets = keys = [key[rows] for key in keys]
     is_first = np.r_[True, np.any([np.diff(key) != 0 for key in keys], axis=0)]
     totals = estimates * counts
-    is_fraction = np.abs(totals - np.rint(totals / _SCORE_STEP) * _SCORE_STEP) > 1e-6
-    is_discrete = np.bincount(sets, is_fraction)[sets] == 0
-    if (is_discrete & (np.bincount(sets, is_first)[sets] > 1)).any():
-        may_be_chance[rows] = is_discrete
+    steps = np.max([step * _is_multiple(estimates, step) for step in _ROUNDING_STEPS], axis=0)
+    rounding_step = np.sort(steps)[(len(steps) - 1) // 2]
+    is_point_count = np.abs(totals - np.rint(totals)) <= counts * rounding_step / 2
+    is_point_count |= _is_multiple(totals, _SCORE_STEP)
+    is_discrete = is_point_count | (steps > 0)
+    if np.bincount(sets, is_first).max() > 1:
+        may_be_chance[rows] = True
         # Independent replicates differ by one point about twice as often as they tie.
         sizes = np.diff(np.flatnonzero(np.r_[is_first, True]))
-        is_near = (np.diff(sets[is_first]) == 0) & (np.diff(totals[is_first]) < 1.5)
-        near_count = (sizes[1:] * sizes[:-1])[is_near & is_discrete[is_first][1:]].sum()
+        is_near = (np.diff(totals[is_first]) < 1.5) & is_point_count[is_first][1:]
+        is_near &= is_point_count[is_first][:-1]
+        is_near |= np.diff(estimates[is_first]) < 1.5 * rounding_step
+        is_near &= np.diff(sets[is_first]) == 0
+        near_count = (sizes[1:] * sizes[:-1])[is_near].sum()
         tie_count = (sizes * (sizes - 1)).sum() // 2
         pair_count = (np.bincount(sets)[sets] - 1).sum() // 2
         if near_count >= min(tie_count * _NEAR_PAIRS_PER_TIE, pair_count * _NEAR_PAIR_FRACTION):
@@ -116,8 +130,27 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
         elif 2 * near_count >= pair_count - tie_count:
             # Replicates are clones but for a few flaky tests, which must not stand for a branch.
             is_first &= ~is_discrete | (np.diff(sets, prepend=-1) > 0)
+        elif 2 * _compute_cross_set_tie_rate(estimates, sets) * pair_count >= tie_count:
+            is_first[:] = True
     outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
     return outcomes, may_be_chance
+
+
+def _is_multiple(values: Floats, step: float) -> Mask:
+    """Allow for the rounding to float32, up to a thousandth of `step`."""
+    tolerances = np.minimum(np.abs(values) * _FLOAT32_TOLERANCE, step / 1000)
+    is_multiple: Mask = np.abs(values - np.rint(values / step) * step) <= tolerances
+    return is_multiple
+
+
+def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:
+    """Return how often records with different evidence tie, which no clone can cause."""
+    values = np.unique(estimates, return_inverse=True)[1]
+    all_pairs, same_set, same_value, same_both = (
+        int(np.square(np.unique(keys, return_counts=True)[1]).sum())
+        for keys in (0 * sets, sets, values, sets * len(values) + values)
+    )
+    return (same_value - same_both) / max(1, all_pairs - same_set)
 
 
 def _list_orders(

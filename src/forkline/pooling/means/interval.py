@@ -42,7 +42,11 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
 
     `variance` replaces that of the evidence.
     """
-    margins = [_compute_effect_margins(each, confidence) for each in (fit, *fit.readings)]
+    margins = [_compute_effect_margins(fit, confidence)]
+    for reading in fit.readings:  # The interval contains that of each reading.
+        own = _compute_effect_margins(reading, confidence)
+        shift = reading.moments.mean - fit.moments.mean
+        margins.append(Margins(own.below + max(0.0, -shift), own.above + max(0.0, shift)))
     if variance:
         margins.append(_compute_effect_margins(fit, confidence, variance))
     lowest, highest = fit.scale.bounds or (-math.inf, math.inf)

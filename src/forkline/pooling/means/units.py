@@ -5,7 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.means.arithmetic import sum_by_group
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.means.covariance import build_view
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.records.record_layout import ALL_KINDS_MASK
 
 
 @dataclass(frozen=True)
@@ -23,13 +25,11 @@ class Units:
     record_shares: Floats  # each record's fraction of its unit's weight
 
 
-def build_units(
-    columns: RecordColumns, records: Integers, clone_counts: Integers, private_fractions: Floats
-) -> Units:
+def build_units(columns: RecordColumns, records: Integers, clone_counts: Integers) -> Rounds[Units]:
     """Average each worker's `records` as perfectly correlated, whatever their IDs say.
 
-    The other arguments have an element for each row of `columns`. The record with the smallest
-    fraction of private IDs stands for its worker.
+    `clone_counts` has an element for each row of `columns`. The record that shares the most IDs
+    with other workers stands for its worker, and among equals the one with the most samples.
     """
     workers = columns.worker_indexes[records]
     workers = (np.cumsum(np.bincount(workers) > 0) - 1)[workers]
@@ -37,8 +37,16 @@ def build_units(
     shares = sample_counts / sum_by_group(workers, sample_counts)[workers]
     rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1
     repeats, repeaters = records[is_repeated], workers[is_repeated]
+    overlaps, sets = np.zeros(len(records)), columns.evidence_set_indexes
+    if (sets[records] != sets[rows][workers]).any():
+        view, ones = build_view(columns, ALL_KINDS_MASK, records), np.ones(len(records))
+        total, own = yield from gather_rounds(
+            view.multiply_overlaps(ones, groups=groups) for groups in (None, workers)
+        )
+        overlaps = np.rint(total) - np.rint(own)
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
-    order = np.lexsort((columns.estimates[repeats], private_fractions[repeats], repeaters))
+    keys = columns.estimates[records], -sample_counts, -overlaps, workers
+    order = np.lexsort([key[is_repeated] for key in keys])
     selected = order[np.diff(repeaters[order], prepend=-1) > 0]
     rows[repeaters[selected]] = repeats[selected]
     offsets = columns.estimates[records] - columns.estimates[rows][workers]
