@@ -101,7 +101,9 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
     def includes(self, earlier: "Layout") -> bool:
         """Whether this can be `earlier`, or follow it in the same history."""
         distance = self.version - earlier.version
-        return distance >= 0 and (
+        if distance == 0:
+            return not self.version or self == earlier
+        return distance > 0 and (
             distance >= len(self.lineage) or self.lineage[distance] == earlier.layout_id.nonce
         )
 

@@ -36,18 +36,35 @@ def list_facts(run: Run) -> set[Fact]:
     return facts
 
 
+def list_facts_with_result(run: Run) -> set[Fact]:
+    """Like `list_facts`, with the sealed bytes, which only a tombstone may omit."""
+    return list_facts(run) | ({("result", run.result, run.record_count)} if run.result else set())
+
+
+def has_facts(run: Run, facts: set[Fact]) -> bool:
+    """Whether `run` states `facts`, which are from `list_facts_with_result`."""
+    missing_facts = facts - list_facts_with_result(run)
+    return all(run.is_deleted and fact[0] == "result" for fact in missing_facts)
+
+
 def includes_run(later: Run | None, earlier: Run) -> bool:
     """Whether `later` can be `earlier`, or follow it in the same history."""
-    return later is not None and (
-        later == earlier
-        or (
-            later.version >= earlier.version
-            and later.pin_version >= earlier.pin_version
-            and later.placement_version >= earlier.placement_version
-            and later.label_version >= earlier.label_version
-            and list_facts(later) >= list_facts(earlier)
-        )
+    if later is None or later.version < earlier.version:
+        return False
+    if later.version == earlier.version:  # one history has one value for each version
+        return later == earlier or _clear_revisions(later) == _clear_revisions(earlier)
+    return (
+        later.pin_version >= earlier.pin_version
+        and later.placement_version >= earlier.placement_version
+        and later.label_version >= earlier.label_version
+        and has_facts(later, list_facts_with_result(earlier))
     )
+
+
+def _clear_revisions(run: Run) -> Run:
+    """A recovery stores a value again, at another revision."""
+    streams = tuple(replace(stream, revision=0) for stream in run.streams)
+    return replace(run, streams=streams, earlier_revisions=())
 
 
 def includes_node(later: Node | None, earlier: Node) -> bool:
@@ -101,7 +118,7 @@ def choose_run(
     chosen = next((run for run in candidates if _includes_all(run, candidates)), None)
     if chosen is None:
         required_facts = _list_possibly_confirmed_facts(copies, missing_names, layouts)
-        chosen = next((run for run in candidates if list_facts(run) >= required_facts), None)
+        chosen = next((run for run in candidates if has_facts(run, required_facts)), None)
     if chosen is None:
         return None
     labelled = max(candidates, key=lambda run: run.label_version)
@@ -127,7 +144,8 @@ def _list_possibly_confirmed_facts(
     for group in (group for layout in layouts for group in _list_witnesses(copies, layout)):
         holder_counts: Counter[Fact] = Counter()
         for name in copies.keys() & group.names:  # an old disk's node may have held any fact
-            holder_counts.update(dict.fromkeys(list_facts(copies[name]), name not in missing_names))
+            held_facts = list_facts_with_result(copies[name])
+            holder_counts.update(dict.fromkeys(held_facts, name not in missing_names))
         unknown_count = sum(name in missing_names for name in group.names)
         facts |= {f for f, n in holder_counts.items() if n + unknown_count >= group.quorum_size}
     return facts

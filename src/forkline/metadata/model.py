@@ -1,17 +1,19 @@
-"""Values in the metadata store. Each is one version byte followed by MessagePack."""
+"""Values in the metadata store. Each is a version byte, a checksum and MessagePack."""
 
 import zlib
 from collections.abc import Collection
 from typing import Literal, TypeVar
 
 import msgspec
+from xxhash import xxh3_64_digest
 
 from forkline.batch_sets import BatchSet
-from forkline.errors import CorruptDataError, UnavailableError
+from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
 from forkline.schema import RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 has no checksum
+HEADER_SIZE = 9
 
 T = TypeVar("T")
 StreamKind = Literal["records", "roster", "late_records"]
@@ -136,6 +138,9 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
+    # False if a release before 0.4.0 committed this version. Only its witnesses can then show
+    # that it is intact. `Registry` sets it at every commit.
+    has_checksum: bool = False
 
     def __post_init__(self) -> None:
         """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""
@@ -267,12 +272,21 @@ def get_run_id(stream_id: str) -> str:
 
 
 def encode_value(value: msgspec.Struct) -> bytes:
-    return bytes([FORMAT_VERSION]) + msgspec.msgpack.encode(value)
+    payload = msgspec.msgpack.encode(value)
+    return bytes([FORMAT_VERSION]) + xxh3_64_digest(payload, seed=FORMAT_VERSION) + payload
 
 
 def decode_value(data: bytes, value_type: type[T]) -> T:
-    if data[0] != FORMAT_VERSION:
-        raise CorruptDataError(
-            f"metadata has format version {data[0]}; this release reads version {FORMAT_VERSION}"
+    """Raises `CorruptDataError` for damage, and `ConfigurationError` for a later format."""
+    version = int.from_bytes(data[:1])
+    payload = data[1 if version == 1 else HEADER_SIZE :]
+    if version != 1 and data[1:HEADER_SIZE] != xxh3_64_digest(payload, seed=version):
+        raise CorruptDataError(f"a value of format version {version} fails its checksum")
+    if version > FORMAT_VERSION:
+        raise ConfigurationError(
+            f"metadata has format version {version}; this release reads up to {FORMAT_VERSION}"
         )
-    return msgspec.msgpack.decode(data[1:], type=value_type)
+    try:
+        return msgspec.msgpack.decode(payload, type=value_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CorruptDataError(f"a value is no valid {value_type.__name__}: {error}") from None

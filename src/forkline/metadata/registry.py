@@ -14,15 +14,18 @@ Keys, under one prefix:
     active/RUN_ID         a copy of each run that still lives in the logs
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
+    damaged/KEY           a damaged value that a recovery has removed from KEY; never read
 """
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
-from typing import NamedTuple
+import functools
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Mapping, Sequence
+from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
 from forkline.errors import RunNotFoundError, UnavailableError
+from forkline.metadata.damage import DamagedEntryError, decode_entry, require_key_suffix
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import merge_nodes
 from forkline.metadata.model import (
@@ -30,7 +33,6 @@ from forkline.metadata.model import (
     Node,
     NotificationCursor,
     Run,
-    decode_value,
     encode_value,
 )
 from forkline.metadata.store import Entry, KeyValueStore
@@ -49,11 +51,30 @@ EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archi
 PAGE_SIZE = 250
 NOTIFICATION_PAGE_SIZE = 1000
 
+P = ParamSpec("P")
+T = TypeVar("T")
+
 
 class Notification(NamedTuple):
     run_id: str
     version: int
     revision: int  # also that of the run's commit
+
+
+def _mark_stale_on_damage(
+    read: Callable[Concatenate["Registry", P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Registry", P], Coroutine[Any, Any, T]]:
+    """Decorate a method of `Registry` that decodes entries."""
+
+    @functools.wraps(read)
+    async def read_and_report(registry: "Registry", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        try:
+            return await read(registry, *args, **kwargs)
+        except DamagedEntryError as error:
+            await registry.report_damage(error)
+            raise
+
+    return read_and_report
 
 
 class Registry:
@@ -100,6 +121,19 @@ class Registry:
                 return True
         return False
 
+    async def report_damage(self, error: DamagedEntryError) -> None:
+        """Make every process refuse the store, unless the entry was only damaged in transit."""
+        entry = error.entry
+        if self.generation.state != "stale" and await self.store.get(entry.key) == entry:
+            stale = replace(self.generation, state="stale", reason=str(error))
+            await self.store.commit(self._guards, {GENERATION_KEY: encode_value(stale)})
+
+    @_mark_stale_on_damage
+    async def read_value(self, key: str, value_type: type[T]) -> tuple[T | None, int]:
+        """Return the value of `key`, and the revision of its entry."""
+        entry = await self.store.get(key)
+        return (decode_entry(entry, value_type), entry.revision) if entry else (None, 0)
+
     async def load_generation(self, proposed_cluster_id: bytes | None) -> bytes | None:
         """Adopt the store's generation, and return its cluster's ID, if it has one.
 
@@ -110,13 +144,14 @@ class Registry:
         self.adopt_generation(cluster, await self.store.get(GENERATION_KEY))
         return cluster.value if cluster else None
 
+    @_mark_stale_on_damage
     async def list_nodes(self) -> list[Node]:
         """Return all nodes by name, including removed ones: the same list while none changes."""
         last_node = await self.store.get(LAST_NODE_KEY)
         known_entry, nodes = self._nodes
         if last_node is None or last_node != known_entry:
             entries, _ = await self.store.list_prefix(NODES_PREFIX)
-            nodes = [decode_value(entry.value, Node) for entry in entries]
+            nodes = [_decode_node(entry) for entry in entries]
             # The two reads can see different histories of the store.
             is_consistent = (
                 last_node and max((e.revision for e in entries), default=0) == last_node.revision
@@ -128,10 +163,11 @@ class Registry:
         """Return the revision of the newest entry of the last `list_nodes`, or 0 if unknown."""
         return get_revision(self._nodes[0])
 
+    @_mark_stale_on_damage
     async def read_node(self, name: str) -> tuple[Node | None, int]:
         """Return the node and the revision of its entry."""
         entry = await self.store.get(NODES_PREFIX + name)
-        return (decode_value(entry.value, Node), entry.revision) if entry else (None, 0)
+        return (_decode_node(entry), entry.revision) if entry else (None, 0)
 
     async def commit_node(
         self, node: Node, revision: int, conditions: Mapping[str, int], writes: Mapping[str, bytes]
@@ -157,12 +193,13 @@ class Registry:
             if node == stored or await self.commit_node(node, revision, {}, {}):
                 return
 
+    @_mark_stale_on_damage
     async def modify_membership(self, change: Callable[[dict[str, Node]], Node]) -> None:
         """Store the node that `change` derives from all nodes, one such change at a time."""
         while True:
             guard = await self.store.get(MEMBERSHIP_KEY)
             entries, _ = await self.store.list_prefix(NODES_PREFIX)
-            nodes = {node.name: node for node in (decode_value(e.value, Node) for e in entries)}
+            nodes = {node.name: node for node in map(_decode_node, entries)}
             node = change(nodes)
             node = set_membership_version(node, nodes[node.name])
             key = NODES_PREFIX + node.name
@@ -171,21 +208,24 @@ class Registry:
             if await self.commit(expected, {**_build_node_writes(node), MEMBERSHIP_KEY: b""}):
                 return
 
+    @_mark_stale_on_damage
     async def read_layout(self) -> tuple[Layout, int]:
         """Return the layout and the revision of its entry."""
         entry = await self.store.get(LAYOUT_KEY)
         if entry != self._layout[0]:
-            self._layout = entry, decode_value(entry.value, Layout) if entry else Layout()
+            self._layout = entry, decode_entry(entry, Layout) if entry else Layout()
         return self._layout[1], get_revision(entry)
 
     async def commit_layout(self, layout: Layout, revision: int) -> bool:
         """Store `group_layout` if its entry has `revision`."""
         return bool(await self.commit({LAYOUT_KEY: revision}, {LAYOUT_KEY: encode_value(layout)}))
 
+    @_mark_stale_on_damage
     async def find_run(self, run_id: str) -> Run | None:
         entry = await self.store.get(RUNS_PREFIX + run_id)
         return _decode_run(entry) if entry else None
 
+    @_mark_stale_on_damage
     async def find_runs(self, run_ids: Iterable[str]) -> list[Run]:
         """Return those of the runs that exist."""
         entries = await asyncio.gather(
@@ -203,10 +243,20 @@ class Registry:
         """Store `run` unless its ID is taken. Returns the run that holds the ID, if any."""
         return await self._commit_run(run, None) or await self.find_run(run.run_id)
 
-    async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
-        """Apply the idempotent `change` atomically, unless the run is deleted."""
+    async def modify_run(
+        self,
+        run_id: str,
+        change: Callable[[Run], Run],
+        verify: Callable[[Run], Coroutine[Any, Any, None]] | None = None,
+    ) -> Run:
+        """Apply the idempotent `change` atomically, unless the run is deleted.
+
+        `verify` first receives a value that has no checksum, since the commit would give it one.
+        """
         while True:
             run = await self.get_run(run_id)
+            if verify and not run.has_checksum:
+                await verify(run)
             if run.is_deleted or (changed := change(run)) == run:
                 return run
             if committed := await self._commit_run(changed, run):
@@ -246,6 +296,7 @@ class Registry:
             for start in range(0, len(run_ids), PAGE_SIZE):
                 yield await self.find_runs(run_ids[start : start + PAGE_SIZE])
 
+    @_mark_stale_on_damage
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""
         entries, revision = await self.store.list_prefix(ACTIVE_PREFIX)
@@ -254,6 +305,7 @@ class Registry:
     async def count_active_runs(self) -> int:
         return await self.store.count_prefix(ACTIVE_PREFIX)
 
+    @_mark_stale_on_damage
     async def list_notifications(
         self, node_name: str, after: str
     ) -> tuple[list[Notification], int]:
@@ -262,10 +314,7 @@ class Registry:
         entries, revision = await self.store.list_prefix(
             prefix, after=prefix + after, limit=NOTIFICATION_PAGE_SIZE
         )
-        notifications = [
-            Notification(e.key.removeprefix(prefix), int(e.value), e.revision) for e in entries
-        ]
-        return notifications, revision
+        return [_decode_notification(entry) for entry in entries], revision
 
     async def clear_notifications(
         self, node_name: str, notifications: Iterable[Notification], cursor_revision: int
@@ -282,10 +331,7 @@ class Registry:
     async def read_notification_cursor(
         self, node_name: str
     ) -> tuple[NotificationCursor | None, int]:
-        entry = await self.store.get(CURSORS_PREFIX + node_name)
-        return (
-            (decode_value(entry.value, NotificationCursor), entry.revision) if entry else (None, 0)
-        )
+        return await self.read_value(CURSORS_PREFIX + node_name, NotificationCursor)
 
     async def commit_notification_cursor(
         self, node_name: str, cursor: NotificationCursor | None, revision: int
@@ -301,6 +347,7 @@ class Registry:
         await self.commit({}, writes)
 
     async def _commit_run(self, run: Run, previous: Run | None) -> Run | None:
+        run = replace(run, has_checksum=True)
         if previous is None:
             run = replace(run, version=1)
         else:
@@ -330,7 +377,30 @@ def format_generation_key(generation: Generation) -> str:
 
 
 def decode_generation(entry: Entry | None) -> Generation:
-    return decode_value(entry.value, Generation) if entry else Generation()
+    try:
+        return decode_entry(entry, Generation) if entry else Generation()
+    except DamagedEntryError as error:
+        return Generation(state="stale", reason=str(error))
+
+
+def verify_entry(entry: Entry) -> Run | None:
+    """Raise `DamagedEntryError` if a `Registry` would. Returns the run of a key under runs/."""
+    key = entry.key
+    if key.startswith(RUNS_PREFIX):
+        return _decode_run(entry)
+    if key.startswith(NODES_PREFIX):
+        _decode_node(entry)
+    elif key.startswith(NOTIFICATIONS_PREFIX):
+        _decode_notification(entry)
+    elif key.startswith(CURSORS_PREFIX):
+        decode_entry(entry, NotificationCursor)
+    elif key == LAYOUT_KEY:
+        decode_entry(entry, Layout)
+    elif key.startswith(ACTIVE_PREFIX) and entry.value:
+        _decode_run(entry)
+    elif key == MEMBERSHIP_KEY and entry.value:
+        decode_entry(entry, object)
+    return None
 
 
 def set_membership_version(node: Node, previous: Node | None) -> Node:
@@ -356,7 +426,23 @@ def _format_notification_key(node_name: str, run_id: str) -> str:
 
 
 def _decode_run(entry: Entry) -> Run:
-    return _set_revision(decode_value(entry.value, Run), entry.revision)
+    run = decode_entry(entry, Run)
+    require_key_suffix(entry, run.run_id)
+    if run.is_deleted and run.result:  # one bit of a value without a checksum would delete a run
+        raise DamagedEntryError(entry, "a tombstone has a result")
+    return _set_revision(run, entry.revision)
+
+
+def _decode_node(entry: Entry) -> Node:
+    node = decode_entry(entry, Node)
+    require_key_suffix(entry, node.name)
+    return node
+
+
+def _decode_notification(entry: Entry) -> Notification:
+    if not entry.value.isdigit():
+        raise DamagedEntryError(entry, f"expected a version number, got {entry.value[:20]!r}")
+    return Notification(entry.key.rpartition("/")[2], int(entry.value), entry.revision)
 
 
 def _set_revision(run: Run, revision: int) -> Run:

@@ -17,7 +17,7 @@ import msgspec
 
 from forkline.rpc.transport import Endpoint
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 FRAME_HEADER = struct.Struct("<IQ?")  # body size, call ID, whether the body is an error
 TOKEN_SIZE = 32
 MAX_FRAME_BYTES = 2**30

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from forkline.concurrency import MAX_RETRY_DELAY_SECONDS
 from forkline.context import NodeContext
 from forkline.errors import UnavailableError
-from forkline.metadata.model import decode_value, encode_value
-from forkline.metadata.store import KeyValueStore
+from forkline.metadata.model import encode_value
+from forkline.metadata.registry import Registry
 from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.streams import StreamTable
@@ -30,17 +30,14 @@ class StoredDisk(NamedTuple):
     revision: int  # of the checkpoint, which every write of the history also writes
 
 
-async def read_checkpoint(store: KeyValueStore, node_name: str) -> StoredDisk:
-    entry = await store.get(CHECKPOINTS_PREFIX + node_name)
-    if entry is None:
-        return StoredDisk(None, 0)
-    return StoredDisk(decode_value(entry.value, Checkpoint), entry.revision)
+async def read_checkpoint(registry: Registry, node_name: str) -> StoredDisk:
+    return StoredDisk(*await registry.read_value(CHECKPOINTS_PREFIX + node_name, Checkpoint))
 
 
-async def read_history(store: KeyValueStore, node_name: str) -> tuple[DiskHistory, int]:
+async def read_history(registry: Registry, node_name: str) -> tuple[DiskHistory, int]:
     """Return the node's history, and the revision of its key."""
-    entry = await store.get(HISTORIES_PREFIX + node_name)
-    return (decode_value(entry.value, DiskHistory), entry.revision) if entry else (DiskHistory(), 0)
+    history, revision = await registry.read_value(HISTORIES_PREFIX + node_name, DiskHistory)
+    return history or DiskHistory(), revision
 
 
 def encode_writes(
@@ -117,7 +114,7 @@ class Checkpointer:
         registry, name = self._context.registry, self._context.settings.name
         while True:
             if not self._revision:
-                stored, revision = await read_checkpoint(registry.store, name)
+                stored, revision = await read_checkpoint(registry, name)
                 if stored is None or stored.epoch != self._checkpoint.epoch:
                     node, _ = await registry.read_node(name)
                     if node is None or node.epoch != self._checkpoint.epoch:

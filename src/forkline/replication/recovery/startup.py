@@ -138,7 +138,7 @@ class _Start:
         previous, node_revision = await registry.read_node(name)
         previous = previous or Node(name=name, url="")
         self._last_epoch = previous.epoch
-        stored, checkpoint_revision = await read_checkpoint(registry.store, name)
+        stored, checkpoint_revision = await read_checkpoint(registry, name)
         history, last, history_revision = await self._load_history(previous, stored)
         if last.process and last.process.supervisor_id == self._process.supervisor_id:
             exact_positions = self._host.commit_memory.list_positions(last.epoch)
@@ -204,7 +204,7 @@ class _Start:
     ) -> tuple[DiskHistory, Checkpoint, int]:
         """Return the history and last checkpoint that the store and disk prove, and a revision."""
         registry = self._context.registry
-        history, revision = await read_history(registry.store, previous.name)
+        history, revision = await read_history(registry, previous.name)
         if stored and (stored.epoch, stored.directory_id) != (
             previous.epoch,
             previous.directory_id,

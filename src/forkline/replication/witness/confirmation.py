@@ -163,7 +163,7 @@ class ConfirmedRuns:
         await self.homes.get_layout()  # the commit leaves notifications for the home group
         while True:
             try:
-                run = await self._registry.modify_run(run_id, change)
+                run = await self._registry.modify_run(run_id, change, self.verify_run)
             except RunNotFoundError:
                 await self._require_absent(run_id)
                 raise
@@ -178,6 +178,10 @@ class ConfirmedRuns:
                 raise UnavailableError(f"the metadata store has an old value of run {run.run_id!r}")
             run = later
         return run
+
+    async def verify_run(self, run: Run) -> None:
+        """Raise unless a majority of the home group accepts `run`, which has no checksum."""
+        await self._send_to_homes(run, None)
 
     async def is_absent(self, run_id: str) -> bool:
         """Whether a majority of the home group has no copy of the run."""
@@ -213,7 +217,7 @@ class ConfirmedRuns:
 
     async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
         """Have the witnesses store `run`. Returns False if one of them has a later value."""
-        if run.is_deleted and not run.is_unconfirmed:
+        if run.is_deleted and _is_confirmed_final(run):
             return True  # nothing follows a tombstone, so even a stale store's is current
         streams = _list_logged_streams(run)
         homes = (await self.homes.get_layout()).list_homes(run.run_id)
@@ -226,7 +230,7 @@ class ConfirmedRuns:
                 gathered.append(await self._send_to_replicas(stream, run, timeout_seconds))
         if any(r.outdated_run_ids for replies in gathered for r in replies):
             return False
-        if run.is_unconfirmed:
+        if run.is_unconfirmed or not run.has_checksum:
             self._tasks.start(self._publish_confirmation(run))
         return True
 
@@ -274,7 +278,7 @@ class ConfirmedRuns:
 
 
 def _is_confirmed_final(run: Run) -> bool:
-    return run.state in ("sealed", "deleted") and not run.is_unconfirmed
+    return run.state in ("sealed", "deleted") and run.has_checksum and not run.is_unconfirmed
 
 
 def _list_logged_streams(run: Run) -> dict[tuple[str, ...], Stream]:

@@ -5,7 +5,7 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from forkline.metadata.history import list_facts
+from forkline.metadata.history import has_facts, list_facts_with_result
 from forkline.metadata.model import Run, Stream
 
 
@@ -60,7 +60,8 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
             merged = merged.replace_stream(merged.primary_stream.stream_id, is_routed=True)
     if base.primary_stream.is_final and len(merged.record_streams) > len(base.record_streams):
         return None
-    return merged if list_facts(merged) >= list_facts(own) | list_facts(stored) else None
+    facts = list_facts_with_result(own) | list_facts_with_result(stored)
+    return merged if has_facts(merged, facts) else None
 
 
 def _merge_streams(own: Stream, stored: Stream, was_replaced: bool) -> Stream | None:

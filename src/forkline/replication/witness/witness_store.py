@@ -31,7 +31,8 @@ T = TypeVar("T")
 Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
-FORMAT_VERSION = 2  # version 1 has no layout and no listing index
+# Version 1 has no layout and no listing index. The runs of version 2 lack the fields of 0.4.0.
+FORMAT_VERSION = 3
 MAX_RECENT_COPIES = 4096
 MIGRATION_PAGE_SIZE = 5000
 HEADER_KEY = "header"
