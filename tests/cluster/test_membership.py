@@ -32,7 +32,7 @@ def test_added_nodes_take_runs_and_raise_the_replication_factor(
     cluster = start_cluster()
     records = generate_records(60)
     with forkline.Client(cluster.urls) as client:
-        old_nodes = client.create_run("old").nodes
+        assert len(client.create_run("old").nodes) == 3
         client.submit_many("old", records[:30])
         fourth = cluster.add_node()
         placements = [client.create_run(f"new-{index}").nodes for index in range(4)]
@@ -42,9 +42,11 @@ def test_added_nodes_take_runs_and_raise_the_replication_factor(
         assert len(client.create_run("wide").nodes) == 5
 
     with forkline.Client(fifth.url, use_run_nodes=False) as client:
+        wait_until(lambda: len(client.get_run("old").urls) == 5, "the open run has 5 replicas")
         client.submit_many("old", records[30:])
         assert_pools(client.seal("old"), records)
-        wait_until(lambda: sum(count_archives(cluster)) == len(old_nodes), "it has 3 archives")
+        # Five runs have evacuated a stream of three replicas, and one of them is sealed.
+        wait_until(lambda: count_archives(cluster) == [6] * 5, "each node has every archive")
 
 
 def test_every_disk_can_be_replaced_in_turn(start_cluster: StartCluster) -> None:

@@ -6,15 +6,20 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.metadata.model import Node, Stream
-from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
+from forkline.replication.archive_placement import (
+    Membership,
+    choose_new_replica,
+    list_staying_replicas,
+)
 
 STREAM_COUNT = 2000
 
 
 def reconcile_stream(stream, nodes):
+    membership = Membership(nodes, 3)
     for _ in range(10):
-        name = choose_new_replica(stream, nodes)
-        replicas = (*stream.replicas, name) if name else list_staying_replicas(stream, nodes)
+        name = choose_new_replica(stream, membership)
+        replicas = (*stream.replicas, name) if name else list_staying_replicas(stream, membership)
         if replicas == stream.replicas:
             return stream
         stream = replace(stream, replicas=replicas)

@@ -19,6 +19,7 @@ async def fail_verification(path):
 
 def test_scrub_and_concurrent_report_count_one_damaged_archive_once(tmp_path):
     archives = ArchiveStore(LocalDisk(str(tmp_path)))
+    asyncio.run(archives.load())
     archives.sizes[archives.get_path(STREAM.stream_id)] = 1
     replica = SimpleNamespace(context=None, archives=archives)
     archiver = ArchiveManager(

@@ -14,7 +14,7 @@ from forkline.errors import CorruptDataError, ForklineError, StorageFullError, U
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
-from forkline.replication.archive_placement import choose_new_replica, list_staying_replicas
+from forkline.replication.archive_placement import get_membership, plan_next_replicas
 from forkline.replication.quorum import Quorums
 from forkline.replication.quorum_reader import select_final
 from forkline.replication.reducers import Reducers
@@ -77,6 +77,8 @@ class ArchiveManager:
         self._archived_ids: set[str] = set()  # those that it has marked as archived in the store
         self._holders: dict[str, str] = {}  # by stream ID: a peer that has offered its archive
         self._mismatched_ids: set[str] = set()  # streams whose batches here give another digest
+        self._replicating_ids: set[str] = set()  # streams whose new replicas may lack the archive
+        self._reverified_ids: set[str] = set()  # streams whose damaged file has had a second check
         self._build_slots = asyncio.Semaphore(MAX_CONCURRENT_BUILDS)
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
         # A second check of a damaged file would count it again, and could mark its replacement.
@@ -93,9 +95,14 @@ class ArchiveManager:
             and (
                 has_batches
                 or not self._archives.has_intact_archive(stream_id)
-                or self._needs_move(stream)
+                or self._needs_move(run, stream)
             )
         )
+
+    def lacks_copies(self, stream: Stream) -> bool:
+        """Whether `stream` lacks replicas, or those that it has gained may lack its archive."""
+        is_replicating = stream.stream_id in self._replicating_ids
+        return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
     async def reconcile_stream(self, run: Run, stream: Stream) -> None:
         """Bring the disk in line with `stream`.
@@ -110,8 +117,10 @@ class ArchiveManager:
                     if (await self._runs.confirm_run(run)).version > run.version:
                         raise UnavailableError(f"run {run.run_id!r} has changed")
             self._drop_batches(stream)
+            self._replicating_ids.discard(stream.stream_id)
             await self._archives.remove(stream.stream_id)
         elif stream.is_final:
+            await self._reverify_archive(stream)
             is_waiting = self._is_waiting_for_builder(stream)
             if not self._archives.has_intact_archive(stream.stream_id):
                 if is_waiting and stream.stream_id not in self._holders:
@@ -129,16 +138,31 @@ class ArchiveManager:
         self._holders[stream.stream_id] = holder
 
     async def verify_archive(self, stream: Stream) -> None:
-        """Check the installed archive, and mark it for replacement if it is damaged."""
+        """Check the installed archive, and set or clear its mark as damaged."""
+        stream_id = stream.stream_id
         async with self._verification_lock:
-            if not self._archives.has_intact_archive(stream.stream_id):
+            if not self._archives.has_file(stream_id):
                 return
+            was_intact = self._archives.has_intact_archive(stream_id)
             try:
-                await self._verify_file(stream, self._archives.get_path(stream.stream_id))
+                await self._verify_file(stream, self._archives.get_path(stream_id))
             except CorruptDataError as error:
-                logger.error("the archive of %s is damaged: %s", stream.stream_id, error)
-                self.corruption_count += 1
-                self._archives.mark_damaged(stream.stream_id)
+                if was_intact:
+                    logger.error("the archive of %s is damaged: %s", stream_id, error)
+                    self.corruption_count += 1
+                    await self._archives.mark_damaged(stream_id)
+            else:
+                if not was_intact:
+                    await self._archives.mark_intact(stream_id)
+
+    async def _reverify_archive(self, stream: Stream) -> None:
+        """A mark outlives its process, but a read error can end, and a file can be put back."""
+        stream_id, archives = stream.stream_id, self._archives
+        if archives.has_intact_archive(stream_id):
+            self._reverified_ids.discard(stream_id)
+        elif archives.has_file(stream_id) and stream_id not in self._reverified_ids:
+            await self.verify_archive(stream)
+            self._reverified_ids.add(stream_id)
 
     async def add_description(self, run: Run, stream: Stream) -> None:
         """Rewrite an archive of 0.1.0, so that it too holds its run's configuration and result."""
@@ -309,25 +333,28 @@ class ArchiveManager:
             if await self._context.registry.replace_run(archived, run):
                 self._archived_ids.add(stream.stream_id)
 
-    def _needs_move(self, stream: Stream) -> bool:
-        nodes = self._context.directory.nodes
-        is_leaving = list_staying_replicas(stream, nodes) != stream.replicas
-        return is_leaving or choose_new_replica(stream, nodes) is not None
+    def _needs_move(self, run: Run, stream: Stream) -> bool:
+        replicas = plan_next_replicas(run, stream, get_membership(self._context))
+        return replicas != stream.replicas or self.lacks_copies(stream)
 
     async def _move_stream(self, run: Run, stream: Stream) -> None:
         """Take one step toward the nodes that should hold the archive: add first, then remove."""
-        if not self._needs_move(stream):
+        if not self._needs_move(run, stream):
             return
-        nodes = self._context.directory.nodes
-        staying = list_staying_replicas(stream, nodes)
-        if new_name := choose_new_replica(stream, nodes):
-            replicas = (*stream.replicas, new_name)
-        elif staying and {self._replica.name, *await self._find_holders(stream)} >= {*staying}:
-            replicas = staying
-        else:
-            raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
+        membership = get_membership(self._context)
+        if membership.lacks_replicas(stream):
+            self._replicating_ids.add(stream.stream_id)
+        replicas = plan_next_replicas(run, stream, membership)
+        if len(replicas) <= len(stream.replicas):
+            if replicas in ((), stream.replicas) and membership.lacks_replicas(stream):
+                raise UnavailableError(f"no node can take a copy of {stream.stream_id!r} yet")
+            if not {self._replica.name, *await self._find_holders(stream)} >= {*replicas}:
+                raise UnavailableError(f"the new replicas of {stream.stream_id!r} lack its archive")
+        if replicas == stream.replicas:
+            self._replicating_ids.discard(stream.stream_id)
+            return
         moved = run.replace_stream(stream.stream_id, replicas=replicas)
-        if stream.is_evacuated and run.state == "open":
+        if run.state == "open":  # cached values of the run name the archive's nodes
             moved = moved.advance_placement()
         if committed := await self._context.registry.replace_run(moved, run):
             await self._runs.confirm_run(committed)

@@ -15,8 +15,9 @@ from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
+from forkline.replication.archive_placement import get_membership
 from forkline.replication.metadata_poller import MetadataPoller
-from forkline.replication.recovery.blockers import find_removed_quorum
+from forkline.replication.recovery.blockers import MAX_NAMED_RUNS, find_removed_quorum
 from forkline.replication.recovery.repair import Repairer
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.replica_messages import (
@@ -98,6 +99,8 @@ class Reconciler:
         self._nodes: dict[str, Node] | None = None
         self._member_names: set[str] = set()
         self._removed_names: set[str] = set()
+        self._membership_key: tuple[int, int] | None = None
+        self._under_replicated_ids: dict[str, None] = {}  # of runs
         self._copied_slots = witness.copies.header.copied_slots
         self._orphaned_runs: dict[str, Run] = {}  # those that removals have left without a quorum
         self.poller.listeners += [self._follow_run, self._repairer.track_run]
@@ -144,6 +147,9 @@ class Reconciler:
             member_names = {name for name, node in nodes.items() if node.membership == "member"}
             removed_names = set(replica.context.directory.list_removed_names())
             has_changed = (self._member_names, self._removed_names) != (member_names, removed_names)
+            key = get_membership(replica.context).compute_key()
+            if key != self._membership_key:  # any stream may lack replicas now
+                self._membership_key, self._has_swept, has_changed = key, False, True
             if self._nodes is not None and has_changed:  # archives may have to move
                 self._has_swept &= removed_names <= self._removed_names
                 self._request_sweep("local")
@@ -202,7 +208,12 @@ class Reconciler:
             missing_archive_count=len(self._missing_archives),
             pending_run_count=len(self._pending_versions),
             has_checked_archives=self._has_swept
-            and {*request.removed_names} <= self._removed_names,
+            and {*request.removed_names} <= self._removed_names
+            and request.membership_key in (None, self._membership_key),
+            under_replicated_run_count=len(self._under_replicated_ids),
+            under_replicated_run_ids=[
+                *itertools.islice(self._under_replicated_ids, MAX_NAMED_RUNS)
+            ],
             blocked_run_count=len(replica.blockers),
             damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.blockers.values()),
             archive_count=len(replica.archives.sizes),
@@ -320,6 +331,19 @@ class Reconciler:
             self._orphaned_runs[run.run_id] = run
         else:
             self._orphaned_runs.pop(run.run_id, None)
+        self._note_missing_replicas(run)
+
+    def _note_missing_replicas(self, run: Run) -> None:
+        """`run` can be outdated. A job then reads it again, but only for its archives."""
+        active = self.poller.active_runs.get(run.run_id)
+        streams = self.poller.list_logged_streams(active) if active else []
+        if not run.is_deleted:
+            name = self._replica.name
+            streams += (s for s in run.streams if s.state == "archived" and name in s.replicas)
+        if run.run_id not in self._orphaned_runs and any(map(self._archiver.lacks_copies, streams)):
+            self._under_replicated_ids[run.run_id] = None
+        else:
+            self._under_replicated_ids.pop(run.run_id, None)
 
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
         if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):

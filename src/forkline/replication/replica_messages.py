@@ -196,6 +196,7 @@ class GetStatus(PeerRequest, frozen=True):
     """Reply: `ReplicaStatus`. Archives count as checked only after the removal of these nodes."""
 
     removed_names: tuple[str, ...] = ()
+    membership_key: tuple[int, int] | None = None  # and only under this `Membership.compute_key`
 
 
 class GetLoad(PeerRequest, frozen=True):

@@ -11,6 +11,7 @@ from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
+from forkline.replication.archive_placement import get_membership
 from forkline.replication.recovery.blockers import (
     advise_start,
     describe_blocker,
@@ -66,7 +67,9 @@ class ClusterService:
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
         nodes = self._list_nodes()
-        request = GetStatus(tuple(sorted(self._context.directory.list_removed_names())))
+        membership = get_membership(self._context)
+        removed_names = tuple(sorted(self._context.directory.list_removed_names()))
+        request = GetStatus(removed_names, membership.compute_key())
         replicas = await broadcast(
             self._context, [node.name for node in nodes], request, ReplicaStatus
         )
@@ -74,7 +77,7 @@ class ClusterService:
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems = refusals[:1] + await self._describe_blockers(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
-        replication_factor = get_replication_factor(self._context.settings, nodes)
+        replication_factor = membership.replication_factor
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
             problems.append(
                 f"only {member_count} of the {replication_factor} nodes that the replication "
@@ -233,6 +236,12 @@ def _describe_problem(node: Node, status: NodeStatus) -> str | None:
         return (
             f"node {node.name} lacks the archives of {replica.missing_archive_count} runs, and "
             "copies them while a peer that holds them is up; its log names a run that none holds"
+        )
+    if replica.under_replicated_run_count:
+        return (
+            f"node {node.name} holds {replica.under_replicated_run_count} runs that lack replicas "
+            f"or count on a leaving node, such as {', '.join(replica.under_replicated_run_ids)}; "
+            "they are copied to other nodes while those are up"
         )
     if not replica.has_checked_archives:
         return f"node {node.name} is still checking its archives"

@@ -1,7 +1,9 @@
 """The archive files of a node. Their content is opaque here."""
 
+import errno
 import functools
 import hashlib
+import logging
 from collections.abc import Sequence
 
 from forkline.call_batching import CallBatcher
@@ -12,6 +14,9 @@ from forkline.storage.disk import Disk
 ARCHIVE_DIRECTORY = "archives"
 FILES_PER_CHECK = 50
 FILES_PER_MEASUREMENT = 200
+DAMAGE_MARKER_SUFFIX = ".damaged"  # an empty file beside the archive
+
+logger = logging.getLogger(__name__)
 
 
 class ArchiveStore:
@@ -21,6 +26,8 @@ class ArchiveStore:
         self.disk = disk
         self.sizes: dict[str, int] = {}  # of the installed archives, by path
         self._damaged_paths: set[str] = set()
+        self._marked_paths: set[str] = set()  # the archives whose markers are on the disk
+        self._marker_syncs = Coalescer(self._store_markers)
         self._renames = CallBatcher(self._rename_durably)
         self._removal_syncs = Coalescer(self._sync_directory)
         self._unchecked_paths: list[str] = []
@@ -32,8 +39,11 @@ class ArchiveStore:
             path = f"{ARCHIVE_DIRECTORY}/{name}"
             if name.endswith(".archive"):
                 self.sizes[path] = 0
+            elif name.endswith(DAMAGE_MARKER_SUFFIX):
+                self._marked_paths.add(path.removesuffix(DAMAGE_MARKER_SUFFIX))
             elif ".partial" in name:
                 await self.remove_file(path)
+        self._damaged_paths = self._marked_paths & self.sizes.keys()
         self._unmeasured_paths = list(self.sizes)
 
     async def _measure_files(self) -> None:
@@ -60,9 +70,20 @@ class ArchiveStore:
             raise UnavailableError(f"the replica has no archive of {stream_id!r}")
         return self.get_path(stream_id)
 
-    def mark_damaged(self, stream_id: str) -> None:
+    async def mark_damaged(self, stream_id: str) -> None:
         """Stop serving the archive. It may be the last copy, so it stays until it is replaced."""
-        self._damaged_paths.add(self.get_path(stream_id))
+        if self.has_file(stream_id):
+            self._damaged_paths.add(self.get_path(stream_id))
+            await self._sync_markers()
+
+    async def mark_intact(self, stream_id: str) -> None:
+        """Serve a marked archive again, after it has passed a verification."""
+        path = self.get_path(stream_id)
+        size = await self.disk.run(functools.partial(self._find_size, path))
+        if size is not None and path in self._damaged_paths:
+            self.sizes[path] = size
+            self._damaged_paths.remove(path)
+            await self._sync_markers()
 
     async def check_next_files(self) -> list[str]:
         """Mark and return those of the next few archives that were removed or resized."""
@@ -81,6 +102,7 @@ class ArchiveStore:
         changed_paths = await self.disk.run(find_changed_paths) if sizes else []
         changed_paths = [path for path in changed_paths if self.sizes.get(path) == sizes[path]]
         self._damaged_paths.update(changed_paths)
+        await self._sync_markers()
         return changed_paths
 
     async def read(self, stream_id: str, offset: int, size: int) -> bytes:
@@ -93,6 +115,7 @@ class ArchiveStore:
 
         self.sizes[path] = await self._renames.call((temporary_path, path))
         self._damaged_paths.discard(path)
+        await self._sync_markers()
 
     async def remove(self, stream_id: str) -> None:
         path = self.get_path(stream_id)
@@ -101,9 +124,34 @@ class ArchiveStore:
             await self.remove_file(path)
             # No sweep would find a file that a power loss restores after its run has left the node.
             await self._removal_syncs.get(None)
+            await self._sync_markers()
 
     async def remove_file(self, path: str) -> None:
         await self.disk.run(functools.partial(self.disk.remove, path))
+
+    async def _sync_markers(self) -> None:
+        if self._marked_paths != self._damaged_paths:
+            await self._marker_syncs.get(None)
+
+    async def _store_markers(self, _: None) -> None:
+        """Make the markers on the disk match `_damaged_paths`. The next check repeats a failure."""
+        damaged_paths = set(self._damaged_paths)
+
+        def write_markers() -> None:
+            for path in sorted(self._marked_paths - damaged_paths):
+                self.disk.remove(path + DAMAGE_MARKER_SUFFIX)
+            for path in sorted(damaged_paths - self._marked_paths):
+                self.disk.write(path + DAMAGE_MARKER_SUFFIX, 0, [])
+            self.disk.sync(ARCHIVE_DIRECTORY)
+
+        try:
+            await self.disk.run(write_markers)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            logger.warning("cannot store the markers of damaged archives: %s", error)
+        else:
+            self._marked_paths = damaged_paths
 
     async def _sync_directory(self, _: None) -> None:
         await self.disk.run(functools.partial(self.disk.sync, ARCHIVE_DIRECTORY))

@@ -10,6 +10,7 @@ from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.archive_manager import get_replica_rank
+from forkline.replication.archive_placement import get_membership
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
@@ -47,7 +48,7 @@ class Maintenance:
         self._incomplete_counts: dict[str, tuple[int, int]] = {}
         self._mover = RunMover(lifecycle)
         self._evacuation_slots = asyncio.Semaphore(MAX_CONCURRENT_EVACUATIONS)
-        self._leaving_names: set[str] = set()  # the draining and removed nodes
+        self._membership = get_membership(self._context)
         # Includes every run that is due, or can become so without a change of its value or batches.
         self._watched_ids = dict.fromkeys(poller.active_runs)
         self._store_version = 0
@@ -91,11 +92,9 @@ class Maintenance:
         store, table = self._replica.store, self._replica.streams
         stream_ids = [*store.list_changed_streams(self._store_version), *table.take_new_fences()]
         run_ids = self._watched_ids | dict.fromkeys(map(get_run_id, stream_ids))
-        nodes = self._context.directory.nodes.values()
-        leaving_names = {node.name for node in nodes if node.membership != "member"}
-        if not leaving_names <= self._leaving_names:
+        previous, self._membership = self._membership, get_membership(self._context)
+        if self._membership.compute_key() != previous.compute_key():
             run_ids |= dict.fromkeys(self._poller.active_runs)
-        self._leaving_names = leaving_names
         self._watched_ids, self._store_version = {}, store.version
         return list(filter(None, map(self._poller.active_runs.get, run_ids)))
 
@@ -104,7 +103,7 @@ class Maintenance:
             return stream.state == "fenced"
         if stream.kind == "roster":  # only its writer knows when it is complete
             return False
-        if not self._leaving_names.isdisjoint(stream.replicas):
+        if self._membership.lacks_replicas(stream):
             return True
         if run.state == "sealed":
             lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
@@ -114,6 +113,9 @@ class Maintenance:
                 now - self._seen_since.setdefault(stream.stream_id, now),
             )
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
+        return self._is_due_for_seal(run, stream)
+
+    def _is_due_for_seal(self, run: Run, stream: Stream) -> bool:
         # Repair brings every acknowledged record to this replica, so its count is a safe trigger.
         # Of several streams, the one that changes last triggers a check that sees them all.
         record_count = self._replica.store.get_record_count(stream.stream_id)
@@ -126,18 +128,23 @@ class Maintenance:
         )
 
     async def _close_stream(self, run: Run, stream: Stream) -> None:
-        is_leaving = stream.state == "open" and not self._leaving_names.isdisjoint(stream.replicas)
+        is_open = (run.state, stream.state) == ("open", "open")
+        # First, because an evacuation waits until every node of a group is up.
+        if is_open and self._is_due_for_seal(run, stream):
+            await self._seal_if_complete(run, stream)
+        is_leaving = stream.state == "open" and self._membership.lacks_replicas(stream)
         if stream.kind == "records" and (stream.is_evacuated or is_leaving):
             async with self._evacuation_slots:
                 await self._mover.evacuate_stream(run.run_id, stream.stream_id)
-        elif run.state != "open" or stream.state != "open":
+        elif not is_open:
             await self._lifecycle.close_stream(run.run_id, stream.stream_id)
-        else:
-            record_count = self._replica.store.get_record_count(stream.stream_id)
-            with suppress(RunIncompleteError):
-                if await self._may_be_complete(run):
-                    await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
-            self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
+
+    async def _seal_if_complete(self, run: Run, stream: Stream) -> None:
+        record_count = self._replica.store.get_record_count(stream.stream_id)
+        with suppress(RunIncompleteError):
+            if await self._may_be_complete(run):
+                await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
+        self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
 
     async def _may_be_complete(self, run: Run) -> bool:
         if not run.placement_version:

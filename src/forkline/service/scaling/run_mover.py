@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Names
 from forkline.metadata.model import Run, Stream, format_stream_id
+from forkline.replication.archive_placement import get_membership
 from forkline.replication.replica_messages import GetLoad, ListBatches, Listing, NodeLoad
 from forkline.service.cluster_service import broadcast
 from forkline.service.lifecycle import Lifecycle, require_live
@@ -96,6 +97,8 @@ class RunMover:
                 placement_version=run.placement_version + 1,
                 is_routed=False,
             )
+            if get_membership(context).lacks_replicas(stream):  # it would be evacuated at once
+                raise UnavailableError(f"the group {', '.join(group)} has too few nodes")
             streams.append(stream)
         return await self._commit_placement(run, replace(run, streams=tuple(streams)))
 
