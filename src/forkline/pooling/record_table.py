@@ -22,11 +22,13 @@ from forkline.records.record_layout import (
     ALL_KINDS_MASK,
     ESTIMATE_OFFSET,
     KIND_MASKS,
+    TEST_CASE_MASK,
     UNSPECIFIED_KIND_MASK,
 )
 
 _VIEWS = (*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK, ALL_KINDS_MASK)
-_ESTIMATE, _PRECISION, _SAMPLE_COUNT, _NODE, _WORKER, _EVIDENCE_SET, _FIRST_VIEW = range(7)
+_ESTIMATE, _PRECISION, _SAMPLE_COUNT, _NODE, _WORKER, _EVIDENCE_SET, _TEST_SET = range(7)
+_FIRST_VIEW = 7
 _COLUMN_COUNT = _FIRST_VIEW + len(_VIEWS)
 # A row is one cache line of 32-bit fields. The columns before _NODE take two each, and floats are
 # kept as their bits. Any other column c is the field _NODE + c.
@@ -50,10 +52,11 @@ class RecordTable:
     def add_records(self, chunk: RecordChunk, entry_hashes: Array) -> None:
         """Append a row for each record of `chunk`."""
         rows = np.zeros((len(chunk.records), _ROW_FIELD_COUNT), np.int32)
-        set_hashes = np.zeros((len(rows), KEY_WORDS), np.uint64)
+        set_hashes = np.zeros((2 * len(rows), KEY_WORDS), np.uint64)
         source = chunk.data, chunk.records, chunk.references, chunk.masks, entry_hashes
         _fill_rows(source, self._fixed_mask, rows, rows.view(np.uint64), set_hashes)
-        rows[:, _NODE + _EVIDENCE_SET] = self._evidence_sets.intern(set_hashes)
+        set_indexes = self._evidence_sets.intern(set_hashes).reshape(-1, 2)
+        rows[:, _NODE + _EVIDENCE_SET], rows[:, _NODE + _TEST_SET] = set_indexes.T
         rows[:, _NODE + _NODE], rows[:, _NODE + _WORKER] = self._tree.add_paths(chunk)
         self._rows.extend(rows)
 
@@ -67,8 +70,8 @@ class RecordTable:
         """Return the columns of `rows`, which are in the order of `record_ids`."""
         columns, table = np.empty((_COLUMN_COUNT, len(rows)), np.int64), self._rows.values
         _gather_columns(table, table.view(np.int64), rows, columns)
-        for column in columns[_WORKER], columns[_EVIDENCE_SET]:
-            _renumber_by_first_appearance(column, np.zeros(len(table), np.int32))
+        for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET]:
+            _renumber_by_first_appearance(column, np.zeros(2 * len(table), np.int32))
         node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
         return RecordColumns(
             record_ids=record_ids,
@@ -77,6 +80,7 @@ class RecordTable:
             sample_counts=columns[_SAMPLE_COUNT],
             worker_indexes=columns[_WORKER],
             evidence_set_indexes=columns[_EVIDENCE_SET],
+            test_set_indexes=columns[_TEST_SET],
             view_sizes=dict(zip(_VIEWS, columns[_FIRST_VIEW:], strict=True)),
             node_indexes=columns[_NODE],
             node_parents=node_parents,
@@ -87,7 +91,7 @@ class RecordTable:
 
 @compile_kernel
 def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hashes: Any) -> None:
-    """Copy the scalars, count the IDs of each view and hash each ID set."""
+    """Copy the scalars, count the IDs of each view and hash all IDs and the test cases."""
     data, records, all_references, all_masks, entry_hashes = source
     for row in range(len(records)):
         record = records[row]
@@ -104,11 +108,17 @@ def _fill_rows(source: Any, fixed_mask: int, rows: Any, row_words: Any, set_hash
                     id_count = np.int32(id_count + (masks[i] == np.uint8(mask)))
                 for view in range(len(_VIEWS)):
                     rows[row, _NODE + _FIRST_VIEW + view] += id_count * (mask & _VIEWS[view] != 0)
-        low = high = np.uint64(0)
+        low = high = test_low = test_high = np.uint64(0)
         for i in range(len(masks)):
-            key_hash = entry_hashes[references[i]] * np.uint64(masks[i] & counted_kinds != 0)
+            entry_hash = entry_hashes[references[i]]
+            key_hash = entry_hash * np.uint64(masks[i] & counted_kinds != 0)
+            test_hash = entry_hash * np.uint64(masks[i] & TEST_CASE_MASK != 0)
             low, high = low + key_hash, high + key_hash * key_hash
-        set_hashes[row, 0], set_hashes[row, 1] = low, high
+            test_low, test_high = test_low + test_hash, test_high + test_hash * test_hash
+        if test_low == 0 and test_high == 0:
+            test_low, test_high = low, high
+        set_hashes[2 * row, 0], set_hashes[2 * row, 1] = low, high
+        set_hashes[2 * row + 1, 0], set_hashes[2 * row + 1, 1] = test_low, test_high
 
 
 @compile_kernel
