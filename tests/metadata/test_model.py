@@ -1,9 +1,10 @@
 from pathlib import Path
 
 import pytest
+from xxhash import xxh3_64_digest
 
-from forkline.errors import CorruptDataError
-from forkline.metadata.model import Node, Run, ShutdownMarker, Stream, decode_value
+from forkline.errors import ConfigurationError, CorruptDataError
+from forkline.metadata.model import Node, Run, ShutdownMarker, Stream, decode_value, encode_value
 from forkline.schema import RunConfig
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
@@ -43,5 +44,15 @@ def test_version_1_values_decode(name, expected):
 
 
 def test_a_later_version_is_refused():
-    with pytest.raises(CorruptDataError, match="format version 2"):
-        decode_value(b"\x02", Run)
+    with pytest.raises(ConfigurationError, match="format version 3"):
+        decode_value(b"\x03" + xxh3_64_digest(b"\x80", seed=3) + b"\x80", Run)
+
+
+def test_every_flipped_bit_and_every_truncation_is_detected():
+    data = encode_value(RUN)
+    assert decode_value(data, Run) == RUN
+    number = int.from_bytes(data)
+    flipped = [(number ^ 1 << bit).to_bytes(len(data)) for bit in range(8 * len(data))]
+    for damaged in (*flipped, *(data[:size] for size in range(len(data)))):
+        with pytest.raises(CorruptDataError):
+            decode_value(damaged, Run)

@@ -29,3 +29,25 @@ def test_damage_is_reported_and_the_file_is_kept(tmp_path, damaged_text):
         table.discard()
         assert table.scan("", "z", 1) == {}
     assert (tmp_path / "table.damaged").read_bytes() == content
+
+
+def test_schema_that_is_not_utf_8_is_reported_as_damage(tmp_path):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({"run": b"sealed result"})
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE \xd4ABLE"))
+    with closing(SqliteTable(path)) as table, pytest.raises(CorruptDataError):
+        table.scan("", "z", 1)
+
+
+def test_index_that_hides_a_row_fails_the_verification(tmp_path):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write({"runs/a": b"sealed result"})
+    before_index_key, _, after_index_key = path.read_bytes().rpartition(b"runs/a")
+    path.write_bytes(before_index_key + b"suns/a" + after_index_key)
+    with (
+        closing(SqliteTable(path, verifies_structure=True)) as table,
+        pytest.raises(CorruptDataError, match="index"),
+    ):
+        table.scan("runs/", "runs/z", 1)

@@ -68,11 +68,11 @@ class EtcdStore:
         self._commits = CallBatcher(self._send_txns, _split_txns)
 
     async def get(self, key: str) -> Entry | None:
-        entries, _ = await self._reads.call(RangeRequest(key.encode()))
+        entries, _ = await self._reads.call(RangeRequest(_encode_key(key)))
         return entries[0] if entries else None
 
     async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
-        start = max(prefix.encode(), after.encode() + b"\0")
+        start = max(prefix.encode(), _encode_key(after) + b"\0")
         request = RangeRequest(start, prefix.encode() + PREFIX_END, limit)
         return await (self._reads.call(request) if limit else self._read_range(request))
 
@@ -91,7 +91,7 @@ class EtcdStore:
                 timeout_seconds=math.inf,
             )
             if keys:
-                yield [key.decode() for key in keys]
+                yield list(map(_decode_key, keys))
             if len(keys) == KEY_PAGE_SIZE:
                 start = keys[-1] + b"\0"
                 width = 2 * max(_convert_to_number(keys[-1]) - _convert_to_number(keys[0]), 1)
@@ -111,7 +111,7 @@ class EtcdStore:
     ) -> int | None:
         request = TxnRequest(
             [
-                RevisionComparison(key.encode(), revision)
+                RevisionComparison(_encode_key(key), revision)
                 for key, revision in expected_revisions.items()
             ],
             [_build_operation(key, value) for key, value in writes.items()],
@@ -222,13 +222,22 @@ class EtcdStore:
         return Snapshot(_list_entries(response), response.header.revision)
 
 
+def _decode_key(key: bytes) -> str:
+    """A damaged key need not be UTF-8, and a recovery must still be able to delete it."""
+    return key.decode(errors="surrogateescape")
+
+
+def _encode_key(key: str) -> bytes:
+    return key.encode(errors="surrogateescape")
+
+
 def _convert_to_number(key: bytes) -> int:
     """Numbers sort like their keys."""
     return int.from_bytes(key[:KEY_NUMBER_BYTES].ljust(KEY_NUMBER_BYTES, b"\0"))
 
 
 def _list_entries(response: EtcdResponse) -> list[Entry]:
-    return [Entry(pair.key.decode(), pair.value, pair.mod_revision) for pair in response.kvs]
+    return [Entry(_decode_key(pair.key), pair.value, pair.mod_revision) for pair in response.kvs]
 
 
 def _split_ranges(requests: Sequence[RangeRequest]) -> Iterator[range]:
@@ -264,8 +273,8 @@ def _split_txns(requests: Sequence[TxnRequest]) -> Iterator[list[int]]:
 
 def _build_operation(key: str, value: bytes | None) -> Operation:
     if value is None:
-        return Operation(request_delete_range=KeyValue(key.encode()))
-    return Operation(request_put=KeyValue(key.encode(), value))
+        return Operation(request_delete_range=KeyValue(_encode_key(key)))
+    return Operation(request_put=KeyValue(_encode_key(key), value))
 
 
 def _invalidates_own_comparison(

@@ -23,6 +23,16 @@ INSERT INTO header VALUES (1, '{cluster_id}');
 PRAGMA user_version = {format_version};
 COMMIT;
 """
+VERIFICATION_QUERIES = {
+    "PRAGMA integrity_check": [("ok",)],
+    "SELECT typeof(key), typeof(value), typeof(revision) FROM entries "
+    "EXCEPT VALUES ('blob', 'blob', 'integer')": [],
+    "SELECT key FROM entries, header WHERE entries.revision > header.revision": [],
+    "SELECT typeof(revision), cluster_id = CAST(CAST(cluster_id AS INTEGER) AS TEXT) FROM header": [
+        ("integer", 1)
+    ],
+    "DELETE FROM header WHERE 0": [],  # fails if the file's header has become read-only
+}
 
 
 class SqliteDatabase:
@@ -30,6 +40,14 @@ class SqliteDatabase:
 
     def __init__(self, path: Path) -> None:
         self._connection = sqlite3.connect(path, isolation_level=None)
+        try:
+            self._initialize_file(path)
+            self._verify_file(path)
+        except BaseException:
+            self.close()
+            raise
+
+    def _initialize_file(self, path: Path) -> None:
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
@@ -37,10 +55,15 @@ class SqliteDatabase:
             schema = SCHEMA.format(cluster_id=secrets.randbits(63), format_version=FORMAT_VERSION)
             self._connection.executescript(schema)
         elif version != FORMAT_VERSION:
-            self.close()
             raise CorruptDataError(
                 f"{path} has format version {version}, expected {FORMAT_VERSION}"
             )
+
+    def _verify_file(self, path: Path) -> None:
+        """Check the structure of the whole file. The values have checksums of their own."""
+        for query, expected_rows in VERIFICATION_QUERIES.items():
+            if (rows := self._connection.execute(query).fetchall()) != expected_rows:
+                raise CorruptDataError(f"{path} is damaged: {query!r} returns {rows[:1]}")
 
     def read_range(self, request: RangeRequest) -> EtcdResponse:
         """Read the keys that `request` selects, in byte order."""

@@ -1,8 +1,10 @@
 """The metadata store of a local cluster: embedded SQLite, or etcd members from PATH."""
 
+import functools
+import logging
 import shutil
 import socket
-import sqlite3
+import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
@@ -10,20 +12,29 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from forkline.errors import ConfigurationError
+from forkline.errors import ConfigurationError, CorruptDataError
 from forkline.metadata.sqlite_server import SqliteServer
 from forkline.node.atomic_files import write_file_atomically
 from forkline.node.etcd_login import enable_authentication, load_or_create_login
 from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
-from forkline.storage.sorted_table import is_intact, rename_damaged_database
+from forkline.storage.sorted_table import SQLITE_ERRORS
 from forkline.tls import create_client_context
 
 MetadataKind = Literal["sqlite", "etcd"]
 
 # Half of etcd's defaults, which allow for a slower network than loopback.
 ETCD_TIMING_ARGUMENTS = ("--heartbeat-interval=50", "--election-timeout=500")
+
+logger = logging.getLogger(__name__)
+
+
+class _UnreadableStoreError(ConfigurationError):
+    """The store does not start on its files, which may be damaged."""
+
+    def __init__(self, problem: str) -> None:
+        super().__init__(f"{problem}; if the store is damaged, add --recover-metadata")
 
 
 class MetadataLayout(msgspec.Struct, frozen=True):
@@ -61,7 +72,7 @@ def run_metadata(
 
     SQLite authenticates clients by `secret`; etcd by certificates from the CA in `tls`. An etcd
     without a CA would execute a request from any web page, which `requires_login` prevents.
-    With `replace_damaged`, a damaged SQLite file is renamed, and an empty one replaces it.
+    With `replace_damaged`, an empty store replaces one that does not start, whose files are kept.
     """
     if member_count not in ((1, 3) if kind == "etcd" else (1,)):
         raise ConfigurationError(
@@ -69,39 +80,85 @@ def run_metadata(
         )
     executable = _find_etcd() if kind == "etcd" else None
     directory = cluster_directory / "metadata"
+    run_store = functools.partial(
+        _run_store,
+        directory,
+        [executable, *etcd_arguments] if executable else [],
+        member_count,
+        secret,
+        tls,
+        requires_login,
+    )
+    with ExitStack() as stack:
+        try:
+            metadata = stack.enter_context(run_store())
+        except _UnreadableStoreError:
+            if not replace_damaged:
+                raise
+            with _rename_damaged_directory(directory):
+                metadata = stack.enter_context(run_store())
+        yield metadata
+
+
+@contextmanager
+def _rename_damaged_directory(directory: Path) -> Iterator[None]:
+    """Undo the renaming if the block fails too, since the files were then not the cause."""
+    new_path = tempfile.mkdtemp(prefix=f"{directory.name}.damaged-", dir=directory.parent)
+    renamed_directory = directory.rename(new_path)
+    try:
+        yield
+    except ConfigurationError:
+        shutil.rmtree(directory)
+        renamed_directory.rename(directory)
+        raise
+    logger.warning("the metadata store did not start; its files are now in %s", renamed_directory)
+
+
+@contextmanager
+def _run_store(
+    directory: Path,
+    etcd_command: list[str],
+    member_count: int,
+    secret: str | None,
+    tls: TlsSettings | None,
+    requires_login: bool,
+) -> Iterator[LocalMetadata]:
+    """Run SQLite if `etcd_command` is empty."""
+    kind: MetadataKind = "etcd" if etcd_command else "sqlite"
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with ExitStack() as stack:
         reservations, peer_scheme = _reserve_ports(
             stack, directory / "layout.json", kind, member_count
         )
-        scheme = "https" if executable and tls else "http"
+        scheme = "https" if etcd_command and tls else "http"
         urls = [f"{scheme}://{LOOPBACK_HOST}:{port.getsockname()[1]}" for port in reservations]
         members, login, password_file = [], None, None
-        if executable is None:
+        if not etcd_command:
             path = directory / "metadata.sqlite3"
-            if replace_damaged and not is_intact(path):
-                rename_damaged_database(path)
             try:
                 stack.enter_context(closing(SqliteServer(path, reservations[0], secret)))
-            except sqlite3.DatabaseError as error:
-                raise ConfigurationError(
-                    f"cannot open {path}: {error}; if it is damaged, add --recover-metadata"
-                ) from error
+            except (*SQLITE_ERRORS, CorruptDataError) as error:
+                raise _UnreadableStoreError(f"cannot open {path}: {error}") from error
         else:
             if peer_scheme == "https":
                 urls[member_count:] = [
                     url.replace("http:", "https:") for url in urls[member_count:]
                 ]
-            members = _create_etcd_members([executable, *etcd_arguments], directory, urls, tls)
+            members = _create_etcd_members(etcd_command, directory, urls, tls)
             for member in members:
                 # Every commit is already fsynced, and a clean stop waits on leader transfers.
                 stack.callback(member.kill)
                 member.start()
-            wait_until_ready(members)
             password_path = directory / "etcd-password"
-            if password_path.exists() or (requires_login and not (tls and tls.ca_file)):
-                login, password_file = load_or_create_login(password_path), password_path
-                enable_authentication(urls[:member_count], tls, login)
+            try:
+                wait_until_ready(members)
+                if password_path.exists() or (requires_login and not (tls and tls.ca_file)):
+                    login, password_file = load_or_create_login(password_path), password_path
+                    enable_authentication(urls[:member_count], tls, login)
+            except (ConfigurationError, UnicodeDecodeError) as error:
+                refusal = _UnreadableStoreError(str(error))
+                refusal.__notes__ = getattr(error, "__notes__", [])  # the end of the member's log
+                raise refusal from error
         yield LocalMetadata(urls[:member_count], members, login, password_file)
 
 
@@ -152,8 +209,8 @@ def _reserve_ports(
 def _read_layout(path: Path) -> MetadataLayout:
     try:
         return msgspec.json.decode(path.read_bytes(), type=MetadataLayout)
-    except msgspec.DecodeError as error:
-        raise ConfigurationError(f"cannot read {path}: {error}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise _UnreadableStoreError(f"cannot read {path}: {error}") from error
 
 
 def _list_tls_arguments(tls: TlsSettings) -> list[str]:

@@ -4,7 +4,7 @@ import errno
 import sqlite3
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Protocol
 
@@ -18,6 +18,8 @@ _CREATE = (
     " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
 )
 _SCAN = "SELECT key, value, checksum FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+# SQLite quotes a damaged schema in its message, which Python then fails to decode.
+SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 _IO_ERROR_CODES = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY)
 
 
@@ -41,10 +43,15 @@ class SortedTable(Protocol):
 
 
 class SqliteTable:
-    """Opens its file at the first use, in a time that does not depend on the file's size."""
+    """Opens its file at the first use.
 
-    def __init__(self, path: Path) -> None:
+    Args:
+        verifies_structure: Read the whole file then. A damaged index hides rows without an error.
+    """
+
+    def __init__(self, path: Path, *, verifies_structure: bool = False) -> None:
         self._path = path
+        self._verifies_structure = verifies_structure
         self._connection: sqlite3.Connection | None = None
         self._lock = threading.Lock()
 
@@ -83,7 +90,7 @@ class SqliteTable:
             try:
                 self._connection = self._connection or self._open_database()
                 yield self._connection
-            except sqlite3.Error as error:
+            except SQLITE_ERRORS as error:
                 primary_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
                 if primary_code == sqlite3.SQLITE_FULL:
                     raise StorageFullError(f"cannot write {self._path}: {error}") from error
@@ -100,7 +107,11 @@ class SqliteTable:
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute("PRAGMA synchronous = FULL")
             connection.execute(_CREATE)
-        except sqlite3.Error:
+            if self._verifies_structure:
+                (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+                if verdict != "ok":
+                    raise sqlite3.DatabaseError(verdict)
+        except SQLITE_ERRORS:
             connection.close()
             raise
         return connection
@@ -113,15 +124,6 @@ def _execute_in_pages(
         page = rows[start : start + MAX_STATEMENT_ROWS]
         statement = template.format(", ".join([row_text] * len(page)))
         connection.execute(statement, [value for row in page for value in row])
-
-
-def is_intact(database_path: Path) -> bool:
-    """Whether SQLite finds no damage in the structure of the file. It reads all of it."""
-    try:
-        with closing(sqlite3.connect(database_path)) as connection:
-            return connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
-    except sqlite3.DatabaseError:
-        return False
 
 
 def rename_damaged_database(database_path: Path) -> None:

@@ -1,7 +1,8 @@
 """A replica's comparison of the store with its disk at start, and the rebuilding of a stale store.
 
-1. A node with `recover_metadata` finds the store stale, and begins a generation in the state
-   recovering. Every node that sees this restarts into it, so no older process can acknowledge.
+1. A node with `recover_metadata` finds the store stale or damaged. It removes the damaged entries,
+   and begins a generation in the state recovering. Every node that sees this restarts into it, so
+   no older process can acknowledge.
 2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
 3. The responding node with the first name merges the copies of each run, if every majority of
    every home group has a member among the responding nodes. It then makes the generation current.
@@ -26,6 +27,7 @@ from msgspec.structs import replace
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
+from forkline.metadata.damage import DamagedEntryError, decode_entry
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import choose_run, includes_run
 from forkline.metadata.model import (
@@ -42,6 +44,7 @@ from forkline.metadata.registry import (
     LAYOUT_KEY,
     NODES_PREFIX,
     RUNS_PREFIX,
+    Registry,
     decode_generation,
     format_generation_key,
     get_revision,
@@ -49,6 +52,7 @@ from forkline.metadata.registry import (
 from forkline.metadata.store import Entry
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.forced_recovery import mark_lost_disks, merge_returning_copy
+from forkline.replication.witness.store_scan import rewrite_entries, verify_entries
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import CopyPage, ListCopies, StaleMetadataError
 from forkline.replication.witness.witness_store import Completeness, WitnessHeader, WitnessStore
@@ -127,6 +131,7 @@ class _Recovery:
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
+        self._witness.raise_fatal_error()
         registry, header = self._registry, self._copies.header
         cluster = await registry.store.get(CLUSTER_ID_KEY)
         if await registry.has_generation_changed():
@@ -143,16 +148,28 @@ class _Recovery:
                     logger.warning("the start waits for disk space: %s", error)
                     raise UnavailableError(str(error)) from None
                 raise NodeRestartError("the metadata store has been recovered")
-        if is_same_cluster:
-            await self._detect_old_disk()
         try:
+            if is_same_cluster:
+                await self._detect_old_disk()
+            # Without nodes, the disk is new or has just been compared with a recovered store.
+            needs_scan = self._context.settings.recover_metadata and bool(self._copies.nodes)
             await self._witness.require_healthy()
-        except StaleMetadataError as error:
+            if needs_scan:
+                await self._scan_store()
+        except (StaleMetadataError, DamagedEntryError) as error:
             if not self._context.settings.recover_metadata:
                 raise ConfigurationError(str(error)) from None
             await self._begin_generation()
             raise NodeRestartError("a recovery of the metadata store has begun") from None
         await self._update_header(epoch_before_start=self._witness.get_stored_epoch())
+
+    async def _scan_store(self) -> None:
+        """Find the damage that an ordinary start leaves to a later read."""
+        await verify_entries(self._registry)
+        after = ""
+        while copies := await self._copies.list_runs(after, PAGE_SIZE):
+            await asyncio.gather(*map(self._witness.require_stored, copies))
+            after = copies[-1].run_id
 
     async def _detect_old_disk(self) -> None:
         await self._context.directory.refresh()
@@ -177,10 +194,16 @@ class _Recovery:
         store, header = self._registry.store, self._copies.header
         cluster, entry = await store.get(CLUSTER_ID_KEY), await store.get(GENERATION_KEY)
         found = decode_generation(entry)
-        if cluster and cluster.value != header.cluster_id:
+        if cluster and cluster.value != header.cluster_id and not await self._has_own_layout():
             cluster = await self._erase_new_cluster(cluster, entry)
         elif found.number > header.generation.number and found.state != "stale":
             return  # another node was first
+        elif cluster and cluster.value == header.cluster_id and found.state != "stale":
+            return  # the damage did not repeat, or the newer store is back
+        if entry and found.state == "stale":
+            stale_registry = Registry(store)
+            stale_registry.adopt_generation(cluster, entry)
+            await rewrite_entries(stale_registry, entry.revision)
         generation = Generation(
             number=max(found.number, header.generation.number) + 1,
             generation_id=self._context.rng.randbytes(8),
@@ -196,6 +219,12 @@ class _Recovery:
                 format_generation_key(generation): b"",
             },
         )
+
+    async def _has_own_layout(self) -> bool:
+        """Whether the layout's random nonces show that another cluster ID is a damaged one."""
+        entry = await self._registry.store.get(LAYOUT_KEY)
+        nonces = decode_entry(entry, Layout).lineage if entry else ()
+        return not set(nonces).isdisjoint(self._witness.layout.lineage)
 
     async def _erase_new_cluster(self, cluster: Entry, generation: Entry | None) -> Entry:
         """Delete the nodes of a cluster that an empty disk has founded on the emptied store.

@@ -50,5 +50,8 @@ async def run_replica(
             yield
 
     log = Log(LocalDisk(settings.data_directory), context.rng)
-    with closing(SqliteTable(Path(settings.data_directory, WITNESS_FILE_NAME))) as table:
+    path = Path(settings.data_directory, WITNESS_FILE_NAME)
+    # A recovery concludes from a missing copy that the run does not exist.
+    is_recovery = context.registry.generation.state == "recovering"
+    with closing(SqliteTable(path, verifies_structure=is_recovery)) as table:
         await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)

@@ -1,0 +1,35 @@
+# One flipped bit in the metadata changed a sealed result
+
+**Found by** an independent tester (a model), on 0.3.0.
+
+**How it showed.** One bit of `"estimate":0.52` was flipped in the file of one of three etcd members. One node then served 0.72,
+and the scrub and the status passed. After a pin through that node all nodes served 0.72, and so did a store rebuilt from their
+disks. A flipped bit in a field name crashed every replica in a loop. `--recover-metadata` repaired neither that, nor a local
+store that did not start.
+
+**Cause.** Values had no checksum, and neither etcd's database nor SQLite's has one. A witness accepted any value with the same
+seal time and record set digest, and replaced its copy, although that copy does have a checksum.
+
+**Fix.**
+
+- Every value has an XXH3 checksum, and a run or node must be under its own key. A process that reads the same damaged entry
+  twice marks the store as stale.
+- A witness accepts no other result bytes for a seal, and no other content for a version that it has.
+- A value of an earlier release has no checksum, so the witnesses' copies stand in for one. It must pass the home group before
+  it is served, listed or changed, and is then committed again with a checksum.
+- A start with `--recover-metadata` reads every entry. Before a recovery, damaged entries move under `forkline/damaged/`, and all
+  others are written again.
+- `cluster up --recover-metadata` renames a `metadata/` that does not start, and puts it back if an empty one fails too.
+
+**Wrong guesses.** A digest of the result among a run's facts looked sufficient. But `is_deleted` is one bit too, and a
+tombstone was believed without any witness. A pin also commits before it is confirmed, and would have given the damaged
+value a valid checksum. Removing only the entries that the recovering node finds damaged is not enough either: it may read
+from an intact etcd member.
+
+**Cost.** 8 bytes for each value. The first read of an earlier release's run commits it once, and needs its home group. A
+list makes one more peer request for each such run. A start with `--recover-metadata` reads the whole store, and the recovery of
+a snapshot writes all of it. One damaged entry makes the nodes refuse the whole store, as in an outage of etcd. 0.1.0 kept no
+copies, so damage from before the first start of a later release is found only if the value does not decode.
+
+**Tests.** `tests/simulator/test_metadata_damage.py`, `tests/cluster/test_damaged_metadata_files.py`, and
+`test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.

@@ -1,0 +1,77 @@
+"""Passes over every entry of the metadata store, which find and remove its damage."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+
+from forkline.metadata.damage import DamagedEntryError, decode_entry
+from forkline.metadata.model import Run
+from forkline.metadata.registry import (
+    CLUSTER_ID_KEY,
+    GENERATION_KEY,
+    PAGE_SIZE,
+    Registry,
+    verify_entry,
+)
+from forkline.metadata.store import Entry
+from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
+from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory
+
+ROOT_PREFIX = "forkline/"
+DAMAGED_PREFIX = "forkline/damaged/"
+SKIPPED_PREFIXES = (CLUSTER_ID_KEY, GENERATION_KEY, DAMAGED_PREFIX)
+
+logger = logging.getLogger(__name__)
+
+
+async def verify_entries(registry: Registry) -> None:
+    """Mark the store as stale, and raise `DamagedEntryError`, if any entry is damaged."""
+    try:
+        async for entries in _iterate_entries(registry):
+            for entry in entries:
+                _verify_any_entry(entry)
+    except DamagedEntryError as error:
+        await registry.report_damage(error)
+        raise
+
+
+async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
+    """Move the damaged entries of a stale store under `DAMAGED_PREFIX`, and write the others again.
+
+    An entry can be intact on the etcd member that answers, and damaged on another. Those written
+    since `stale_revision` are skipped, so that nodes share the work and a retry continues it.
+    """
+
+    async def rewrite_entry(entry: Entry) -> None:
+        writes: dict[str, bytes | None] = {entry.key: entry.value}
+        try:
+            run = _verify_any_entry(entry)
+        except DamagedEntryError:
+            logger.warning("moving the damaged entry %r under %s", entry.key, DAMAGED_PREFIX)
+            writes = {entry.key: None, DAMAGED_PREFIX + entry.key: entry.value}
+        else:
+            if entry.revision > stale_revision:
+                return
+            if run:  # also writes its entry under active/
+                await registry.restore_runs([(run, run)])
+                return
+        await registry.commit({entry.key: entry.revision}, writes)
+
+    async for entries in _iterate_entries(registry):
+        await asyncio.gather(*map(rewrite_entry, entries))
+
+
+async def _iterate_entries(registry: Registry) -> AsyncIterator[list[Entry]]:
+    async for page in registry.store.iterate_keys(ROOT_PREFIX):
+        keys = [key for key in page if not key.startswith(SKIPPED_PREFIXES)]
+        for start in range(0, len(keys), PAGE_SIZE):
+            reads = map(registry.store.get, keys[start : start + PAGE_SIZE])
+            yield list(filter(None, await asyncio.gather(*reads)))
+
+
+def _verify_any_entry(entry: Entry) -> Run | None:
+    if entry.key.startswith(CHECKPOINTS_PREFIX):
+        decode_entry(entry, Checkpoint)
+    elif entry.key.startswith(HISTORIES_PREFIX):
+        decode_entry(entry, DiskHistory)
+    return verify_entry(entry)
