@@ -25,7 +25,9 @@ from forkline.replication.replica_messages import (
     QuorumReply,
     ReadArchive,
     ReportCorruption,
+    ScrubArchive,
 )
+from forkline.replication.salvage import salvage_batches
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.rpc.transport import Endpoint, call_replicas
 from forkline.storage.log import CONGESTION_WINDOW_SECONDS
@@ -58,8 +60,8 @@ class ArchiveManager:
 
     Invariants: an archive is installed only if its digest is the stream's. A stream becomes
     archived only when a majority has the archive, and its batches are dropped only after that, or
-    once the run is deleted or has left this node. A move adds the new copy before it removes an old
-    one.
+    once the run is deleted. A move adds the new copy first, and a node removes its data of a stream
+    that has left it only after every replica has verified its archive.
     """
 
     def __init__(
@@ -112,6 +114,9 @@ class ArchiveManager:
         """
         if run.is_deleted or self._replica.name not in stream.replicas:
             if self.needs_work(run, stream):
+                if not run.is_deleted:
+                    await self._require_verified_replicas(run, stream)
+                    await self._salvage_batches(run, stream)
                 with suppress(StorageFullError):  # deleting runs must free a full disk
                     # Neither a recovery nor a later value may bring the stream back.
                     if (await self._runs.confirm_run(run)).version > run.version:
@@ -130,6 +135,7 @@ class ArchiveManager:
                 if not is_waiting:
                     await self._confirm_archived(run, stream)
             else:
+                await self._salvage_batches(run, stream)
                 self._drop_batches(stream)
                 await self._move_stream(run, stream)
 
@@ -204,6 +210,39 @@ class ArchiveManager:
             and get_replica_rank(stream, self._replica.name) > 0
             and self._measure_wait_seconds(stream) < PASSIVE_FRACTION * BUILD_TAKEOVER_SECONDS
         )
+
+    async def _require_verified_replicas(self, run: Run, stream: Stream) -> None:
+        """Raise unless every replica of a stream that has left this node has an intact archive.
+
+        If none has one, this node becomes a replica again, so that they copy from it.
+        """
+        holders = await self._find_holders(stream) if stream.is_final else []
+        if len(holders) == len(stream.replicas):
+            context, requests = self._context, dict.fromkeys(holders, ScrubArchive(stream))
+            timeout_seconds = context.settings.reduce_timeout_seconds
+            replies = await call_replicas(context.transport, requests, QuorumReply, timeout_seconds)
+            if replies and len(replies) == len(holders):
+                return
+        if stream.is_final and not holders:
+            await self.verify_archive(stream)
+            # An archive of a closed stream is from before a forced recovery of the metadata.
+            if self._archives.has_intact_archive(stream.stream_id) or (
+                stream.state == "archived" and stream.stream_id in self._replica.store.streams
+            ):
+                replicas = (*stream.replicas, self._replica.name)
+                moved = run.replace_stream(
+                    stream.stream_id, replicas=replicas, state="archived", manifest=None
+                )
+                await self._commit_move(moved, run)
+        raise UnavailableError(f"a replica of {stream.stream_id!r} has yet to verify its archive")
+
+    async def _salvage_batches(self, run: Run, stream: Stream) -> None:
+        """A disk whose loss was accepted can return with the only copy of acknowledged records."""
+        replica = self._replica
+        if replica.name in stream.accepted_losses and stream.stream_id in replica.store.streams:
+            description = describe_archive(replace(run, sealed_at=None, result=None), stream)
+            async with self._build_slots:
+                await salvage_batches(replica, self._reducers, run, stream, description)
 
     def _drop_batches(self, stream: Stream) -> None:
         self._replica.streams.retire(stream)
@@ -353,7 +392,9 @@ class ArchiveManager:
         if replicas == stream.replicas:
             self._replicating_ids.discard(stream.stream_id)
             return
-        moved = run.replace_stream(stream.stream_id, replicas=replicas)
+        await self._commit_move(run.replace_stream(stream.stream_id, replicas=replicas), run)
+
+    async def _commit_move(self, moved: Run, run: Run) -> None:
         if run.state == "open":  # cached values of the run name the archive's nodes
             moved = moved.advance_placement()
         if committed := await self._context.registry.replace_run(moved, run):

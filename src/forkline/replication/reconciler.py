@@ -23,6 +23,7 @@ from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.replica_messages import (
     ApplyRun,
     Blocker,
+    CheckArchive,
     GetLoad,
     GetStatus,
     ListBlockers,
@@ -35,6 +36,7 @@ from forkline.replication.replica_messages import (
     PeekStream,
     QuorumReply,
     ReportCorruption,
+    ScrubArchive,
     StartScrub,
     StreamChanges,
     StreamContent,
@@ -117,6 +119,7 @@ class Reconciler:
             PeekStream: self.peek_stream,
             ObtainArchive: self.obtain_archive,
             ReportCorruption: self.report_corruption,
+            ScrubArchive: self.scrub_archive,
             StartScrub: self.start_scrub,
         }
 
@@ -195,6 +198,13 @@ class Reconciler:
             await self._reconcile_events[run_id].wait()
         replica.archives.require_archive(stream.stream_id)
         return QuorumReply(replica.get_epochs(stream.replicas))
+
+    async def scrub_archive(self, request: ScrubArchive) -> QuorumReply:
+        replica, stream = self._replica, request.stream
+        await self._archiver.verify_archive(stream)
+        if not replica.archives.has_intact_archive(stream.stream_id):
+            self._pending_versions.setdefault(get_run_id(stream.stream_id), 0)
+        return await replica.check_archive(CheckArchive(stream))
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
         free_bytes = self._replica.store.log.disk.get_free_bytes()

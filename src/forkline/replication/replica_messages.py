@@ -163,6 +163,12 @@ class ObtainArchive(PeerRequest, frozen=True):
     holder: str
 
 
+class ScrubArchive(PeerRequest, frozen=True):
+    """Like `CheckArchive`, after a verification of the file's checksums and digest."""
+
+    stream: Stream
+
+
 class CountRecords(PeerRequest, frozen=True):
     """Reply: the stored records of each stream in the replica's log, copies included."""
 
