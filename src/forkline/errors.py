@@ -121,6 +121,31 @@ class UnavailableError(ForklineError):
     status = 503
 
 
+class RequestDroppedError(UnavailableError):
+    """A node makes no further attempt at a change. An earlier attempt may have taken effect."""
+
+
+class RequestExpiredError(RequestDroppedError):
+    """The cluster no longer knows whether a request with this ID has taken effect."""
+
+    code = "request_expired"
+    status = 412
+
+
+class RequestSupersededError(ConflictError):
+    """No copy of the request with this ID has taken effect, or will. Repeat it with a new ID."""
+
+    code = "request_superseded"
+    status = 412
+
+
+class WrongClusterError(ConflictError):
+    """The node belongs to another cluster than the request names. Nothing was stored."""
+
+    code = "wrong_cluster"
+    status = 421
+
+
 class UnreachableError(ForklineError):
     """No node accepted a connection from the client. Nothing was sent; a retry is safe."""
 

@@ -19,6 +19,8 @@ MAX_ROSTER_LENGTH = 1_000_000
 DEFAULT_CONFIDENCE = 0.95
 GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its value says why
 NDJSON_TYPE = "application/x-ndjson"
+REQUEST_ID_HEADER = "Forkline-Request-Id"
+CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 _ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
@@ -156,6 +158,12 @@ class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     # Null removes a label; one that is not named stays.
     labels: Annotated[dict[str, str | None], Meta(max_length=1000)] = {}
+
+
+class RequestId(msgspec.Struct, frozen=True):
+    """The value of the header Forkline-Request-Id for all copies of one change."""
+
+    request_id: Annotated[str, Meta(pattern=r"^[0-9a-f-]+$", max_length=200)]
 
 
 class RunFilter(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,6 +3,7 @@
 import json
 import threading
 import time
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -73,7 +74,10 @@ def build_run_document(**fields: Any) -> dict[str, Any]:
 
 
 class ScriptedNode:
-    """Answers requests with `handlers` in turn, repeating the last. Probes always succeed."""
+    """Answers requests with `handlers` in turn, repeating the last.
+
+    Probes and requests for a request ID always succeed.
+    """
 
     def __init__(self, *handlers: Handler) -> None:
         self.handlers = list(handlers)
@@ -100,6 +104,8 @@ class ScriptedNode:
     def handle(self, request: ReceivedRequest) -> bytes:
         if request.path in ("/healthz", "/readyz"):
             return encode_reply(200, {})
+        if request.path.endswith("/request_id"):
+            return encode_reply(200, {"request_id": uuid.uuid4().hex})
         with self._lock:
             self.requests.append(request)
             handler = self.handlers.pop(0) if len(self.handlers) > 1 else self.handlers[0]
@@ -124,4 +130,4 @@ class _RequestHandler(BaseHTTPRequestHandler):
         with suppress(OSError, ValueError):  # The client abandons hedged requests.
             super().handle()
 
-    do_GET = do_PUT = do_POST = do_DELETE = handle_request  # noqa: N815
+    do_GET = do_PUT = do_POST = do_PATCH = do_DELETE = handle_request  # noqa: N815

@@ -251,15 +251,15 @@ def test_truncated_export_raises(start_node, handler):
         list(client.export_ndjson("r1"))
 
 
-def serve_run(**fields):
-    document = build_run_document(**fields)
+def serve_run(cluster_id="own", **fields):
+    document, headers = build_run_document(**fields), f"Forkline-Cluster-Id: {cluster_id}\r\n"
     return lambda request: (
-        acknowledge(request) if request.method == "POST" else encode_reply(200, document)
+        acknowledge(request) if request.method == "POST" else encode_reply(200, document, headers)
     )
 
 
 def test_own_nodes_of_a_run_are_preferred_once_verified(start_node, refusing_url):
-    owner, other_cluster = start_node(serve_run()), start_node(serve_run(created_at=2.0))
+    owner, other_cluster = start_node(serve_run()), start_node(serve_run("other"))
     entry = start_node(serve_run(urls=[owner.url, other_cluster.url, refusing_url, "http://a b"]))
     with Client(entry.url, **NO_HEDGING) as client:
         client.create_run("r1")

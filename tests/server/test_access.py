@@ -21,8 +21,15 @@ READ_RUN = {
     "export_records",
     "export_late_records",
     "count_late_records",
+    "issue_run_request_id",
 }
-READ = READ_RUN | {"list_runs", "get_cluster", "get_metrics", "get_openapi"}
+READ = READ_RUN | {
+    "list_runs",
+    "get_cluster",
+    "get_metrics",
+    "get_openapi",
+    "issue_cluster_request_id",
+}
 OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run", "pin_run"}
 
 

@@ -547,8 +547,8 @@ def expire_without_majority() -> Patch:
 
 @register_bug
 def expire_pinned_run() -> Patch:
-    async def set_pinned(original, run_lifecycle, run_id, is_pinned):
-        await original(run_lifecycle, run_id, False)
+    async def set_pinned(original, run_lifecycle, run_id, is_pinned, guard):
+        await original(run_lifecycle, run_id, False, guard)
 
     return wrap_method(lifecycle.Lifecycle, "set_pinned", set_pinned)
 

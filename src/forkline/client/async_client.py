@@ -18,6 +18,7 @@ from forkline.client.batches import (
     encode_json,
 )
 from forkline.client.client_options import ClientArguments, ClientOptions, parse_urls
+from forkline.client.connection_pool import ApiReply
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
 from forkline.documents import build_run_filter, convert_document
@@ -178,23 +179,21 @@ class AsyncClient:
         """Set `labels` on a run, which may be sealed. None removes a label; the others stay."""
         body = msgspec.json.encode(convert_document({"labels": labels}, RunEdit))
         request = ApiRequest("PATCH", build_run_path(run_id), body, run_id=run_id)
-        return await self._fetch_document(request, RunInfo)
+        return (await self._send_change(request)).decode_document(request.path, RunInfo)
 
     async def delete_run(self, run_id: str) -> None:
         """Delete a run and its records permanently. Its ID cannot be used again."""
         # An earlier attempt of this very call may have deleted it.
         with contextlib.suppress(RunDeletedError):
-            await self._get_session().send(
-                ApiRequest("DELETE", build_run_path(run_id), run_id=run_id)
-            )
+            await self._send_change(ApiRequest("DELETE", build_run_path(run_id), run_id=run_id))
 
     async def pin_run(self, run_id: str) -> None:
         """Exempt a run from retention, such as a release's baseline. `delete_run` still works."""
-        await self._get_session().send(ApiRequest("PUT", build_run_path(run_id, "/pin")))
+        await self._send_change(ApiRequest("PUT", build_run_path(run_id, "/pin"), run_id=run_id))
 
     async def unpin_run(self, run_id: str) -> None:
         """Let retention delete a run again, at once if its period has ended."""
-        await self._get_session().send(ApiRequest("DELETE", build_run_path(run_id, "/pin")))
+        await self._send_change(ApiRequest("DELETE", build_run_path(run_id, "/pin"), run_id=run_id))
 
     async def export_result(self, run_id: str) -> bytes:
         """Return the JSON of `get_result` as the cluster sends it."""
@@ -204,7 +203,7 @@ class AsyncClient:
     async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
         """Give an open run the times and the sealed result that a backup has for it."""
         path, body = build_run_path(run_id, "/restore"), msgspec.json.encode(restoration)
-        await self._get_session().send(ApiRequest("POST", path, body, run_id=run_id, is_long=True))
+        await self._send_change(ApiRequest("POST", path, body, run_id=run_id, is_long=True))
 
     async def submit(self, run_id: str, record: RecordLike) -> str:
         """Return the record ID once `record` is durable on a quorum.
@@ -303,7 +302,7 @@ class AsyncClient:
         request = ApiRequest(
             "POST", build_run_path(run_id, "/seal"), body, run_id=run_id, is_long=True
         )
-        return await self._fetch_document(request, Result)
+        return (await self._send_change(request)).decode_document(request.path, Result)
 
     async def get_explanation(
         self, run_id: str, **options: Unpack[PoolingArguments]
@@ -366,15 +365,15 @@ class AsyncClient:
 
     async def drain_node(self, name: str) -> None:
         """Assign the node no new runs, and move its sealed runs to other nodes."""
-        await self._get_session().send(ApiRequest("PUT", _build_node_path(name) + "/drain"))
+        await self._send_change(ApiRequest("PUT", _build_node_path(name) + "/drain"))
 
     async def undrain_node(self, name: str) -> None:
         """Assign runs to the node again."""
-        await self._get_session().send(ApiRequest("DELETE", _build_node_path(name) + "/drain"))
+        await self._send_change(ApiRequest("DELETE", _build_node_path(name) + "/drain"))
 
     async def remove_node(self, name: str) -> None:
         """Remove a stopped node from the cluster."""
-        await self._get_session().send(ApiRequest("DELETE", _build_node_path(name)))
+        await self._send_change(ApiRequest("DELETE", _build_node_path(name)))
 
     async def start_scrub(self) -> None:
         """Make every node verify its stored data and repair it from peers, in the background."""
@@ -390,7 +389,8 @@ class AsyncClient:
         acceptance = convert_document({"run_ids": run_ids, "all_runs": all_runs}, LossAcceptance)
         body = msgspec.json.encode(acceptance)
         request = ApiRequest("POST", "/v1/cluster/accept_loss", body, is_long=True)
-        return (await self._fetch_document(request, AcceptedLosses)).run_ids
+        reply = await self._send_change(request)
+        return reply.decode_document(request.path, AcceptedLosses).run_ids
 
     async def _fetch_run(self, request: ApiRequest) -> RunInfo:
         run = await self._fetch_document(request, RunInfo)
@@ -400,12 +400,10 @@ class AsyncClient:
 
     async def _fetch_document(self, request: ApiRequest, document_type: type[T]) -> T:
         reply = await self._get_session().send(request)
-        try:
-            return msgspec.json.decode(reply.body, type=document_type)
-        except ValueError as error:
-            raise ForklineError(
-                f"{reply.url} did not answer {request.path} with a Forkline document: {error}"
-            ) from None
+        return reply.decode_document(request.path, document_type)
+
+    async def _send_change(self, request: ApiRequest) -> ApiReply:
+        return await self._get_session().send_change(request)
 
     def _get_session(self) -> ClientSession:
         loop = asyncio.get_running_loop()

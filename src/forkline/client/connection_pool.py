@@ -6,7 +6,10 @@ import weakref
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from urllib.parse import SplitResult, urlsplit
+from typing import TypeVar
+from urllib.parse import SplitResult, quote, urlsplit
+
+import msgspec
 
 from forkline.client.client_options import ClientOptions, normalize_url, select_proxy
 from forkline.client.exchange import (
@@ -14,15 +17,20 @@ from forkline.client.exchange import (
     AttemptFailure,
     classify_connect_error,
     classify_exchange_error,
+    classify_other_cluster,
     classify_reply,
 )
 from forkline.client.http_connection import NodeConnection
-from forkline.errors import InvalidRequestError
+from forkline.errors import ForklineError, InvalidRequestError
+from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
+
+T = TypeVar("T")
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Longer than a node's default request deadline, so its 503 normally arrives first.
 READ_TIMEOUT_SECONDS = 15.0
 MAX_IDLE_SECONDS = 60.0  # A node closes a connection that is idle for 75 s.
+_CLUSTER_ID_NAME = CLUSTER_ID_HEADER.lower().encode()
 
 
 @dataclass(frozen=True)
@@ -33,6 +41,16 @@ class ApiReply:
     body: bytes
     stream: NodeConnection | None = None
     run_urls: bytes = b""  # the Forkline-Urls header
+    cluster_id: str = ""  # empty if a proxy has removed it, or the node is older than 0.4.0
+
+    def decode_document(self, path: str, document_type: type[T]) -> T:
+        """Return the body of the reply to a request for `path`."""
+        try:
+            return msgspec.json.decode(self.body, type=document_type)
+        except ValueError as error:
+            raise ForklineError(
+                f"{self.url} did not answer {path} with a Forkline document: {error}"
+            ) from None
 
 
 class _NodeRoute:
@@ -51,12 +69,14 @@ class _NodeRoute:
             self._target_prefix = url
             self._headers += self.proxy.authorization_header
 
-    def encode_head(self, request: ApiRequest) -> bytes:
+    def encode_head(self, request: ApiRequest, cluster_id: str) -> bytes:
+        cluster = f"{CLUSTER_ID_HEADER}: {cluster_id}\r\n" if cluster_id else ""
         content_type = f"Content-Type: {request.content_type}\r\n" if request.body else ""
         length = "" if request.method == "GET" else f"Content-Length: {len(request.body)}\r\n"
+        request_id = f"{REQUEST_ID_HEADER}: {request.request_id}\r\n" if request.request_id else ""
         return (
             f"{request.method} {self._target_prefix}{request.path} HTTP/1.1\r\n"
-            f"{self._headers}{content_type}{length}\r\n"
+            f"{self._headers}{cluster}{request_id}{content_type}{length}\r\n"
         ).encode("ascii")
 
     def take_idle_connection(self) -> NodeConnection | None:
@@ -72,9 +92,13 @@ class ConnectionPool:
     """Keep-alive connections to any number of nodes, bound to the running event loop.
 
     The caller bounds the requests in flight. At most `max_concurrency` further connections idle.
+
+    The first 2xx reply, other than to a probe, sets `cluster_id`. Later requests name it, so a node
+    of another cluster refuses them, and the reply of such a node never counts.
     """
 
     def __init__(self, options: ClientOptions) -> None:
+        self.cluster_id = ""
         self._options = options
         self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
@@ -96,7 +120,7 @@ class ConnectionPool:
         """Return the 2xx reply to one GET request, or None for any failure."""
         try:
             async with asyncio.timeout(timeout_seconds):
-                outcome = await self.send(normalize_url(url), ApiRequest("GET", path))
+                outcome = await self._send_once(normalize_url(url), ApiRequest("GET", path))
         except (TimeoutError, InvalidRequestError):
             return None
         return outcome if isinstance(outcome, ApiReply) else None
@@ -105,6 +129,14 @@ class ConnectionPool:
         self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
     ) -> ApiReply | AttemptFailure:
         """Send `request` to the node at `url` once. `on_send` precedes its first byte."""
+        outcome = await self._send_once(url, request, on_send)
+        if isinstance(outcome, ApiReply) and not self.cluster_id:
+            self.cluster_id = outcome.cluster_id
+        return outcome
+
+    async def _send_once(
+        self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
+    ) -> ApiReply | AttemptFailure:
         if (route := self._routes.get(url)) is None:
             route = self._routes[url] = _NodeRoute(url, self._options)
         try:
@@ -130,20 +162,26 @@ class ConnectionPool:
         self, connection: NodeConnection, url: str, route: _NodeRoute, request: ApiRequest
     ) -> ApiReply | AttemptFailure:
         seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
-        connection.send_request(route.encode_head(request), request.body)
+        connection.send_request(route.encode_head(request, self.cluster_id), request.body)
         chunks = [await connection.read_chunk(seconds)]
         is_success = connection.status < 300
-        if is_success and request.is_streamed:
-            return ApiReply(url, chunks[0], connection)
-        while chunks[-1]:
+        is_streamed = is_success and request.is_streamed
+        while chunks[-1] and not is_streamed:
             chunks.append(await connection.read_chunk(seconds))
+        # No await follows, so of two concurrent first replies the second is compared.
+        cluster_id = quote(connection.headers.get(_CLUSTER_ID_NAME, b"").strip())
+        if cluster_id and self.cluster_id not in ("", cluster_id):
+            connection.abort()
+            return classify_other_cluster(url, connection.status, cluster_id, self.cluster_id)
+        if is_streamed:
+            return ApiReply(url, chunks[0], connection, cluster_id=cluster_id)
         if connection.is_reusable:
             route.idle.append((connection, time.monotonic()))
         else:
             connection.abort()
         if is_success:
             run_urls = connection.headers.get(b"forkline-urls", b"")
-            return ApiReply(url, b"".join(chunks), run_urls=run_urls)
+            return ApiReply(url, b"".join(chunks), run_urls=run_urls, cluster_id=cluster_id)
         return classify_reply(url, connection.status, connection.headers, b"".join(chunks))
 
     async def _open_connection(

@@ -2,18 +2,26 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
 from collections.abc import AsyncGenerator
 from typing import NamedTuple, NoReturn
 
 from forkline.client.client_options import ClientOptions
 from forkline.client.connection_pool import ApiReply, ConnectionPool
-from forkline.client.exchange import ApiRequest, AttemptFailure, RetryScope
+from forkline.client.exchange import ApiRequest, AttemptFailure, RetryScope, build_run_path
 from forkline.client.flow_control import CongestionWindow, HedgeBudget, draw_backoff_seconds
 from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
 from forkline.client.outage_monitor import CHECK_INTERVAL_SECONDS, RESUME_SECONDS, OutageMonitor
-from forkline.errors import ForklineError, OverloadedError, UnavailableError, UnreachableError
+from forkline.errors import (
+    ForklineError,
+    OverloadedError,
+    RequestSupersededError,
+    UnavailableError,
+    UnreachableError,
+)
+from forkline.schema import RequestId
 
 MAX_ATTEMPTS_IN_FLIGHT = 3  # of one request: five replicas tolerate two silent nodes
 MAX_LOST_ATTEMPTS = 2  # further ones, which stay open in case their reply is merely late
@@ -64,8 +72,31 @@ class ClientSession:
         await self.outages.close()
         await self.pool.close()
 
-    async def send(self, request: ApiRequest) -> ApiReply:
-        """Return the first 2xx reply to `request` from any node.
+    async def send_change(self, request: ApiRequest) -> ApiReply:
+        """Like `send`, for a change of `request.run_id` or of the cluster that does not commute.
+
+        Its copies carry one request ID, so at most one takes effect, and none after a reply.
+        """
+        path = (build_run_path(request.run_id) if request.run_id else "/v1/cluster") + "/request_id"
+        deadline, round_count = self._compute_deadline(request), 0
+        while True:
+            reply = await self.send(ApiRequest("GET", path, run_id=request.run_id), deadline)
+            request_id = reply.decode_document(path, RequestId).request_id
+            with contextlib.suppress(RequestSupersededError):
+                return await self.send(
+                    dataclasses.replace(request, request_id=request_id), deadline
+                )
+            round_count += 1
+            backoff_seconds = draw_backoff_seconds(round_count, 0.0, MAX_BACKOFF_SECONDS)
+            if time.monotonic() + backoff_seconds >= deadline:
+                raise OverloadedError(
+                    f"{request.method} {request.path} had no effect: concurrent changes "
+                    f"superseded all {round_count} attempts"
+                )
+            await asyncio.sleep(backoff_seconds)
+
+    async def send(self, request: ApiRequest, deadline: float | None = None) -> ApiReply:
+        """Return the first 2xx reply to `request` from any node. `deadline` is a monotonic time.
 
         Raises:
             UnreachableError: No node accepted a connection, so nothing was sent.
@@ -80,7 +111,8 @@ class ClientSession:
         window.user_count += 1
         try:
             cluster_window = self._cluster_windows[request.is_long]
-            reply = await _Delivery(self, request, window, cluster_window).run()
+            delivery = _Delivery(self, request, window, cluster_window)
+            reply = await delivery.run(deadline or self._compute_deadline(request))
             if reply.run_urls and request.run_id:
                 self.nodes.follow_move(request.run_id, reply)
             return reply
@@ -110,6 +142,11 @@ class ClientSession:
             raise UnavailableError(f"the reply from {reply.url} is incomplete: {error}") from None
         finally:
             reply.stream.abort()
+
+    def _compute_deadline(self, request: ApiRequest) -> float:
+        options = self.options
+        seconds = options.reduce_timeout_seconds if request.is_long else options.timeout_seconds
+        return time.monotonic() + seconds
 
     async def _read_stream(self, url: str, stream: NodeConnection) -> bytes:
         silent_since, timeout_seconds = time.monotonic(), self.options.reduce_timeout_seconds
@@ -173,9 +210,8 @@ class _Delivery:
         failure = self._round_failure
         return failure is not None and isinstance(failure.error, OverloadedError)
 
-    async def run(self) -> ApiReply:
-        options, request = self._options, self._request
-        seconds = options.reduce_timeout_seconds if request.is_long else options.timeout_seconds
+    async def run(self, deadline: float) -> ApiReply:
+        seconds = deadline - self._started_at
         try:
             async with asyncio.timeout(seconds):
                 while (reply := await self._run_admitted(seconds)) is None:

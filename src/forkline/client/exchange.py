@@ -41,7 +41,7 @@ _FOREIGN_ERRORS: dict[int, tuple[type[ForklineError], str]] = {
 
 @dataclass(frozen=True)
 class ApiRequest:
-    """Every request is idempotent, so it can be repeated and hedged.
+    """A request that can be repeated and hedged: it commutes with others, or has a `request_id`.
 
     `run_id` selects the preferred nodes. `is_long` marks a request that waits for a reduce.
     """
@@ -53,10 +53,11 @@ class ApiRequest:
     run_id: str | None = None
     is_long: bool = False
     is_streamed: bool = False
+    request_id: str | None = None
 
     @property
     def is_hedged_early(self) -> bool:
-        """Whether a copy is cheap, and harmless if delayed. One of a drain could undo an undrain.
+        """Whether a copy is cheap, and the request about as fast as a submission.
 
         A list or the cluster's status takes longer than a submission, and would always be hedged.
         """
@@ -140,6 +141,19 @@ def classify_connect_error(url: str, error: OSError, proxy_name: str | None) -> 
 def classify_exchange_error(url: str, error: OSError) -> AttemptFailure:
     """Classify an error that occurred after the node may have received the request."""
     return AttemptFailure(UnavailableError(f"no reply from {url}: {error}"), RetryScope.ANY_NODE)
+
+
+def classify_other_cluster(
+    url: str, status: int, cluster_id: str, expected_id: str
+) -> AttemptFailure:
+    """Classify the reply of another cluster, which executes a request that names no cluster."""
+    message = (
+        f"{url} belongs to cluster {cluster_id}, but this client has used cluster {expected_id}; "
+        "give it the URLs of one cluster, or create a new client if the cluster was replaced"
+    )
+    is_refused = status == errors.WrongClusterError.status
+    error = errors.WrongClusterError(message) if is_refused else UnavailableError(message)
+    return AttemptFailure(error, RetryScope.OTHER_NODE)
 
 
 def classify_reply(

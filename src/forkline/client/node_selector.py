@@ -147,7 +147,7 @@ class NodeSelector:
         for url in set(run.urls).difference(self._urls):
             is_permitted = self._allows_plain_http or url.startswith("https://")
             if is_permitted and self._claim_probe(url, VERIFICATION_INTERVAL_SECONDS):
-                self._tasks.start(self._verify_url(url, run))
+                self._tasks.start(self._verify_url(url, run.run_id))
 
     def look_up_run(self, run_id: str) -> None:
         """Start fetching the nodes of the run unless they are known."""
@@ -179,10 +179,10 @@ class NodeSelector:
         if run := await self._fetch_run(url, run_id):
             self.add_run(run)
 
-    async def _verify_url(self, url: str, expected: RunInfo) -> None:
+    async def _verify_url(self, url: str, run_id: str) -> None:
         # Behind NAT or a tunnel, an advertised URL may lead nowhere or to a different cluster.
-        run = await self._fetch_run(url, expected.run_id)
-        if run and run.created_at == expected.created_at:
+        reply = await self._probe_url(url, build_run_path(run_id))
+        if reply and reply.cluster_id and reply.cluster_id == self._pool.cluster_id:
             self._urls.append(url)
 
     async def _fetch_run(self, url: str, run_id: str) -> RunInfo | None:

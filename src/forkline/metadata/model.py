@@ -17,6 +17,8 @@ HEADER_SIZE = 9
 
 T = TypeVar("T")
 StreamKind = Literal["records", "roster", "late_records"]
+# Clients' changes of one kind do not commute. Those of the last two kinds concern the cluster.
+ChangeKind = Literal["pin", "labels", "seal", "restore", "delete", "membership", "loss"]
 
 
 class NodeRestartError(Exception):
@@ -72,6 +74,20 @@ class NotificationCursor(msgspec.Struct, frozen=True):
 
     epoch: int
     revision: int  # increases whenever notifications are cleared
+
+
+class RequestLog(msgspec.Struct, frozen=True, array_like=True):
+    """The clients' requests of one `ChangeKind`. See `forkline.service.request_guard`."""
+
+    count: int = 0
+    keys: tuple[bytes, ...] = ()  # of the last few, the newest last
+
+
+RequestLogs = dict[ChangeKind, RequestLog]
+
+
+class ClusterRequests(msgspec.Struct, frozen=True):
+    request_logs: RequestLogs
 
 
 class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -141,6 +157,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False
+    request_logs: RequestLogs = {}
 
     def __post_init__(self) -> None:
         """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""

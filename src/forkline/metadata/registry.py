@@ -6,7 +6,7 @@ Keys, under one prefix:
     generation            absent until a node finds the store stale, or recovers it
     generation/ID         empty; written with cluster_id when that generation begins
     layout                the groups of nodes; absent until the cluster has enough nodes for one
-    membership            empty; its revision changes whenever a node is drained or removed
+    membership            the cluster's request logs; written whenever a node is drained or removed
     nodes/NAME
     last_node             a copy of the entry under nodes/ that was written last
     checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
@@ -19,7 +19,15 @@ Keys, under one prefix:
 
 import asyncio
 import functools
-from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar
 
 from msgspec.structs import replace
@@ -29,9 +37,11 @@ from forkline.metadata.damage import DamagedEntryError, decode_entry, require_ke
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import merge_nodes
 from forkline.metadata.model import (
+    ClusterRequests,
     Generation,
     Node,
     NotificationCursor,
+    RequestLogs,
     Run,
     encode_value,
 )
@@ -53,6 +63,11 @@ NOTIFICATION_PAGE_SIZE = 1000
 
 P = ParamSpec("P")
 T = TypeVar("T")
+
+# From all nodes and the cluster's request logs to the node and the logs to store, if any.
+MembershipChange = Callable[[dict[str, Node], RequestLogs], tuple[Node, RequestLogs] | None]
+# Returns the revisions of further keys that a commit compares, or raises to prevent the commit.
+ConditionReader = Callable[[], Awaitable[Mapping[str, int]]]
 
 
 class Notification(NamedTuple):
@@ -194,19 +209,40 @@ class Registry:
                 return
 
     @_mark_stale_on_damage
-    async def modify_membership(self, change: Callable[[dict[str, Node]], Node]) -> None:
+    async def modify_membership(self, change: MembershipChange) -> None:
         """Store the node that `change` derives from all nodes, one such change at a time."""
         while True:
-            guard = await self.store.get(MEMBERSHIP_KEY)
+            logs, revision = await self.read_cluster_requests()
             entries, _ = await self.store.list_prefix(NODES_PREFIX)
             nodes = {node.name: node for node in map(_decode_node, entries)}
-            node = change(nodes)
+            if (changed := change(nodes, logs)) is None:
+                return
+            node, logs = changed
             node = set_membership_version(node, nodes[node.name])
             key = NODES_PREFIX + node.name
             expected = {entry.key: entry.revision for entry in entries if entry.key == key}
-            expected[MEMBERSHIP_KEY] = get_revision(guard)
-            if await self.commit(expected, {**_build_node_writes(node), MEMBERSHIP_KEY: b""}):
+            expected[MEMBERSHIP_KEY] = revision
+            if await self.commit(expected, _build_node_writes(node) | _build_log_writes(logs)):
                 return
+
+    @_mark_stale_on_damage
+    async def read_cluster_requests(self) -> tuple[RequestLogs, int]:
+        """Return the cluster's request logs, and the revision of `MEMBERSHIP_KEY`."""
+        entry = await self.store.get(MEMBERSHIP_KEY)
+        if entry is None or not entry.value:  # releases before 0.4.0 stored an empty value
+            return {}, get_revision(entry)
+        return decode_entry(entry, ClusterRequests).request_logs, entry.revision
+
+    async def modify_cluster_requests(
+        self, change: Callable[[RequestLogs], RequestLogs]
+    ) -> RequestLogs:
+        """Apply the idempotent `change` to the cluster's request logs atomically."""
+        while True:
+            logs, revision = await self.read_cluster_requests()
+            if (changed := change(logs)) == logs or await self.commit(
+                {MEMBERSHIP_KEY: revision}, _build_log_writes(changed)
+            ):
+                return changed
 
     @_mark_stale_on_damage
     async def read_layout(self) -> tuple[Layout, int]:
@@ -248,6 +284,7 @@ class Registry:
         run_id: str,
         change: Callable[[Run], Run],
         verify: Callable[[Run], Coroutine[Any, Any, None]] | None = None,
+        read_conditions: ConditionReader | None = None,
     ) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted.
 
@@ -259,12 +296,14 @@ class Registry:
                 await verify(run)
             if run.is_deleted or (changed := change(run)) == run:
                 return run
-            if committed := await self._commit_run(changed, run):
+            if committed := await self._commit_run(changed, run, read_conditions):
                 return committed
 
-    async def replace_run(self, run: Run, previous: Run) -> Run | None:
+    async def replace_run(
+        self, run: Run, previous: Run, read_conditions: ConditionReader | None = None
+    ) -> Run | None:
         """Store `run` if the store still holds `previous`, which may be a tombstone."""
-        return await self._commit_run(run, previous)
+        return await self._commit_run(run, previous, read_conditions)
 
     async def restore_runs(self, changes: Sequence[tuple[Run, Run | None]]) -> bool:
         """Store each (run, previous value) in one transaction, and return whether it succeeded.
@@ -346,7 +385,9 @@ class Registry:
         writes = {CURSORS_PREFIX + node_name: None, _format_notification_key(node_name, "-"): b"0"}
         await self.commit({}, writes)
 
-    async def _commit_run(self, run: Run, previous: Run | None) -> Run | None:
+    async def _commit_run(
+        self, run: Run, previous: Run | None, read_conditions: ConditionReader | None = None
+    ) -> Run | None:
         run = replace(run, has_checksum=True)
         if previous is None:
             run = replace(run, version=1)
@@ -354,6 +395,8 @@ class Registry:
             revisions = (previous.revision, *previous.earlier_revisions)[:EARLIER_REVISION_COUNT]
             run = replace(run, version=previous.version + 1, earlier_revisions=revisions)
         expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0}
+        if read_conditions:
+            expected.update(await read_conditions())
         writes = _build_writes(run) | self._build_notifications(run, previous)
         revision = await self.commit(expected, writes)
         return _set_revision(run, revision) if revision else None
@@ -399,7 +442,7 @@ def verify_entry(entry: Entry) -> Run | None:
     elif key.startswith(ACTIVE_PREFIX) and entry.value:
         _decode_run(entry)
     elif key == MEMBERSHIP_KEY and entry.value:
-        decode_entry(entry, object)
+        decode_entry(entry, ClusterRequests)
     return None
 
 
@@ -413,6 +456,10 @@ def set_membership_version(node: Node, previous: Node | None) -> Node:
 
 def _build_node_writes(node: Node) -> dict[str, bytes]:
     return dict.fromkeys((NODES_PREFIX + node.name, LAST_NODE_KEY), encode_value(node))
+
+
+def _build_log_writes(logs: RequestLogs) -> dict[str, bytes]:
+    return {MEMBERSHIP_KEY: encode_value(ClusterRequests(logs))}
 
 
 def _build_writes(run: Run) -> dict[str, bytes | None]:

@@ -1,5 +1,6 @@
 """From a request's bytes to its handler: routing, access control and admission."""
 
+import hashlib
 import logging
 import re
 import time
@@ -16,8 +17,9 @@ from forkline.errors import (
     OverloadedError,
     UnauthenticatedError,
     UnsupportedEncodingError,
+    WrongClusterError,
 )
-from forkline.schema import RUN_ID_PATTERN
+from forkline.schema import CLUSTER_ID_HEADER, RUN_ID_PATTERN
 from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
 from forkline.server.http.decompression import CONTENT_ENCODINGS
@@ -48,8 +50,16 @@ class Application:
     """The Forkline API of one ingress process."""
 
     def __init__(
-        self, settings: NodeSettings, runs: RunService, cluster: ClusterService, metrics: Metrics
+        self,
+        settings: NodeSettings,
+        runs: RunService,
+        cluster: ClusterService,
+        metrics: Metrics,
+        cluster_id: bytes,
     ) -> None:
+        # A hash, because the keys of the peer protocol derive from the ID itself.
+        self._cluster_id = hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
+        self.common_headers = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n".encode()
         self.signing_key = derive_signing_key(settings.secret) if settings.secret else None
         self._access = AccessPolicy(settings)
         self._submitter = Submitter(runs, metrics)
@@ -79,7 +89,11 @@ class Application:
         return request
 
     def handle_request(
-        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
+        self,
+        request: HttpRequest,
+        body: bytes,
+        respond: Callable[[Response], None],
+        has_client_left: Callable[[], bool],
     ) -> None:
         """Call `respond` exactly once, now or later."""
         is_small = len(body) <= SMALL_BODY_BYTES and not request.content_encoding
@@ -88,6 +102,8 @@ class Application:
         elif self.is_permitted_submission(request) and is_small:
             self._submitter.submit_small_body(request, body, respond)
         else:
+            if _ROUTES_BY_NAME[request.route_name].takes_request_id:
+                request = msgspec.structs.replace(request, has_client_left=has_client_left)
             self._tasks.start(self._run_handler(request, body, respond))
 
     def is_permitted_submission(self, request: HttpRequest) -> bool:
@@ -143,6 +159,12 @@ class Application:
     def _admit_request(
         self, head: RequestHead, route: Route[Backend], parameters: dict[str, str]
     ) -> HttpRequest:
+        expected_id = head.get_header(CLUSTER_ID_HEADER.lower().encode())
+        if expected_id not in ("", self._cluster_id):
+            raise WrongClusterError(
+                f"this node belongs to cluster {self._cluster_id}, got {CLUSTER_ID_HEADER} "
+                f"{expected_id[:200]!r}"
+            )
         run_ids = {name: value for name, value in parameters.items() if name.endswith("run_id")}
         claims = None
         if route.permission is not None:

@@ -15,7 +15,9 @@ from forkline.replication.reducers import Selection
 from forkline.run_gaps import build_export_marks, describe_run_gap
 from forkline.schema import (
     NDJSON_TYPE,
+    REQUEST_ID_HEADER,
     LossAcceptance,
+    RequestId,
     RunEdit,
     RunRestoration,
 )
@@ -31,6 +33,7 @@ from forkline.server.metrics import METRICS_TYPE, Metrics
 from forkline.server.request_documents import DocumentDecoder
 from forkline.server.submission import Submitter
 from forkline.service.cluster_service import ClusterService
+from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
@@ -98,10 +101,17 @@ async def get_missing_workers(backend: Backend, request: HttpRequest, body: byte
     return Response(await backend.runs.get_missing_workers(request.resource_id, limit))
 
 
+async def issue_run_request_id(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get an ID with which one change of a run can be repeated, and takes effect at most once."""
+    return build_json_response(RequestId(await backend.runs.issue_request_id(request.resource_id)))
+
+
 async def edit_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Set or remove labels of a run, which may be sealed."""
     edit = await backend.documents.decode_body(body, RunEdit)
-    return build_json_response(await backend.runs.edit_labels(request.resource_id, edit.labels))
+    change = _describe_change(request, body)
+    run = await backend.runs.edit_labels(request.resource_id, edit.labels, change)
+    return build_json_response(run)
 
 
 async def list_runs(backend: Backend, request: HttpRequest, body: bytes) -> Response:
@@ -113,26 +123,28 @@ async def list_runs(backend: Backend, request: HttpRequest, body: bytes) -> Resp
 
 async def delete_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Delete a run and its records. An open run is aborted. Its ID cannot be used again."""
-    await backend.runs.delete_run(request.resource_id)
+    await backend.runs.delete_run(request.resource_id, _describe_change(request, body))
     return NO_CONTENT
 
 
 async def pin_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Exempt a run from retention. It can still be deleted by request."""
-    await backend.runs.set_pinned(request.resource_id, True)
+    await backend.runs.set_pinned(request.resource_id, True, _describe_change(request, body))
     return NO_CONTENT
 
 
 async def unpin_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Let retention delete a run again, at once if its period has ended."""
-    await backend.runs.set_pinned(request.resource_id, False)
+    await backend.runs.set_pinned(request.resource_id, False, _describe_change(request, body))
     return NO_CONTENT
 
 
 async def restore_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Give an open run the times of a backup, and seal it with the backup's result, if any."""
     restoration = await backend.documents.decode_body(body, RunRestoration)
-    await backend.runs.restore_run(request.resource_id, restoration)
+    await backend.runs.restore_run(
+        request.resource_id, restoration, _describe_change(request, body)
+    )
     return NO_CONTENT
 
 
@@ -151,7 +163,8 @@ async def get_result(backend: Backend, request: HttpRequest, body: bytes) -> Res
 async def seal_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Seal a run and return its result, which is the same on every node forever."""
     options = await backend.documents.decode_body(body, SealOptions)
-    return Response(await backend.runs.seal(request.resource_id, options.allow_incomplete))
+    change = _describe_change(request, body)
+    return Response(await backend.runs.seal(request.resource_id, options.allow_incomplete, change))
 
 
 async def get_explanation(backend: Backend, request: HttpRequest, body: bytes) -> Response:
@@ -191,21 +204,26 @@ async def get_cluster(backend: Backend, request: HttpRequest, body: bytes) -> Re
     return build_json_response(await backend.cluster.get_status())
 
 
+async def issue_cluster_request_id(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get a request ID for one drain, undrain, removal or acceptance of losses."""
+    return build_json_response(RequestId(await backend.cluster.issue_request_id()))
+
+
 async def drain_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Place no new run on a node, and move its archives to other nodes."""
-    await backend.cluster.set_draining(request.resource_id, True)
+    await backend.cluster.set_draining(request.resource_id, True, _describe_change(request, body))
     return NO_CONTENT
 
 
 async def undrain_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Let a drained node take runs again."""
-    await backend.cluster.set_draining(request.resource_id, False)
+    await backend.cluster.set_draining(request.resource_id, False, _describe_change(request, body))
     return NO_CONTENT
 
 
 async def remove_node(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Remove a stopped node. The other nodes restore the copies of its archives."""
-    await backend.cluster.remove_node(request.resource_id)
+    await backend.cluster.remove_node(request.resource_id, _describe_change(request, body))
     return NO_CONTENT
 
 
@@ -218,7 +236,8 @@ async def start_scrub(backend: Backend, request: HttpRequest, body: bytes) -> Re
 async def accept_losses(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Continue runs without their damaged disks. Their results then name those disks forever."""
     acceptance = await backend.documents.decode_body(body, LossAcceptance)
-    return build_json_response(await backend.runs.accept_losses(acceptance))
+    change = _describe_change(request, body)
+    return build_json_response(await backend.runs.accept_losses(acceptance, change))
 
 
 async def check_health(backend: Backend, request: HttpRequest, body: bytes) -> Response:
@@ -246,6 +265,15 @@ async def get_metrics(backend: Backend, request: HttpRequest, body: bytes) -> Re
 async def get_openapi(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get this document."""
     return Response(backend.openapi_document)
+
+
+def _describe_change(request: HttpRequest, body: bytes) -> ChangeRequest:
+    request_id = request.head.headers.get(REQUEST_ID_HEADER.lower().encode())
+    return ChangeRequest(
+        None if request_id is None else request_id.decode("latin-1"),
+        msgspec.msgpack.encode((request.route_name, request.resource_id, body)),
+        request.has_client_left,
+    )
 
 
 async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -> Response:

@@ -30,7 +30,7 @@ async def run_ingress(
     settings = context.settings
     metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
     runs = RunService(context, ReducerClient(context))
-    application = Application(settings, runs, ClusterService(context), metrics)
+    application = Application(settings, runs, ClusterService(context), metrics, context.cluster_id)
     tls_context = create_server_context(settings.tls)
     if tls_context is not None:
         # Only the process that issued a ticket could resume its session, and most clients never do.

@@ -10,7 +10,7 @@ import msgspec
 
 from forkline import errors
 from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE
-from forkline.schema import NDJSON_TYPE, RUN_ID_PATTERN
+from forkline.schema import NDJSON_TYPE, REQUEST_ID_HEADER, RUN_ID_PATTERN
 from forkline.server.http.responses import JSON_TYPE, PROBLEM_TYPE, Problem
 from forkline.server.routing import Route
 
@@ -29,6 +29,7 @@ _COMMON_ERRORS = (
     errors.UnavailableError,
 )
 _ACCESS_ERRORS = (errors.UnauthenticatedError, errors.ForbiddenError)
+_REQUEST_ID_ERRORS = (errors.RequestSupersededError, errors.RequestExpiredError)
 
 
 def build_openapi_document(routes: Sequence[Route[Any]]) -> dict[str, Any]:
@@ -78,6 +79,8 @@ def _describe_parameters(route: Route[Any]) -> list[_Schema]:
     for field in msgspec.structs.fields(route.query_type):
         schema = msgspec.json.schema(field.type) | {"default": field.default}
         parameters.append({"name": field.name, "in": "query", "schema": schema})
+    if route.takes_request_id:
+        parameters.append({"name": REQUEST_ID_HEADER, "in": "header", "schema": {"type": "string"}})
     return parameters
 
 
@@ -92,7 +95,12 @@ def _describe_successes(route: Route[Any], components: dict[str, _Schema]) -> _S
 
 def _describe_errors(route: Route[Any], components: dict[str, _Schema]) -> _Schema:
     codes_by_status = defaultdict(list)
-    for error in (*route.errors, *(_ACCESS_ERRORS if route.permission else ()), *_COMMON_ERRORS):
+    for error in (
+        *route.errors,
+        *(_ACCESS_ERRORS if route.permission else ()),
+        *(_REQUEST_ID_ERRORS if route.takes_request_id else ()),
+        *_COMMON_ERRORS,
+    ):
         codes_by_status[error.status].append(error.code)
     problem = _describe_type(Problem, components)
     return {

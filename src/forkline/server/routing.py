@@ -40,6 +40,7 @@ class Route(Generic[ContextT]):
     response_type: Any = None
     media_type: str = JSON_TYPE
     errors: tuple[type[ForklineError], ...] = ()  # beyond those that any route can return
+    takes_request_id: bool = False  # it makes a change that does not commute with others
     pattern: re.Pattern[str] = field(init=False)
 
     def __post_init__(self) -> None:

@@ -26,9 +26,13 @@ from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
 from forkline.schema import ClusterStatus, NodeStatus, ReplicaStatus
+from forkline.service.request_guard import REQUEST_WITHOUT_ID, ChangeRequest, ClusterRequestGuard
+from forkline.service.request_ids import issue_cluster_request_id
 
 STATUS_TIMEOUT_SECONDS = 0.5
 METADATA_TIMEOUT_SECONDS = 2.0
+
+Membership = Literal["member", "draining", "removed"]
 
 
 async def broadcast(
@@ -119,17 +123,18 @@ class ClusterService:
             )
         await self._contact_checks.get(None)
 
-    async def set_draining(self, name: str, is_draining: bool) -> None:
-        """Stop or resume placing runs on the node. A draining node hands over all of them."""
-        await self._get_node(name)
-        await self._set_membership(name, "draining" if is_draining else "member")
+    async def issue_request_id(self) -> str:
+        return await issue_cluster_request_id(self._context)
 
-    async def remove_node(self, name: str) -> None:
+    async def set_draining(
+        self, name: str, is_draining: bool, request: ChangeRequest = REQUEST_WITHOUT_ID
+    ) -> None:
+        """Stop or resume placing runs on the node. A draining node hands over all of them."""
+        await self._change_membership(name, "draining" if is_draining else "member", request)
+
+    async def remove_node(self, name: str, request: ChangeRequest = REQUEST_WITHOUT_ID) -> None:
         """Forget a stopped node. The other replicas restore the copies of its archives."""
-        await self._get_node(name)
-        if await broadcast(self._context, [name], GetStatus(), ReplicaStatus):
-            raise ConflictError(f"node {name!r} is running; drain and stop it first")
-        await self._set_membership(name, "removed")
+        await self._change_membership(name, "removed", request)
 
     async def start_scrub(self) -> None:
         """Have every reachable node verify its checksums and repair what fails."""
@@ -159,8 +164,28 @@ class ClusterService:
             raise NotFoundError(f"the cluster has no node {name!r}")
         return node
 
+    async def _change_membership(
+        self, name: str, membership: Membership, request: ChangeRequest
+    ) -> None:
+        guard = ClusterRequestGuard(self._context, "membership", request)
+
+        async def check_and_commit() -> None:
+            if guard.has_taken_effect:
+                return
+            await self._get_node(name)
+            if membership == "removed":
+                await self._require_stopped(name)
+            await self._set_membership(name, membership, guard)
+
+        await guard.run_attempt(check_and_commit)
+        await self._audit.require_majority()  # the nodes store the change as they compare
+
+    async def _require_stopped(self, name: str) -> None:
+        if await broadcast(self._context, [name], GetStatus(), ReplicaStatus):
+            raise ConflictError(f"node {name!r} is running; drain and stop it first")
+
     async def _set_membership(
-        self, name: str, membership: Literal["member", "draining", "removed"]
+        self, name: str, membership: Membership, guard: ClusterRequestGuard
     ) -> None:
         registry = self._context.registry
         active_runs = (await registry.list_active_runs())[0] if membership == "removed" else []
@@ -182,8 +207,7 @@ class ClusterService:
             has_joined = (nodes[name].membership, membership) == ("draining", "member")
             return replace(node, member_since=self._context.get_unix_time()) if has_joined else node
 
-        await registry.modify_membership(change_membership)
-        await self._audit.require_majority()  # the nodes store the change as they compare
+        await registry.modify_membership(guard.wrap_change(change_membership))
 
     def _describe_node(self, node: Node, replica: ReplicaStatus | None) -> NodeStatus:
         state: Literal["ready", "recovering", "storage_full", "unreachable"] = "ready"

@@ -27,6 +27,7 @@ from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import MissingWorkers, RunConfig
 from forkline.service.cluster_service import broadcast
+from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas
 
 MAX_NAMED_WORKER_COUNT = 5
@@ -110,7 +111,9 @@ class Lifecycle:
             return await self.seal_selected(await self.select_records(run), allow_incomplete)
         return run if run.result else await self.close_records(run_id)
 
-    async def seal_selected(self, selection: Selection, allow_incomplete: bool) -> Run:
+    async def seal_selected(
+        self, selection: Selection, allow_incomplete: bool, guard: RunRequestGuard | None = None
+    ) -> Run:
         """Seal a run, given `select_records` of it while it was open.
 
         The sealed set contains every earlier selection, so the checks of this one stay true.
@@ -121,6 +124,8 @@ class Lifecycle:
         await self.reducers.prepare_seal(selection, min_worker_count)
         if not allow_incomplete:
             await self._require_complete(selection)
+        if guard:  # The fence is the request's effect: any node finishes a seal that has begun.
+            await self.runs.modify_run(selection.run_id, guard.wrap_change(Run.fence_records))
         return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:
@@ -143,13 +148,15 @@ class Lifecycle:
 
         return require_live(await self.runs.modify_run(run.run_id, add_stream))
 
-    async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
+    async def set_pinned(self, run_id: str, is_pinned: bool, guard: RunRequestGuard) -> None:
         def change_pin(run: Run) -> Run:
             return replace(run, pin_version=run.pin_version + (run.is_pinned != is_pinned))
 
-        require_live(await self.runs.modify_run(run_id, change_pin))
+        require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
 
-    async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> Run:
+    async def edit_labels(
+        self, run_id: str, changes: dict[str, str | None], guard: RunRequestGuard
+    ) -> Run:
         """Set the labels in `changes`, and remove those whose value is None."""
 
         def apply_changes(run: Run) -> Run:
@@ -161,9 +168,11 @@ class Lifecycle:
             convert_document({"labels": labels}, RunConfig)
             return replace(run, edited_labels=labels, label_version=run.label_version + 1)
 
-        return require_live(await self.runs.modify_run(run_id, apply_changes))
+        return require_live(await self.runs.modify_run(run_id, guard.wrap_change(apply_changes)))
 
-    async def delete_run(self, run_id: str, *, pin_version: int | None = None) -> None:
+    async def delete_run(
+        self, run_id: str, guard: RunRequestGuard | None = None, *, pin_version: int | None = None
+    ) -> None:
         """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
 
         With `pin_version`, leave a run that has another.
@@ -183,7 +192,8 @@ class Lifecycle:
             )
             return replace(run, is_deleted=True, is_unconfirmed=True)
 
-        run = await self.runs.modify_run(run_id, erase_run)
+        change = guard.wrap_change(erase_run) if guard else erase_run
+        run = await self.runs.modify_run(run_id, change)
         names = sorted({name for stream in run.streams for name in stream.replicas})
         await broadcast(self.context, names, ApplyRun(run_id), object)
 

@@ -12,13 +12,16 @@ from forkline.replication.recovery.blockers import describe_blocker, find_remove
 from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster_service import collect_blockers
 from forkline.service.lifecycle import Lifecycle
+from forkline.service.request_guard import ClusterRequestGuard
 
 # The replicas learn of an acceptance at their next poll, and refuse requests at once until then.
 ADOPTION_TIMEOUT_SECONDS = 2.0
 ADOPTION_POLL_SECONDS = 0.1
 
 
-async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> AcceptedLosses:
+async def accept_losses(
+    lifecycle: Lifecycle, request: LossAcceptance, guard: ClusterRequestGuard
+) -> AcceptedLosses:
     """Let the replicas recover the runs from what is left. A repeated call is harmless.
 
     Raises:
@@ -39,10 +42,11 @@ async def accept_losses(lifecycle: Lifecycle, request: LossAcceptance) -> Accept
             )
     damage = {k: v for run_id in run_ids for k, v in damage_by_run.get(run_id, {}).items()}
     for stream_id, epochs in damage.items():
-        await _accept_stream_loss(lifecycle, stream_id, epochs)
+        await _accept_stream_loss(lifecycle, stream_id, epochs, guard)
     for stream_id, epochs in damage.items():  # last, since no stream is placed on damaged disks
         if epochs.keys() & context.directory.list_removed_names():
-            await _fence_remaining_replicas(lifecycle, stream_id)
+            await _fence_remaining_replicas(lifecycle, stream_id, guard)
+    await guard.log_completion()
     with suppress(TimeoutError, UnavailableError):
         async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
             while (await _find_damage(context)).keys() & run_ids:
@@ -62,17 +66,21 @@ async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, in
     return damage_by_run
 
 
-async def _accept_stream_loss(lifecycle: Lifecycle, stream_id: str, epochs: dict[str, int]) -> None:
+async def _accept_stream_loss(
+    lifecycle: Lifecycle, stream_id: str, epochs: dict[str, int], guard: ClusterRequestGuard
+) -> None:
     def add_losses(run: Run) -> Run:
         stream = run.get_stream(stream_id)
         if stream.is_final:
             return run
         return run.replace_stream(stream_id, accepted_losses=stream.accepted_losses | epochs)
 
-    await lifecycle.runs.modify_run(get_run_id(stream_id), add_losses)
+    await lifecycle.runs.modify_run(get_run_id(stream_id), add_losses, guard.read_conditions)
 
 
-async def _fence_remaining_replicas(lifecycle: Lifecycle, stream_id: str) -> None:
+async def _fence_remaining_replicas(
+    lifecycle: Lifecycle, stream_id: str, guard: ClusterRequestGuard
+) -> None:
     """Let a stream close without its removed majority. It acknowledges nothing on fewer disks.
 
     A successor needs no announcement, since no reader of the earlier placement finds a majority.
@@ -100,6 +108,7 @@ async def _fence_remaining_replicas(lifecycle: Lifecycle, stream_id: str) -> Non
             successor = replace(successor, placement_version=run.placement_version + 1)
             changed = replace(changed, streams=(*changed.streams, successor))
         changed = changed.set_placement_version(run.placement_version + 1)
-    if (committed := await lifecycle.context.registry.replace_run(changed, run)) is None:
+    committed = await lifecycle.context.registry.replace_run(changed, run, guard.read_conditions)
+    if committed is None:
         raise UnavailableError(f"run {run.run_id!r} changed while its loss was being accepted")
     await lifecycle.runs.confirm_run(committed)

@@ -8,9 +8,12 @@ from forkline.metadata.model import Run
 from forkline.results import Result
 from forkline.schema import RunRestoration
 from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.service.request_guard import RunRequestGuard
 
 
-async def restore_run(lifecycle: Lifecycle, run_id: str, restoration: RunRestoration) -> Run:
+async def restore_run(
+    lifecycle: Lifecycle, run_id: str, restoration: RunRestoration, guard: RunRequestGuard
+) -> Run:
     """Apply `restoration` to an open run. A repeated call is harmless.
 
     Raises:
@@ -42,7 +45,9 @@ async def restore_run(lifecycle: Lifecycle, run_id: str, restoration: RunRestora
         # Stored with the fence, so that whichever node finishes the seal publishes these bytes.
         return replace(run, restoration=restoration).fence_records()
 
-    run = require_live(await lifecycle.runs.modify_run(run_id, apply_restoration))
+    run = require_live(
+        await lifecycle.runs.modify_run(run_id, guard.wrap_change(apply_restoration))
+    )
     if restoration.result is not None:
         run = await lifecycle.close_records(run_id)
         if run.result != restoration.result.encode():

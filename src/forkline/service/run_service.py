@@ -3,6 +3,7 @@
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from types import MappingProxyType
 from typing import TypeVar
 
@@ -11,8 +12,8 @@ import msgspec
 from forkline.concurrency import Coalescer, retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.documents import resolve_pooling_options
-from forkline.errors import ConflictError, RunIncompleteError, UnavailableError
-from forkline.metadata.model import Run
+from forkline.errors import ConflictError, RequestDroppedError, RunIncompleteError, UnavailableError
+from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.formats.batch import pack_batch
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -35,6 +36,13 @@ from forkline.schema import (
 from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_new_run, describe_runs
+from forkline.service.request_guard import (
+    REQUEST_WITHOUT_ID,
+    ChangeRequest,
+    ClusterRequestGuard,
+    RunRequestGuard,
+)
+from forkline.service.request_ids import issue_run_request_id
 from forkline.service.restoration import restore_run
 from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.run_listing import find_runs
@@ -102,8 +110,18 @@ class RunService:
         descriptions = await describe_runs(self._context, self._reducers, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
 
-    async def edit_labels(self, run_id: str, changes: dict[str, str | None]) -> RunInfo:
-        run = await self._retry_attempt(lambda: self._lifecycle.edit_labels(run_id, changes))
+    async def issue_request_id(self, run_id: str) -> str:
+        runs = self._lifecycle.runs
+        return await self._retry_attempt(lambda: issue_run_request_id(self._context, runs, run_id))
+
+    async def edit_labels(
+        self,
+        run_id: str,
+        changes: dict[str, str | None],
+        request: ChangeRequest = REQUEST_WITHOUT_ID,
+    ) -> RunInfo:
+        attempt = partial(self._lifecycle.edit_labels, run_id, changes)
+        run = await self._change_run(run_id, "labels", request, attempt)
         [info] = await describe_runs(self._context, self._reducers, [run])
         return info
 
@@ -143,18 +161,20 @@ class RunService:
         key = run_id, include_record_ids, json.dumps(dict(overrides))
         return await self._retry_attempt(lambda: self._result_reads.get(key))
 
-    async def seal(self, run_id: str, allow_incomplete: bool) -> bytes:
-        async def seal_run() -> Run:
+    async def seal(
+        self, run_id: str, allow_incomplete: bool, request: ChangeRequest = REQUEST_WITHOUT_ID
+    ) -> bytes:
+        async def seal_run(guard: RunRequestGuard) -> Run:
             async with self._select_records(run_id) as (run, selection):
                 if run.result:
                     return run
                 try:
-                    return await self._lifecycle.seal_selected(selection, allow_incomplete)
+                    return await self._lifecycle.seal_selected(selection, allow_incomplete, guard)
                 except RunIncompleteError:
                     await self._lifecycle.read_result_run(run_id)  # a cached run may be deleted
                     raise
 
-        run = await self._retry_attempt(seal_run)
+        run = await self._change_run(run_id, "seal", request, seal_run)
         self._submissions.remember_run(run)
         assert run.result is not None
         return run.result
@@ -192,19 +212,40 @@ class RunService:
             async for page in self._reducers.export_records(selection):
                 yield page
 
-    async def set_pinned(self, run_id: str, is_pinned: bool) -> None:
-        await self._retry_attempt(lambda: self._lifecycle.set_pinned(run_id, is_pinned))
+    async def set_pinned(
+        self, run_id: str, is_pinned: bool, request: ChangeRequest = REQUEST_WITHOUT_ID
+    ) -> None:
+        attempt = partial(self._lifecycle.set_pinned, run_id, is_pinned)
+        await self._change_run(run_id, "pin", request, attempt)
 
-    async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
-        run = await self._retry_attempt(lambda: restore_run(self._lifecycle, run_id, restoration))
+    async def restore_run(
+        self, run_id: str, restoration: RunRestoration, request: ChangeRequest = REQUEST_WITHOUT_ID
+    ) -> None:
+        attempt = partial(restore_run, self._lifecycle, run_id, restoration)
+        run = await self._change_run(run_id, "restore", request, attempt)
         self._submissions.forget_run(run.run_id)
 
-    async def delete_run(self, run_id: str) -> None:
-        await self._retry_attempt(lambda: self._lifecycle.delete_run(run_id))
+    async def delete_run(self, run_id: str, request: ChangeRequest = REQUEST_WITHOUT_ID) -> None:
+        attempt = partial(self._lifecycle.delete_run, run_id)
+        await self._change_run(run_id, "delete", request, attempt)
         self._submissions.forget_run(run_id)
 
-    async def accept_losses(self, request: LossAcceptance) -> AcceptedLosses:
-        return await self._retry_attempt(lambda: accept_losses(self._lifecycle, request))
+    async def accept_losses(
+        self, acceptance: LossAcceptance, request: ChangeRequest = REQUEST_WITHOUT_ID
+    ) -> AcceptedLosses:
+        guard = ClusterRequestGuard(self._context, "loss", request)
+        attempt = partial(accept_losses, self._lifecycle, acceptance, guard)
+        return await self._retry_attempt(partial(guard.run_attempt, attempt))
+
+    async def _change_run(
+        self,
+        run_id: str,
+        kind: ChangeKind,
+        request: ChangeRequest,
+        attempt: Callable[[RunRequestGuard], Awaitable[T]],
+    ) -> T:
+        guard = RunRequestGuard(self._context, kind, request, run_id, self._lifecycle.runs)
+        return await self._retry_attempt(partial(guard.run_attempt, partial(attempt, guard)))
 
     async def _retry_attempt(self, attempt: Callable[[], Awaitable[T]]) -> T:
         settings = self._context.settings
@@ -212,7 +253,7 @@ class RunService:
             attempt,
             settings.request_timeout_seconds,
             timeout_seconds=settings.reduce_timeout_seconds,
-            final_errors=(IsolatedError, DamagedMajorityError),
+            final_errors=(IsolatedError, DamagedMajorityError, RequestDroppedError),
         )
 
     @asynccontextmanager

@@ -12,6 +12,7 @@ from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run, Stream
+from forkline.metadata.registry import ConditionReader
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness.homes import MIN_DEFAULT_REPLICA_COUNT, HomeGroups
 from forkline.replication.witness.witness_messages import (
@@ -158,12 +159,23 @@ class ConfirmedRuns:
             reading.cancel()
             recall.cancel()
 
-    async def modify_run(self, run_id: str, change: Callable[[Run], Run]) -> Run:
-        """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it."""
+    async def modify_run(
+        self,
+        run_id: str,
+        change: Callable[[Run], Run],
+        read_conditions: ConditionReader | None = None,
+    ) -> Run:
+        """Apply the idempotent `change` atomically, unless the run is deleted, and confirm it.
+
+        It can be applied again after another writer's change. One that would undo such a change
+        needs `RunRequestGuard.wrap_change`.
+        """
         await self.homes.get_layout()  # the commit leaves notifications for the home group
         while True:
             try:
-                run = await self._registry.modify_run(run_id, change, self.verify_run)
+                run = await self._registry.modify_run(
+                    run_id, change, self.verify_run, read_conditions
+                )
             except RunNotFoundError:
                 await self._require_absent(run_id)
                 raise

@@ -49,6 +49,7 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
         base,
         streams=tuple(streams),
         version=stored.version,
+        request_logs=stored.request_logs,
         earlier_revisions=stored.earlier_revisions,
         pin_version=max(stored.pin_version, own.pin_version),
         edited_labels=None if base.is_deleted else labelled.edited_labels,

@@ -99,6 +99,14 @@ class SocketChannel:
             self._deliver_eof()
         self._schedule_read()
 
+    def has_hangup(self) -> bool:
+        if self.is_closing:  # The descriptor may already belong to another socket.
+            return True
+        # The poller's events are as old as the last pause of this process.
+        poll = select.poll()
+        poll.register(self.descriptor, select.POLLRDHUP)
+        return bool(poll.poll(0))
+
     def pause_reading(self) -> None:
         self._is_reading_paused = True
 

@@ -165,10 +165,12 @@ class FastPath:
         server = self._server
         has_ids, is_last = response is None, bool(is_last) or server.is_draining
         if response is None:
-            headers = server.date_header + server.application.get_run_headers(request.resource_id)
+            headers = server.common_headers + server.application.get_run_headers(
+                request.resource_id
+            )
             status, message = self._get_acknowledgement(records_each, headers, is_last)
         else:
-            status, message = _encode_message(response, server.date_header, is_last)
+            status, message = _encode_message(response, server.common_headers, is_last)
         server.metrics.count_response(request, status, perf_counter_ns() - start_ns, end - start)
         ticket_size = TICKET_HEADER_SIZE + records_each * RECORD_ID_SIZE
         tickets = tickets[start * ticket_size : end * ticket_size]

@@ -32,6 +32,7 @@ class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     other_run_id: str = ""  # the second run of a comparison
     query: Any = None
     expiring_claims: Claims | None = None
+    has_client_left: Callable[[], bool] = lambda: False  # set on a copy, for a guarded change
 
 
 class ConvertedRequests(msgspec.Struct, frozen=True):
@@ -50,12 +51,17 @@ class HttpApplication(Protocol):
     """What the HTTP layer needs from the application."""
 
     signing_key: bytes | None  # of tokens; None if requests need none
+    common_headers: bytes  # the lines that every response has
 
     def prepare_request(self, head: bytes) -> HttpRequest:
         """Return what follows from `head`. Raises `BadRequestError` if it is malformed."""
 
     def handle_request(
-        self, request: HttpRequest, body: bytes, respond: Callable[[Response], None]
+        self,
+        request: HttpRequest,
+        body: bytes,
+        respond: Callable[[Response], None],
+        has_client_left: Callable[[], bool],
     ) -> None:
         """Call `respond` exactly once, now or later."""
 
@@ -112,7 +118,7 @@ class ServerContext:
         self.is_draining = False
         # Counts timer expirations, not time, so that a pause of this process times out no client.
         self.tick = 0
-        self.date_header = b""
+        self.common_headers = b""
         self.tasks = BackgroundTasks()
 
     def count_connections(self) -> int:

@@ -48,7 +48,8 @@ class HttpServer(ServerContext):
         limits = self.limits
         self._timer = self.loop.call_later(limits.tick_seconds, self._advance_tick)
         self.tick += 1
-        self.date_header = f"Date: {formatdate(usegmt=True)}\r\n".encode()
+        date_line = f"Date: {formatdate(usegmt=True)}\r\n".encode()
+        self.common_headers = date_line + self.application.common_headers
         idle_ticks = limits.idle_ticks
         if self.is_draining:
             idle_ticks = 1

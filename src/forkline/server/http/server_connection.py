@@ -58,6 +58,9 @@ class ByteChannel(Protocol):
     is_closing: bool
     unsent_size: int
 
+    def has_hangup(self) -> bool:
+        """Return whether the client has closed its side by now, even if input is unread."""
+
     def pause_reading(self) -> None: ...
 
     def resume_reading(self) -> None: ...
@@ -257,7 +260,9 @@ class HttpConnection:
     def _dispatch_request(self, request: HttpRequest, body: bytes) -> None:
         self._state = _HANDLING
         self._start_ns = perf_counter_ns()
-        self._server.application.handle_request(request, body, self._send_response)
+        self._server.application.handle_request(
+            request, body, self._send_response, self._channel.has_hangup
+        )
 
     def _reject_request(self, response: Response) -> None:
         """Respond without reading the rest of the request, which ends the connection."""
@@ -278,7 +283,7 @@ class HttpConnection:
             return
         if not self._channel.is_closing:
             self._channel.write_buffers(
-                encode_response(head, response, server.date_header, is_last)
+                encode_response(head, response, server.common_headers, is_last)
             )
         self._finish_response(is_last)
 
@@ -286,7 +291,9 @@ class HttpConnection:
         assert response.stream is not None
         try:
             async with contextlib.aclosing(response.stream):
-                async for parts in encode_stream(head, response, self._server.date_header, is_last):
+                async for parts in encode_stream(
+                    head, response, self._server.common_headers, is_last
+                ):
                     if self._channel.is_closing:
                         break
                     self._channel.write_buffers(parts)

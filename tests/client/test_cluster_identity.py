@@ -1,0 +1,87 @@
+"""A client gets its acknowledgements from one cluster, even if another has the same run."""
+
+import asyncio
+import threading
+
+import httpx
+import pytest
+
+import forkline
+from forkline import AsyncClient, Client
+from forkline.client.client_options import ClientOptions
+from forkline.client.delivery import ClientSession
+from forkline.client.exchange import ApiRequest
+from forkline.schema import CLUSTER_ID_HEADER, RunInfo
+from tests.client.scripted_node import encode_reply, reply_with, reply_with_problem
+from tests.client.test_retries import ACKNOWLEDGEMENT, NO_HEDGING, RECORD, serve_run
+from tests.cluster.helpers import generate_records
+
+
+def format_header(cluster_id):
+    return f"{CLUSTER_ID_HEADER}: {cluster_id}\r\n"
+
+
+@pytest.mark.parametrize(
+    ("own_id", "advertised_id", "is_used"),
+    [("a", "a", True), ("a", "b", False), ("a", "", False), ("", "b", False), ("", "", False)],
+)
+def test_advertised_url_needs_the_same_cluster_id(start_node, own_id, advertised_id, is_used):
+    advertised = start_node(serve_run(advertised_id))
+    entry = start_node(serve_run(own_id, urls=[advertised.url]))
+
+    async def list_urls():
+        session = ClientSession([entry.url], ClientOptions(**NO_HEDGING))
+        reply = await session.send(ApiRequest("GET", "/v1/runs/r1"))
+        session.nodes.add_run(reply.decode_document("", RunInfo))
+        await asyncio.gather(*session.nodes._tasks)
+        await session.close()
+        return session.nodes.order_urls("r1")
+
+    assert (advertised.url in asyncio.run(list_urls())) == is_used
+
+
+def test_replaced_cluster_is_refused_until_the_client_is_closed(start_node):
+    node = start_node(
+        reply_with(encode_reply(200, ACKNOWLEDGEMENT, format_header("a"))),
+        reply_with_problem(421, "wrong_cluster", format_header("b")),
+        reply_with(encode_reply(200, ACKNOWLEDGEMENT, format_header("b"))),
+    )
+    with Client(node.url, **NO_HEDGING) as client:
+        client.submit("r1", RECORD)
+        with pytest.raises(forkline.ConflictError, match="belongs to cluster b"):
+            client.submit("r1", RECORD)
+        client.close()
+        client.submit("r1", RECORD)
+    assert [r.headers.get(CLUSTER_ID_HEADER) for r in node.requests] == [None, "a", None]
+
+
+def test_concurrent_first_calls_are_acknowledged_by_one_cluster(start_node):
+    barrier = threading.Barrier(2)
+
+    def start_cluster_node(cluster_id):
+        reply = encode_reply(200, ACKNOWLEDGEMENT, format_header(cluster_id))
+
+        def reply_together(request):
+            barrier.wait(30)
+            return reply
+
+        return start_node(reply_together, reply_with(reply))
+
+    async def submit_twice():
+        async with AsyncClient([node.url for node in nodes], **NO_HEDGING) as client:
+            await asyncio.gather(client.submit("r1", RECORD), client.submit("r2", RECORD))
+
+    nodes = [start_cluster_node(cluster_id) for cluster_id in "ab"]
+    asyncio.run(submit_twice())
+    assert sorted(node.count_submissions() for node in nodes) == [1, 2]
+
+
+def test_urls_of_two_clusters_do_not_split_a_run(start_cluster, run_id):
+    urls = [start_cluster(1).urls[0] for _ in range(2)]
+    for url in urls:
+        httpx.put(f"{url}/v1/runs/{run_id}", timeout=120).raise_for_status()
+    with Client(urls, **NO_HEDGING) as client:
+        for record in generate_records(10):
+            client.submit(run_id, record)
+    results = [httpx.get(f"{url}/v1/runs/{run_id}/result", timeout=120).json() for url in urls]
+    assert sorted(result["record_count"] for result in results) == [0, 10]

@@ -1,0 +1,31 @@
+"""All copies of a change carry one request ID, until the cluster says that none took effect."""
+
+import pytest
+
+import forkline
+from forkline import Client
+from forkline.schema import REQUEST_ID_HEADER, RunRestoration
+from tests.client.scripted_node import reply_with, reply_with_problem
+from tests.client.test_retries import NO_HEDGING
+
+ARGUMENTS_BY_METHOD = {
+    **dict.fromkeys(("pin_run", "unpin_run", "delete_run", "seal"), ("r1",)),
+    **dict.fromkeys(("drain_node", "undrain_node", "remove_node"), ("n1",)),
+    "edit_labels": ("r1", {"owner": "a"}),
+    "restore_run": ("r1", RunRestoration(created_at=1)),
+    "accept_losses": (["r1"],),
+}
+
+
+@pytest.mark.parametrize("method", ARGUMENTS_BY_METHOD)
+def test_id_is_replaced_only_after_it_was_superseded(start_node, method):
+    node = start_node(
+        reply_with(b""),
+        reply_with_problem(412, "request_superseded"),
+        reply_with_problem(412, "request_expired"),
+    )
+    client = Client(node.url, **NO_HEDGING)
+    with client, pytest.raises(forkline.UnavailableError, match="request_expired"):
+        getattr(client, method)(*ARGUMENTS_BY_METHOD[method])
+    first_id, second_id, third_id = (r.headers[REQUEST_ID_HEADER] for r in node.requests)
+    assert first_id == second_id != third_id
