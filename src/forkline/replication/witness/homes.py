@@ -27,6 +27,11 @@ BuildRequest: TypeAlias = Callable[[Names, LayoutId], PeerRequest]
 # Affects only latency: a node that has stored another layout says so in its reply.
 MAX_LAYOUT_AGE_SECONDS = 1.0
 MIN_DEFAULT_REPLICA_COUNT = 3
+# An empty disk cannot tell a new cluster's store from one that an existing cluster has lost.
+FORMING_CLUSTER_MESSAGE = (
+    "the cluster has fewer nodes than its replication factor; start more nodes, with "
+    "--recover-metadata if their metadata store was emptied"
+)
 
 
 class OutdatedLayoutError(UnavailableError):
@@ -75,6 +80,8 @@ class HomeGroups:
     ) -> list[H]:
         """Return the replies of a quorum of each home of `run_id`, or of every group for None."""
         layout = await self.get_layout()
+        if not layout.version:
+            raise UnavailableError(FORMING_CLUSTER_MESSAGE)
         removed_names = set(self._context.directory.list_removed_names())
         if not all(removed_names.isdisjoint(g.names) for g in _list_groups(layout, run_id)):
             layout = await self.read_layout()  # too few nodes may be left to report a later one

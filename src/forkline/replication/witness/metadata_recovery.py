@@ -58,6 +58,7 @@ from forkline.replication.witness.witness_messages import CopyPage, ListCopies, 
 from forkline.replication.witness.witness_store import Completeness, WitnessHeader, WitnessStore
 from forkline.rpc.transport import Endpoint, Handlers, call_replicas
 from forkline.storage.archive_store import ArchiveStore
+from forkline.storage.batch_store import BatchStore
 from forkline.storage.sorted_table import SortedTable
 
 Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
@@ -85,6 +86,7 @@ async def open_witness(
     context: NodeContext,
     node: Node,
     table: SortedTable,
+    batches: BatchStore,
     archives: ArchiveStore,
     local_checkpoint: LocalCheckpoint,
     serve: Serve,
@@ -99,7 +101,7 @@ async def open_witness(
     copies = WitnessStore(archives.disk, table, header)
     await copies.load()
     witness = Witness(context, copies, archives)
-    recovery = _Recovery(context, node, witness, archives, local_checkpoint, serve)
+    recovery = _Recovery(context, node, witness, batches, archives, local_checkpoint, serve)
     await retry_until_available(recovery.admit_store)
     return witness
 
@@ -115,6 +117,7 @@ class _Recovery:
         context: NodeContext,
         node: Node,
         witness: Witness,
+        batches: BatchStore,
         archives: ArchiveStore,
         local_checkpoint: LocalCheckpoint,
         serve: Serve,
@@ -125,6 +128,7 @@ class _Recovery:
         self._node = node
         self._witness = witness
         self._copies = witness.copies
+        self._batches = batches
         self._archives = archives
         self._serve = serve
         self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
@@ -159,7 +163,7 @@ class _Recovery:
         except (StaleMetadataError, DamagedEntryError) as error:
             if not self._context.settings.recover_metadata:
                 raise ConfigurationError(str(error)) from None
-            await self._begin_generation()
+            await self._begin_generation(cluster)
             raise NodeRestartError("a recovery of the metadata store has begun") from None
         await self._update_header(epoch_before_start=self._witness.get_stored_epoch())
 
@@ -190,9 +194,11 @@ class _Recovery:
             return "outdated"
         return header.completeness
 
-    async def _begin_generation(self) -> None:
+    async def _begin_generation(self, cluster: Entry | None) -> None:
         store, header = self._registry.store, self._copies.header
-        cluster, entry = await store.get(CLUSTER_ID_KEY), await store.get(GENERATION_KEY)
+        entry = await store.get(GENERATION_KEY)
+        if await store.get(CLUSTER_ID_KEY) != cluster:
+            return  # another node is erasing a new cluster, which may be this disk's
         found = decode_generation(entry)
         if cluster and cluster.value != header.cluster_id and not await self._has_own_layout():
             cluster = await self._erase_new_cluster(cluster, entry)
@@ -243,7 +249,8 @@ class _Recovery:
             await store.list_prefix(NODES_PREFIX, limit=MAX_TRANSACTION_NODES)
         ).entries:
             cluster_id = self._context.rng.randbytes(16)
-            writes = {**dict.fromkeys(entry.key for entry in entries), CLUSTER_ID_KEY: cluster_id}
+            deleted_keys = [LAYOUT_KEY, *(entry.key for entry in entries)]
+            writes = {**dict.fromkeys(deleted_keys), CLUSTER_ID_KEY: cluster_id}
             revision = await store.commit({CLUSTER_ID_KEY: cluster.revision}, writes)
             if revision is None:
                 raise UnavailableError("another node has changed the metadata store's cluster ID")
@@ -413,12 +420,15 @@ class _Recovery:
         last_forced_number = self._registry.generation.last_forced_number
         is_given_up = self._copies.header.generation.number < last_forced_number
         conflicts: list[Run] = []
-        if await self._copies.list_runs("", 1) or (is_given_up and self._archives.sizes):
+        has_data = bool(self._archives.sizes or self._batches.streams)
+        if await self._copies.list_runs("", 1) or (is_given_up and has_data):
             own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
             sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
             async for values in _join_runs(sources):
                 stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
-                if own and not includes_run(stored, own):
+                if is_given_up and stored and await self._has_abandoned_records(own, stored):
+                    conflicts.append(own or stored)
+                elif own and not includes_run(stored, own):
                     if not await self._reconcile_copy(own, stored, is_given_up=is_given_up):
                         conflicts.append(own)
                 elif is_given_up and stored and self._has_archive_of_open_stream(stored):
@@ -443,10 +453,7 @@ class _Recovery:
             return True
         has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
         if (is_given_up or has_other_seal) and not stored.is_deleted:
-            node, _ = await self._registry.read_node(self._node.name)
-            was_replaced = node is not None and (
-                node.membership == "removed" or self._local_checkpoint.is_old_disk(node.epoch)
-            )
+            was_replaced = await self._was_replaced()
             if (merged := merge_returning_copy(own, stored, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
@@ -463,6 +470,28 @@ class _Recovery:
         change = (previous, self._witness.build_copy(stored, None))
         await self._copies.write(self._copies.header, [change])
         return True
+
+    async def _was_replaced(self) -> bool:
+        node, _ = await self._registry.read_node(self._node.name)
+        return node is not None and (
+            node.membership == "removed" or self._local_checkpoint.is_old_disk(node.epoch)
+        )
+
+    async def _has_abandoned_records(self, own: Run | None, stored: Run) -> bool:
+        """Whether the disk has data of a stream that was closed after its loss was accepted."""
+        name = self._node.name
+        own_losses = {s.stream_id: s.accepted_losses for s in own.streams} if own else {}
+        for stream in () if stored.is_deleted else stored.streams:
+            stream_id, losses = stream.stream_id, stream.accepted_losses
+            has_data = stream_id in self._batches.streams or self._archives.has_file(stream_id)
+            if not (has_data and stream.is_final and name in losses):
+                continue
+            if stream_id in own_losses:
+                if losses[name] > own_losses[stream_id].get(name, 0):
+                    return True
+            elif await self._was_replaced():
+                return True
+        return False
 
     def _has_archive_of_open_stream(self, run: Run) -> bool:
         streams = () if run.is_deleted else run.streams

@@ -379,6 +379,12 @@ class Witness:
         store, own = self._registry.store, self.copies.header.generation
         cluster, entry = await asyncio.gather(store.get(CLUSTER_ID_KEY), store.get(GENERATION_KEY))
         if cluster is None or cluster.value != self.copies.header.cluster_id:
+            if (
+                cluster
+                and self._epoch
+                and self.copies.header.is_provisional(decode_generation(entry))
+            ):
+                raise NodeRestartError("a recovery has replaced this node's new cluster")
             raise self._build_refusal("it is empty, or belongs to another cluster")
         generation = decode_generation(entry)
         if generation.state == "stale":

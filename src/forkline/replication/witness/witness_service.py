@@ -76,8 +76,7 @@ class WitnessService:
         witness = self._witness
         if request.needs_sweep and not witness.has_all_runs:  # the disk may be old
             raise UnavailableError(f"{self._replica.name} is still copying the metadata")
-        # Layout version 0 may come from an emptied store, with this node as the whole group.
-        if (witness.refusal or not request.layout_id.version) and not request.needs_sweep:
+        if witness.refusal and not request.needs_sweep:
             await witness.check_store()
         await self._prepare_vote(request.layout_id)
         copy = await witness.read_copy(request.run_id)

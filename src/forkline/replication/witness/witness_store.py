@@ -90,6 +90,16 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     def is_complete(self) -> bool:
         return self.completeness != "partial"
 
+    def is_provisional(self, other_generation: Generation) -> bool:
+        """Whether this cluster yields to another, whose store has `other_generation`.
+
+        Empty disks found a cluster on any empty store. It counts once it has a layout, and against
+        a recovered cluster only once it has a run.
+        """
+        if self.anchor or self.generation.number:
+            return False
+        return not self.layout.version or other_generation.number > 0
+
 
 class WitnessStore:
     """`header` and `nodes` are the durable values. One task at a time may call `write`."""
@@ -190,6 +200,10 @@ class WitnessStore:
         await self._run_operation(self._table.write, values)
         self.header = header
         self.nodes = self.nodes if nodes is None else nodes
+
+    async def clear_header(self) -> None:
+        """Make a table that has no runs empty."""
+        await self._run_operation(self._table.write, dict.fromkeys((HEADER_KEY, NODES_KEY)))
 
     def _read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
         values: dict[str, bytes] = {}

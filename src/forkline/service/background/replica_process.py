@@ -7,10 +7,12 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
+from forkline.concurrency import wait_unless_stopped
 from forkline.context import NodeContext, serve_peers
 from forkline.metadata.model import Node
 from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.hosts import Host
+from forkline.replication.witness.unused_directory import release_unused_directory
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import REPLICA_ROLE, Handlers
@@ -54,4 +56,5 @@ async def run_replica(
     # A recovery concludes from a missing copy that the run does not exist.
     is_recovery = context.registry.generation.state == "recovering"
     with closing(SqliteTable(path, verifies_structure=is_recovery)) as table:
+        await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
         await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)
