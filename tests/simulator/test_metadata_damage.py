@@ -10,6 +10,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata import registry
 from forkline.metadata.model import Run
 from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX
+from forkline.replication.reconciler import Reconciler
 from forkline.schema import RunFilter
 from tests.simulator.store_faults import is_store_accepted
 from tests.simulator.test_recovery_faults import (
@@ -27,6 +28,11 @@ from tests.simulator.test_recovery_faults import (
 )
 
 RUN_KEY = RUNS_PREFIX + RUN_ID
+
+
+@pytest.fixture(autouse=True)
+def delay_background_upgrade(monkeypatch):
+    monkeypatch.setattr(Reconciler, "_needs_checksum", lambda *_: False)
 
 
 async def populate_cluster(cluster):
@@ -121,6 +127,22 @@ def test_intact_value_gets_a_checksum_at_its_first_read():
         assert await seal_run(cluster.machines[0]) == document
         await asyncio.sleep(0.1)
         assert cluster.metadata.entries[RUN_KEY].value[0] == 2
+
+    run_steps(steps)
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses(monkeypatch, is_damaged):
+    async def steps(cluster):
+        await populate_as_release_0_3_0(cluster)
+        for machine in cluster.machines:
+            machine.kill_node()
+        monkeypatch.undo()
+        if is_damaged:
+            flip_bit_after(cluster, RUN_KEY, b'"record_count":')
+        await start_machines(cluster.machines)
+        assert cluster.metadata.is_in_order() != is_damaged
+        assert cluster.metadata.entries[RUN_KEY].value[0] == (1 if is_damaged else 2)
 
     run_steps(steps)
 

@@ -12,9 +12,19 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from forkline.metadata.group_layout import HomeGroup, Layout
-from forkline.metadata.model import Node, Run
+from forkline.metadata.model import Generation, Node, Run
 
 Fact: TypeAlias = tuple[object, ...]
+
+EDITS_PER_GENERATION = 2**32  # even, since the parity of `Run.pin_version` is the pin
+
+
+def advance_edit_version(version: int, generation: Generation, *, has_changed: bool) -> int:
+    """Return a run's `pin_version` or `label_version` after a request, which may change nothing.
+
+    Its high part is the generation, so it outranks every edit of a history that a recovery lost.
+    """
+    return max(version, generation.number * EDITS_PER_GENERATION + version % 2) + has_changed
 
 
 def list_facts(run: Run) -> set[Fact]:

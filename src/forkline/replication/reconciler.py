@@ -41,6 +41,7 @@ from forkline.replication.replica_messages import (
     StreamChanges,
     StreamContent,
 )
+from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
@@ -72,13 +73,19 @@ class Reconciler:
     """
 
     def __init__(
-        self, replica: Replica, archiver: ArchiveManager, witness: Witness, group: asyncio.TaskGroup
+        self,
+        replica: Replica,
+        archiver: ArchiveManager,
+        witness: Witness,
+        runs: ConfirmedRuns,
+        group: asyncio.TaskGroup,
     ) -> None:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
         self._registry = replica.context.registry
         self._archiver = archiver
         self._witness = witness
+        self._runs = runs
         self._repairer = Repairer(replica, Jobs(group))
         self._reconcile_jobs: Jobs[str] = Jobs(group)
         self._reconcile_events: dict[str, asyncio.Event] = {}  # each is set when its job ends
@@ -232,7 +239,7 @@ class Reconciler:
             free_bytes=log.disk.get_free_bytes(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
-            has_metadata_copy=self._witness.copies.header.is_complete or self._witness.has_all_runs,
+            has_metadata_copy=self._witness.has_metadata_copy,
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 
@@ -324,6 +331,10 @@ class Reconciler:
     def _has_work(self, run: Run) -> bool:
         return any(self._archiver.needs_work(run, stream) for stream in self._list_streams(run))
 
+    def _needs_checksum(self, run: Run) -> bool:
+        """Confirming a value of an earlier release stores it again, in the current format."""
+        return not run.has_checksum and self._witness.layout.is_home(self._replica.name, run.run_id)
+
     def _follow_run(self, run: Run) -> None:
         self._mark_if_pending(run)
         if run.run_id in self._pending_versions and len(self._reconcile_jobs) < MAX_JOB_COUNT:
@@ -331,7 +342,7 @@ class Reconciler:
 
     def _mark_if_pending(self, run: Run) -> None:
         # A running job may yet install an archive that this version removes.
-        if run.run_id in self._pending_versions or self._has_work(run):
+        if run.run_id in self._pending_versions or self._has_work(run) or self._needs_checksum(run):
             self._pending_versions[run.run_id] = max(
                 run.version, self._pending_versions.get(run.run_id, 0)
             )
@@ -392,6 +403,8 @@ class Reconciler:
                 await self._archiver.reconcile_stream(run, stream)
             if not self._witness.needs_copy(run):  # its last archive has left this disk
                 await self._witness.observe_runs([run])
+            if self._needs_checksum(run):
+                await self._runs.read_run(run_id)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
             logger.log(level, "run %s is not reconciled: %s", run_id, error)

@@ -22,6 +22,7 @@ from forkline.replication.recovery.blockers import (
 from forkline.replication.replica_messages import Blocker, GetStatus, ListBlockers, StartScrub
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.handoff import describe_handoff
+from forkline.replication.witness.homes import FORMING_CLUSTER_MESSAGE
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
@@ -113,7 +114,9 @@ class ClusterService:
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
             )
         if not status.has_metadata_copy:
-            raise UnavailableError("the node is still copying the metadata to its disk")
+            raise UnavailableError(
+                f"the node is still copying the metadata to its disk, or {FORMING_CLUSTER_MESSAGE}"
+            )
         if count := status.recovering_run_count:
             # The message is served without a token, so it names no run.
             hint = "; see `forkline cluster status`" if status.blocked_run_count else ""

@@ -264,8 +264,6 @@ class ConfirmedRuns:
         return witnessed_run.run
 
     async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
-        if not (await self.homes.get_layout()).version:
-            raise UnavailableError("the cluster has fewer nodes than its replication factor")
         build_request = functools.partial(WitnessRuns, [run])
         return await self.homes.gather(run.run_id, build_request, WitnessReply, timeout_seconds)
 

@@ -51,11 +51,12 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
         version=stored.version,
         request_logs=stored.request_logs,
         earlier_revisions=stored.earlier_revisions,
-        pin_version=max(stored.pin_version, own.pin_version),
+        # A client may rely on a pin that it has only read, so a lost unpin stays lost.
+        pin_version=max(stored.pin_version, own.pin_version if own.is_pinned else 0),
         edited_labels=None if base.is_deleted else labelled.edited_labels,
         label_version=labelled.label_version,
     )
-    if own.placement_version != stored.placement_version:
+    if own.placement_version or stored.placement_version:  # equal ones can be other placements
         merged = merged.advance_placement()
         if not merged.routed_streams:
             merged = merged.replace_stream(merged.primary_stream.stream_id, is_routed=True)

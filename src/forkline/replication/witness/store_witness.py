@@ -83,6 +83,11 @@ class Witness:
         return self.copies.header.layout
 
     @property
+    def has_metadata_copy(self) -> bool:
+        """Whether the cluster has formed, and the disk has been filled from its store."""
+        return self.layout.version > 0 and (self.copies.header.is_complete or self.has_all_runs)
+
+    @property
     def may_vote(self) -> bool:
         """Whether the disk has every value for which this node has voted in its home group."""
         is_refilled = self.has_all_runs and self.is_admitted

@@ -116,7 +116,7 @@ async def _serve_and_maintain(
     lifecycle = Lifecycle(replica.context, reducers)
     async with asyncio.TaskGroup() as group:
         archiver = ArchiveManager(replica, lifecycle.quorums, lifecycle.runs, reducers)
-        reconciler = Reconciler(replica, archiver, witness, group)
+        reconciler = Reconciler(replica, archiver, witness, lifecycle.runs, group)
         retention = Retention(lifecycle, replica, witness)
         await retry_until_available(lambda: _load_first_metadata(reconciler))
         homes = lifecycle.runs.homes
