@@ -16,7 +16,8 @@ seal time and record set digest, and replaced its copy, although that copy does 
   twice marks the store as stale.
 - A witness accepts no other result bytes for a seal, and no other content for a version that it has.
 - A value of an earlier release has no checksum, so the witnesses' copies stand in for one. It must pass the home group before
-  it is served, listed or changed, and is then committed again with a checksum.
+  it is served, listed or changed, and is then committed again with a checksum. The home group also does that for all runs in
+  the background.
 - A start with `--recover-metadata` reads every entry. Before a recovery, damaged entries move under `forkline/damaged/`, and all
   others are written again.
 - `cluster up --recover-metadata` renames a `metadata/` that does not start, and puts it back if an empty one fails too.
@@ -26,8 +27,8 @@ tombstone was believed without any witness. A pin also commits before it is conf
 value a valid checksum. Removing only the entries that the recovering node finds damaged is not enough either: it may read
 from an intact etcd member.
 
-**Cost.** 8 bytes for each value. The first read of an earlier release's run commits it once, and needs its home group. A
-list makes one more peer request for each such run. A start with `--recover-metadata` reads the whole store, and the recovery of
+**Cost.** 8 bytes for each value. An upgrade commits each stored run once. Until then its result needs its home group, and a
+list makes one more peer request for it. A start with `--recover-metadata` reads the whole store, and the recovery of
 a snapshot writes all of it. One damaged entry makes the nodes refuse the whole store, as in an outage of etcd. 0.1.0 kept no
 copies, so damage from before the first start of a later release is found only if the value does not decode.
 
