@@ -1,5 +1,6 @@
 """The two intervals that a result is shown beside. Needs no NumPy."""
 
+import math
 from statistics import NormalDist
 
 from forkline.results import Interval, ReferenceInterval, ReferenceIntervals, Result
@@ -28,5 +29,6 @@ def _build_normal_interval(estimate: float, standard_error: float, confidence: f
 
 def _build_reference(estimate: float, reference: Interval, interval: Interval) -> ReferenceInterval:
     width = reference.upper - reference.lower
-    ratio = (interval.upper - interval.lower) / width if width else None
-    return ReferenceInterval(estimate=estimate, interval=reference, width_ratio=ratio)
+    ratio = (interval.upper - interval.lower) / width if width else math.inf
+    width_ratio = ratio if math.isfinite(ratio) else None
+    return ReferenceInterval(estimate=estimate, interval=reference, width_ratio=width_ratio)

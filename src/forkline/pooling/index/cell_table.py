@@ -25,8 +25,11 @@ from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     NO_HOLDER_COUNT,
     ContextQuery,
+    DifferingScoresQuery,
     Grouping,
     NewScoresQuery,
+    ReexecutionRule,
+    RetryRule,
 )
 from forkline.records.record_limits import MAX_REPEATS
 
@@ -123,7 +126,7 @@ class SelectedScores:
         self._row_positions = row_positions
         self._record_count = record_count
         self._log_arrays = log.segments, log.keys, log.passes, log.values, log.repeats
-        self._tables: dict[tuple[str, bytes], CellTable] = {}
+        self._tables: dict[tuple[str, bytes, int], CellTable] = {}
         self._lock = threading.Lock()
 
     @cached_property
@@ -144,11 +147,11 @@ class SelectedScores:
     def get_table(self, metric: str, grouping: Grouping) -> CellTable:
         """Return the cells of `metric`, from a cache if they were used lately."""
         with self._lock:
-            key = metric, grouping.digest
+            key = metric, *grouping.cache_key
             if (table := self._tables.pop(key, None)) is None:
                 if len(self._tables) == _MAX_CACHED_TABLE_COUNT:
                     del self._tables[next(iter(self._tables))]
-                table = self.build_table(metric, grouping)
+                table = self.build_table(metric, grouping, grouping.repeat_limit)
             self._tables[key] = table
             return table
 
@@ -175,7 +178,7 @@ class SelectedScores:
 
     def count_new_scores(self, query: NewScoresQuery) -> Array:
         """Return this partition's answer to `query`."""
-        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(query.metric)
+        is_metric = self._find_metric_segments(query.metric)
         segments, ranks, _ = self._sort_segments(is_metric, query.order)
         buffer = np.empty(self.log.segments[:, KEY_COUNT][segments].max(initial=0))
         scratch = buffer, allocate_zeros((self.key_count, 3), np.int64)
@@ -186,6 +189,16 @@ class SelectedScores:
         log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
         kernels.count_new_scores(log_arrays, order, query.order.has_retries, scratch, counts)
         return counts
+
+    def find_repeat_limit(self, metric: str, is_selected: Array) -> int:
+        """Return the fewest repeats that any record has for a key that `is_selected`."""
+        segments = np.flatnonzero(self._find_metric_segments(metric) & (self.positions >= 0))
+        min_counts = self.log.summaries[segments, MIN_REPEAT_COUNT].astype(np.int64)
+        return kernels.find_repeat_limit(self._log_arrays, segments, min_counts, is_selected)
+
+    def _find_metric_segments(self, metric: str) -> Array:
+        is_metric: Array = self.log.segments[:, SUBJECT] == self.log.find_subject(metric)
+        return is_metric
 
     def _get_min_repeat_count(self, is_metric: Array) -> int:
         counts = self.log.summaries[:, MIN_REPEAT_COUNT][is_metric & (self.positions >= 0)]
@@ -205,7 +218,7 @@ class SelectedScores:
 
         The default is the number that every test has, which no rule for retries can bias.
         """
-        is_metric = self.log.segments[:, SUBJECT] == self.log.find_subject(metric)
+        is_metric = self._find_metric_segments(metric)
         order = self._sort_segments(is_metric, grouping)
         key_counts = self.log.segments[:, KEY_COUNT][order[0]]
         is_copied = np.bincount(order[1])[order[1]] > 1
@@ -230,16 +243,53 @@ class SelectedScores:
             known_keys,
         )
         log_arrays = *self._log_arrays, repeat_limit or self._get_min_repeat_count(is_metric)
+        if isinstance(rule := grouping.attempt_rule, ReexecutionRule):
+            log_arrays = self._replace_reexecutions(log_arrays, is_metric, rule)
         columns = means, holders, is_known
         kernels.build_cells(log_arrays, order, cells, columns, scratch)
         table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
-        return self._discard_retries(metric, table) if grouping.has_retries else table
+        return self._discard_retries(metric, table, rule) if isinstance(rule, RetryRule) else table
 
-    def _discard_retries(self, metric: str, table: CellTable) -> CellTable:
-        """Give every cell the score of its test's first attempt, which failed if any did."""
-        positions = np.arange(self._record_count, dtype=np.int32)
-        all_records = Grouping(positions, 0 * positions, positions, 1, False, b"")
-        means = np.floor(self.build_table(metric, all_records).means)
+    def count_differing_scores(self, query: DifferingScoresQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        is_metric = self._find_metric_segments(query.metric)
+        log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
+        segments, counts, _ = self._compare_reexecutions(log_arrays, is_metric, query.records)
+        answer = np.zeros((2, self._record_count), np.int64)
+        answer[:, self.positions[segments]] = counts
+        return answer
+
+    def _compare_reexecutions(
+        self, log_arrays: tuple[Any, ...], is_metric: Array, records: Grouping
+    ) -> tuple[Array, Array, Array]:
+        segments, groups, _ = self._sort_segments(is_metric, records)
+        sizes = self.log.segments[segments, KEY_COUNT]
+        scratch = np.empty(sizes.max(initial=0)), allocate_empty((self.key_count, 5), float)
+        counts, extremes = np.zeros((2, len(segments)), np.int64), np.empty((2, sizes.sum()))
+        kernels.compare_reexecutions(log_arrays, (segments, groups), scratch, counts, extremes)
+        return segments, counts, extremes
+
+    def _replace_reexecutions(
+        self, log_arrays: tuple[Any, ...], is_metric: Array, rule: ReexecutionRule
+    ) -> tuple[Any, ...]:
+        """Return a copy of `log_arrays` in which the records of `rule` have its scores."""
+        segments, _, extremes = self._compare_reexecutions(log_arrays, is_metric, rule.records)
+        rows, keys, passes, values, *rest = log_arrays
+        rows, sizes = rows.copy(), rows[segments, KEY_COUNT]
+        rows[segments, VALUES_START] = len(values) + np.cumsum(sizes) - sizes
+        rows[segments, REPEATS_START] = -1
+        return rows, keys, passes, np.r_[values, extremes[int(rule.is_highest)]], *rest
+
+    def _discard_retries(self, metric: str, table: CellTable, rule: RetryRule) -> CellTable:
+        """Give every cell the score that `rule` takes for its test's first attempt."""
+        log_arrays, sign = table.cells.log_arrays, 1.0 if rule.is_highest else -1.0
+        segments = np.flatnonzero(self._find_metric_segments(metric) & (self.positions >= 0))
+        buffer = np.empty(self.log.segments[segments, KEY_COUNT].max(initial=0))
+        extremes = np.full(self.key_count, -np.inf)
+        kernels.find_extremes(log_arrays, segments, sign, buffer, extremes)
+        firsts = self.build_table(metric, rule.records, log_arrays[-1])
+        has_firsts = firsts.holders[:, kernels.WORKER_COUNT] >= rule.min_worker_count
+        means = np.where(table.is_held, np.where(has_firsts, firsts.means, sign * extremes), 0) + 0
         cells = table.cells.allocate_subset(count := int(table.cells.count_by_group().sum()))
         output = cells.keys, cells.values, cells.bounds
         kernels.select_cells(table.cells.get_arguments(), table.is_held, output)

@@ -27,6 +27,7 @@ from forkline.pooling.index.score_index import (
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.scores import score_queries as queries
 from forkline.records.record_layout import KIND_MASKS
+from forkline.records.record_limits import MAX_REPEATS
 
 # Columns of `holders`: the groups and the workers that hold a test.
 GROUP_COUNT, WORKER_COUNT = range(2)
@@ -377,6 +378,65 @@ def rate_attempts(tests: Any, attempts: Any, drawn_count: int, needs_all: bool, 
         for drawn in range(drawn_count):
             fraction *= max(0, hit_count - drawn) / (count - drawn)
         rates[test] = fraction if needs_all else 1 - fraction
+
+
+@compile_kernel
+def find_extremes(log: Any, segments: Any, sign: float, scratch: Any, extremes: Any) -> None:
+    """Raise `extremes` to the maximum of `sign` times each key's scores in `segments`."""
+    for segment in segments:
+        means = _load_means(log, segment, scratch)
+        for i in range(len(means)):
+            key = get_key(log[1], log[0][segment], i)
+            extremes[key] = max(extremes[key], sign * means[i])
+
+
+@compile_kernel
+def compare_reexecutions(log: Any, order: Any, scratch: Any, counts: Any, extremes: Any) -> None:
+    """Add the answer to `DifferingScoresQuery` to `counts`, a column for each segment of `order`.
+
+    `extremes` gets a column for each of their scores: its test's lowest and highest in the group.
+    """
+    segments, groups = order
+    buffer, states = scratch  # lowest, highest, and the number of lowest, highest and all scores
+    start = score_index = 0
+    while start < len(segments):
+        end = _find_run_end(groups, start, len(segments))
+        for step in range(4):
+            for index in range(start, end):
+                means = _load_means(log, segments[index], buffer)
+                for i in range(len(means)):
+                    mean, state = means[i], states[get_key(log[1], log[0][segments[index]], i)]
+                    if step == 0:
+                        state[0] = state[1] = mean
+                        state[2] = state[3] = state[4] = 0
+                    elif step == 1:
+                        state[0], state[1] = min(state[0], mean), max(state[1], mean)
+                    elif step == 2:
+                        state[2] += mean == state[0]
+                        state[3] += mean == state[1]
+                        state[4] += 1
+                    else:
+                        tie_count = state[3] if mean == state[1] else 1.0
+                        tie_count = state[2] if mean == state[0] else tie_count
+                        counts[0, index] += int(state[4] - tie_count)
+                        counts[1, index] += mean > state[0]
+                        extremes[0, score_index], extremes[1, score_index] = state[0], state[1]
+                        score_index += 1
+        start = end
+
+
+@compile_kernel
+def find_repeat_limit(log: Any, segments: Any, min_counts: Any, is_selected: Any) -> int:
+    """Return the fewest repeats of a selected key. `min_counts` includes each segment's nulls."""
+    limit = MAX_REPEATS
+    for index in range(len(segments)):
+        segment = log[0][segments[index]]
+        start = segment[REPEATS_START]
+        for i in range(segment[KEY_COUNT] if min_counts[index] < limit else 0):
+            if is_selected[get_key(log[1], segment, i)]:
+                count: Any = np.int64(log[4][start + i]) if start >= 0 else 1
+                limit = min(limit, max(count, min_counts[index]))
+    return limit
 
 
 @compile_kernel

@@ -61,6 +61,13 @@ class ScoreSnapshot:
                     return self._compute_moments(query)
                 case queries.AttemptsQuery():
                     return self._count_attempts(query.sample)
+                case queries.AttemptSumsQuery():
+                    return self._sum_attempts(query)
+                case queries.DifferingScoresQuery():
+                    return self.selection.count_differing_scores(query)
+                case queries.RepeatLimitQuery():
+                    is_selected = self._select_tests(query.sample)
+                    return self.selection.find_repeat_limit(query.sample.metric, is_selected)
                 case queries.MinHoldersQuery():
                     table, grouping = self._get_table(query.sample), query.sample.grouping
                     return self.selection.count_min_holders(table, grouping.has_retries)
@@ -116,7 +123,7 @@ class ScoreSnapshot:
     def _get_base(self, sample: Sample) -> tuple[Array, Array]:
         """Return whether each key is in the unsliced `sample`, and its mean or difference."""
         table, other_grouping = self._get_table(sample), sample.other_grouping
-        key = "base", other_grouping and other_grouping.digest, *sample.where.items()
+        key = "base", other_grouping and other_grouping.cache_key, *sample.where.items()
         if key not in self._cache:
             is_selected, values = _filter_keys(self.selection, table.is_held, sample), table.means
             if other_grouping:
@@ -136,7 +143,8 @@ class ScoreSnapshot:
         for name, value in sample.slice_tags.items():
             is_selected = is_selected & self._get_tag(sample, name).find_keys(value)
         if sample.sharing:
-            is_shared = table.holders[:, kernels.WORKER_COUNT] > 1
+            branches = self.selection.get_table(sample.metric, sample.branches or sample.grouping)
+            is_shared = branches.holders[:, kernels.WORKER_COUNT] > 1
             is_selected = is_selected & (is_shared == (sample.sharing == "shared"))
         if sample.attempt_count:
             is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
@@ -245,6 +253,19 @@ class ScoreSnapshot:
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
         return queries.ScoreMoments(test_sums, group_sums, cluster_sums, block_sums)
 
+    def _sum_attempts(self, query: queries.AttemptSumsQuery) -> KeyedSums:
+        attempts, firsts = (
+            self.selection.get_table(query.metric, item) for item in (query.attempts, query.firsts)
+        )
+        tests = np.flatnonzero(attempts.is_held)
+        keys = firsts.holders[tests, kernels.WORKER_COUNT].astype(np.int64) << 32
+        keys += attempts.holders[tests, kernels.WORKER_COUNT]
+        residuals = (attempts.means[tests] - query.center) / query.unit
+        shifts = (firsts.means - attempts.means)[tests] * firsts.is_held[tests] / query.unit
+        terms = residuals, np.square(residuals), shifts, np.square(shifts)
+        columns = [(term * query.scale).astype(np.int64) for term in terms]
+        return KeyedSums.from_rows(keys, np.column_stack([np.ones_like(keys), *columns]))
+
     def _count_attempts(self, sample: Sample) -> KeyedSums:
         counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T
         columns = np.ones(len(counts)), pass_counts, pass_counts == counts
@@ -264,7 +285,10 @@ class ScoreSnapshot:
 
     def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
         assert sample.other_grouping
-        groups, key = self._get_table(sample).sole_groups, ("pairs", sample.other_grouping.digest)
+        groups, key = (
+            self._get_table(sample).sole_groups,
+            ("pairs", sample.other_grouping.cache_key),
+        )
         if key not in self._cache:
             other_groups = self._join_column(self._get_other_table(sample).sole_groups, -1)
             pairs = groups.astype(np.int64) * sample.other_grouping.group_count + other_groups
@@ -312,9 +336,9 @@ class ScoreSnapshot:
 
 def _get_cache_key(sample: Sample) -> tuple[object, ...]:
     """Identify `sample` among those of one table."""
-    other_digest = sample.other_grouping and sample.other_grouping.digest
+    other_key = sample.other_grouping and sample.other_grouping.cache_key
     tags = frozenset(sample.where.items()), frozenset(sample.slice_tags.items())
-    return other_digest, *tags, sample.sharing, sample.attempt_count
+    return other_key, *tags, sample.sharing, sample.attempt_count
 
 
 def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> Array:

@@ -19,6 +19,7 @@ from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_re
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
+    AttemptRule,
     ContextQuery,
     Grouping,
     Sample,
@@ -37,7 +38,7 @@ class RecordSet:
     columns: RecordColumns
     positions: Integers
     branch_depth: int | None
-    has_retries: bool = False  # see `Grouping`
+    attempt_rule: AttemptRule | None = None
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
 
@@ -74,9 +75,15 @@ class RecordSet:
         # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
         order = np.lexsort((workers, groups.astype(np.min_scalar_type(count))))
         arrays = np.array([self.positions[order], groups[order], workers[order]], np.int32)
-        digest = hashlib.sha256(arrays.data).digest() + bytes([self.has_retries])
-        grouping = Grouping(arrays[0], arrays[1], arrays[2], count, self.has_retries, digest)
+        rule = self.attempt_rule
+        digest = hashlib.sha256(arrays.data).digest() + (rule.digest if rule else b"")
+        grouping = Grouping(arrays[0], arrays[1], arrays[2], count, rule, digest)
         return Factor(kind, self, grouping, np.flatnonzero(is_used), groups, relevance)
+
+    def group_attempts(self, attempts: Integers, positions: Integers) -> Grouping:
+        """Return one group of the records at `positions`, with `attempts` in place of workers."""
+        records = RecordSet(replace(self.columns, worker_indexes=attempts), positions, None)
+        return records.build_factor("branches", np.zeros_like(positions)).grouping
 
 
 @dataclass(frozen=True)

@@ -34,8 +34,14 @@ class MetricColumn:
         return bool(self.summaries[:, score_index.IS_PASS_FAIL].all())
 
     @property
+    def is_repeated(self) -> Array:
+        """Whether each record has several scores for some test."""
+        is_repeated: Array = self.summaries[:, score_index.SCORE_COUNT] > self.test_counts
+        return is_repeated
+
+    @property
     def has_repeats(self) -> bool:
-        return bool((self.summaries[:, score_index.SCORE_COUNT] > self.test_counts).any())
+        return bool(self.is_repeated.any())
 
     @property
     def has_unequal_repeats(self) -> bool:

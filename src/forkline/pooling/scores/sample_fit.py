@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
 from forkline.pooling.means.arithmetic import (
     compute_chi_squared_ratio,
     compute_critical_value,
@@ -26,7 +27,7 @@ from forkline.pooling.scores.factors import Factor
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
-_MIN_UNIT_EXPONENT = -1000  # the inverse of the unit must be finite
+_MIN_UNIT = 2.0**-1000  # its inverse must be finite
 # More groups than this that have one score on a test have reproduced it, and not copied it.
 _MAX_COPY_COUNT = 3
 
@@ -38,6 +39,7 @@ class SampleSums:
     totals: Totals
     query: MomentsQuery
     moments: ScoreMoments
+    unit: float  # of `get_test_sum`; a power of two, at least `query.unit`
 
     @property
     def test_count(self) -> int:
@@ -47,7 +49,8 @@ class SampleSums:
         """Return an element of `ScoreMoments.test_sums`."""
         is_weighted = index == queries.WORKER_WEIGHTED_SUM
         count = self.totals.worker_test_count if is_weighted else self.test_count
-        return float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
+        total = float(self.moments.test_sums[index] / queries.get_fixed_point_scale(count))
+        return total * math.prod([self.query.unit / self.unit] * queries.TEST_SUM_POWERS[index])
 
 
 @dataclass(frozen=True)
@@ -94,6 +97,9 @@ class SampleFit:
     cluster_degrees_of_freedom: float
     mean_cluster_size: float  # of a test's cluster
     terms: tuple[FactorTerm, ...] = ()  # the branches' first, and without double counting
+    # The distances from `mean` to the lowest and the highest other estimate that must be covered.
+    shift_below: float = 0.0
+    shift_above: float = 0.0
 
     @property
     def mean(self) -> float:
@@ -101,7 +107,7 @@ class SampleFit:
 
     @property
     def unit(self) -> float:
-        return self.sums.query.unit
+        return self.sums.unit
 
     @property
     def branches(self) -> GroupEffects:
@@ -122,12 +128,31 @@ class SampleFit:
         """Return `terms` with their squares multiplied by `ratio`."""
         return tuple(replace(term, squares=term.squares * ratio) for term in self.terms)
 
+    def convert_unit(self, unit: float) -> "SampleFit":
+        """Return this fit in `unit`, a power of two that is no smaller, so nothing overflows."""
+        ratio = (self.unit / unit) * (self.unit / unit)
+        return replace(
+            self,
+            sums=replace(self.sums, unit=unit),
+            test_variance=self.test_variance * ratio,
+            floor_square=self.floor_square * ratio,
+            cluster_square=self.cluster_square * ratio,
+            terms=self.scale_terms(ratio),
+        )
+
+
+def compute_unit(lowest: float, highest: float) -> float:
+    """Return a power of two above the distance of any two means of values in a range."""
+    spread = highest - lowest + EQUALITY_TOLERANCE * max(-lowest, highest)
+    return math.ldexp(1.0, math.frexp(max(_MIN_UNIT, spread))[1])
+
 
 def fit_samples(
     samples: Sequence[Sample], factors: Sequence[Factor], confidence: float
 ) -> Rounds[list[SampleFit | None]]:
     """Fit samples of one metric, weighted by `factors[0]`. An empty one gives None."""
-    columns = []
+    columns, branches = [], factors[0].grouping
+    samples = [replace(item, branches=branches) if item.sharing else item for item in samples]
     for factor in factors:  # one at a time, so that a partition holds few tables
         tasks = (sum_sample(sample, factor) for sample in samples)
         columns.append((yield from gather_rounds(tasks)))
@@ -143,11 +168,32 @@ def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> Sample
     is_explained = any(sum_ordered(item.branches.exposures) < 1 + 1e-9 for item in fits)
     if fit.branches.factor.records.max_copy_counts is None or not is_explained:
         fits.append(fit)
-    margins = [np.sqrt(item.total_squares) * item.unit + abs(item.mean - fit.mean) for item in fits]
+    return _reach_margins(fit, fits, [abs(item.mean - fit.mean) for item in fits])
+
+
+def cover_alternatives(fit: SampleFit | None, *others: SampleFit | None) -> SampleFit | None:
+    """Give `fit` the widest margin of all, around each of their means."""
+    if not fit or not others:
+        return fit
+    fits = [fit, *filter(None, others)]
+    return replace(
+        _reach_margins(fit, fits, [0.0] * len(fits)),
+        shift_below=max(fit.mean - item.mean + item.shift_below for item in fits),
+        shift_above=max(item.mean - fit.mean + item.shift_above for item in fits),
+    )
+
+
+def _reach_margins(fit: SampleFit, fits: list[SampleFit], distances: list[float]) -> SampleFit:
+    """Replace the terms of `fit` by those of the largest margin plus distance among `fits`."""
+    unit = max(compute_unit(0, max(distances)), fit.unit, *(item.unit for item in fits))
+    fits = [item.convert_unit(unit) for item in fits]
+    margins = [
+        np.sqrt(item.total_squares) + distance / unit
+        for item, distance in zip(fits, distances, strict=True)
+    ]
     widest = fits[int(np.argmax(np.sum(margins, axis=1)))]
-    ratio = widest.unit / fit.unit if widest.total_squares.any() else 0.0
-    fit = replace(fit, terms=widest.scale_terms(ratio * ratio))
-    rest = np.maximum(0, np.square(np.max(margins, axis=0) / fit.unit) - fit.total_squares)
+    fit = replace(fit.convert_unit(unit), terms=widest.terms)
+    rest = np.maximum(0, np.square(np.max(margins, axis=0)) - fit.total_squares)
     # The groups of any reading may hide a rare failure.
     others = (term for item in fits if item is not widest for term in item.scale_terms(0))
     return replace(fit, terms=(*fit.terms, FactorTerm(fit.branches, rest), *others))
@@ -155,12 +201,12 @@ def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> Sample
 
 def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
     """Ask for the sums of `sample` by the groups of `factor`. Return None if it has no test."""
-    sample, records = replace(sample, grouping=factor.grouping), factor.records
+    sample, records = sample.regroup(factor.grouping), factor.records
     totals: Totals
     [totals] = yield [queries.TotalsQuery(sample)]
     if not totals.test_count:
         return None
-    spread = max(totals.highest - totals.lowest, totals.highest_cell - totals.lowest_cell)
+    cell_unit = compute_unit(totals.lowest_cell, totals.highest_cell)
     max_copy_counts = np.ones(len(factor.labels), np.int8)
     if records.max_copy_counts is not None:
         # A score that most of the groups have moves all of them alike, so it shows no effect.
@@ -170,7 +216,7 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
     query = MomentsQuery(
         sample=sample,
         mean=totals.compute_mean(),
-        unit=math.ldexp(1.0, max(_MIN_UNIT_EXPONENT, math.frexp(spread)[1])),
+        unit=max(cell_unit, compute_unit(totals.lowest, totals.highest)),
         test_count=totals.test_count,
         worker_test_count=totals.worker_test_count,
         cell_counts=totals.cell_counts,
@@ -179,7 +225,7 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
         cluster_hashes=totals.cluster_sizes.keys[: None if _count_clusters(totals) > 1 else 0],
     )
     [moments] = yield [query]
-    return SampleSums(totals, query, moments)
+    return SampleSums(totals, query, moments, query.unit)
 
 
 def count_unclustered_tests(totals: Totals) -> int:
@@ -200,7 +246,7 @@ def compute_square(confidence: float, variance: float, degrees_of_freedom: float
 def _fit_sums(
     sums: Sequence[SampleSums], factors: Sequence[Factor], confidence: float
 ) -> SampleFit:
-    fit = _fit_tests(sums[0], confidence)
+    fit = _fit_tests(sums[0], confidence).convert_unit(max(item.unit for item in sums))
     if sums[0].query.sample.attempt_count:
         return fit
     branches, *others = map(estimate_effects, sums, factors)

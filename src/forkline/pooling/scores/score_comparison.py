@@ -33,7 +33,9 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         if metric in a.result.metrics and metric in b.result.metrics:
             means = (pooled.result.metrics[metric].estimate for pooled in (a, b))
             scale = a.run.get_scale(metric).subtract(b.run.get_scale(metric), *means)
-            sample = _pair_sample(a.run.build_sample(metric), *runs)
+            sample = replace(
+                a.run.build_sample(metric), other_grouping=b.run.build_sample(metric).grouping
+            )
             [fit] = yield from _fit_differences(runs, [sample], confidence)
             if fit:
                 differences[metric] = _summarize_difference(scale, fit)
@@ -42,12 +44,15 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     [slice_sums, higher_in_a, higher_in_b] = yield [
         SideQuery(0, queries.SliceSumsQuery(sample, _get_sum_scale(fit) if fit else 0.0)),
         SideQuery(0, queries.ChangedTestsQuery(sample, limit)),
-        SideQuery(1, queries.ChangedTestsQuery(_pair_sample(sample, b.run, a.run), limit)),
+        SideQuery(1, queries.ChangedTestsQuery(_swap_runs(sample), limit)),
     ]
     slice_count, slice_samples = select_slices(sample, slice_sums)
     # The scores select the slices, so those that are left out count too.
     slice_confidence = 1 - (1 - confidence) / max(1, slice_count)
     slice_confidence = min(slice_confidence, math.nextafter(1, 0))
+    for side, run in enumerate(runs):
+        limited = yield from route_queries(side, run.limit_repeats(slice_samples))
+        slice_samples = list(map(_swap_runs, limited))
     slice_fits = yield from _fit_differences(runs, slice_samples, slice_confidence)
 
     common_count = fit.sums.test_count if fit else 0
@@ -102,9 +107,9 @@ def _get_sum_scale(fit: SampleFit) -> float:
     )
 
 
-def _pair_sample(sample: Sample, run: ScoredRun, other: ScoredRun) -> Sample:
-    grouping, other_grouping = (item.build_sample(sample.metric).grouping for item in (run, other))
-    return replace(sample, grouping=grouping, other_grouping=other_grouping)
+def _swap_runs(sample: Sample) -> Sample:
+    assert sample.other_grouping
+    return replace(sample, grouping=sample.other_grouping, other_grouping=sample.grouping)
 
 
 def _fit_differences(
@@ -112,7 +117,7 @@ def _fit_differences(
 ) -> Rounds[list[SampleFit | None]]:
     """Fit the tests' differences once with each run's factors, and add the factors' terms."""
     a, b = runs
-    mirrored = [_pair_sample(sample, b, a) for sample in samples]
+    mirrored = list(map(_swap_runs, samples))
     sides = a.fit_samples(samples, confidence), b.fit_samples(mirrored, confidence)
     fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
     return (yield from gather_rounds(map(_add_terms, fits_a, fits_b)))
@@ -122,8 +127,13 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
     """Where two branches hold the same tests, the effect of each shows in the terms of both."""
     if not (a and b):
         return None
-    ratio = b.unit / a.unit
-    terms = [*a.terms, *b.scale_terms(ratio * ratio)]
+    unit = max(a.unit, b.unit)
+    a = replace(
+        a.convert_unit(unit),
+        shift_below=a.shift_below + b.shift_above,
+        shift_above=a.shift_above + b.shift_below,
+    )
+    terms = [*a.terms, *b.convert_unit(unit).terms]
     fine, coarse = terms[0], terms[len(a.terms)]
     if not (fine.squares.any() and coarse.squares.any()):
         return replace(a, terms=tuple(terms))

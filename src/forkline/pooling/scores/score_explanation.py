@@ -41,7 +41,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     [sums] = yield [SliceSumsQuery(sample)]
     slice_count, slice_samples = select_slices(sample, sums)
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
-    fits = yield from run.fit_samples(parts + slice_samples)
+    fits = yield from run.fit_samples(parts + (yield from run.limit_repeats(slice_samples)))
     shared, private, *summaries = (scale.summarize_fit(fit) if fit else None for fit in fits)
     zeros = np.zeros(len(run.columns.estimates), np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]

@@ -5,9 +5,9 @@ across tests is an integer. Only `ChangedTestsQuery` returns test IDs, and only 
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field, fields
+from dataclasses import dataclass, field, fields, replace
 from fractions import Fraction
-from typing import Any, Literal
+from typing import Any, Literal, TypeAlias
 
 import numpy as np
 
@@ -32,6 +32,7 @@ MANTISSA_SPLIT_BITS = 26
     UNCLUSTERED_SUM,
     UNCLUSTERED_SQUARES,
 ) = range(7)
+TEST_SUM_POWERS = (2, 3, 1, 1, 2, 1, 2)
 # Rows of `ScoreMoments.group_sums`.
 SHIFT_SUM, SHIFT_SQUARES, SHARED_WEIGHT, PRIVATE_COUNT = range(4)
 NO_HOLDER_COUNT = 2**31 - 1
@@ -86,8 +87,51 @@ class Grouping:
     groups: Array  # int32, from 0 to group_count - 1
     workers: Array  # int32
     group_count: int
-    has_retries: bool  # if so, a test with any failure has the score 0 in all of its records
-    digest: bytes  # of the other fields
+    attempt_rule: "AttemptRule | None"
+    digest: bytes  # of the fields above
+    repeat_limit: int = 0  # the repeats of a test that count; 0 for the fewest in the run
+
+    @property
+    def cache_key(self) -> tuple[bytes, int]:
+        return self.digest, self.repeat_limit
+
+    @property
+    def has_retries(self) -> bool:
+        """Whether each test has one score, which replaces that of all its records."""
+        return isinstance(self.attempt_rule, RetryRule)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RetryRule:
+    """A test has its mean in `records` if `min_worker_count` of their workers hold it.
+
+    Any other test has its lowest score in the run, or with `is_highest` its highest.
+    """
+
+    records: Grouping
+    min_worker_count: int
+    is_highest: bool = False
+
+    @property
+    def digest(self) -> bytes:
+        return b"%b %d %d" % (self.records.digest, self.is_highest, self.min_worker_count)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ReexecutionRule:
+    """A test has its lowest score, or its highest, in all records of one group of `records`."""
+
+    records: Grouping
+    is_highest: bool
+
+    @property
+    def digest(self) -> bytes:
+        return b"%b %d" % (self.records.digest, self.is_highest)
+
+
+AttemptRule: TypeAlias = RetryRule | ReexecutionRule
 
 
 @register_query_type
@@ -100,12 +144,21 @@ class Sample:
     where: dict[str, str]
     cluster_by: str | None
     slice_tags: dict[str, str] = field(default_factory=dict)  # in either run of a comparison
-    sharing: Literal["shared", "private"] | None = None  # among workers
+    sharing: Literal["shared", "private"] | None = None  # among the workers of `branches`
+    branches: Grouping | None = None
     # If positive, the value is the probability that any, or all, of so many attempts pass.
     attempt_count: int = 0
     needs_all_attempts: bool = False
     # If set, the value is the difference to the other run, whose branches these are.
     other_grouping: Grouping | None = None
+
+    def regroup(self, grouping: Grouping) -> "Sample":
+        """Return the same tests and repeats under `grouping`."""
+        return replace(self, grouping=grouping).limit_repeats(self.grouping.repeat_limit)
+
+    def limit_repeats(self, repeat_limit: int) -> "Sample":
+        """Return this sample over each test's first `repeat_limit` repeats."""
+        return replace(self, grouping=replace(self.grouping, repeat_limit=repeat_limit))
 
 
 @register_query_type
@@ -204,6 +257,32 @@ class NewScoresQuery(MergedQuery):
         return np.sum(answers, axis=0)
 
 
+@register_query_type
+@dataclass(frozen=True)
+class DifferingScoresQuery(MergedQuery):
+    """Compares each record with the others of its group, test by test.
+
+    Row 0 counts their scores that differ from its own, and row 1 its scores above their lowest.
+    """
+
+    metric: str
+    records: Grouping
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RepeatLimitQuery(MergedQuery):
+    """The fewest repeats that a test of `sample` has in any record."""
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[int]) -> int:
+        return min(answers)
+
+
 class KeyedSumsQuery(MergedQuery):
     """A query whose answer is `KeyedSums`."""
 
@@ -217,6 +296,23 @@ class AttemptsQuery(KeyedSumsQuery):
     """By the number of attempts: the tests, their passes, and the tests that never fail."""
 
     sample: Sample
+
+
+@register_query_type
+@dataclass(frozen=True)
+class AttemptSumsQuery(KeyedSumsQuery):
+    """Sums over tests, by their workers in `firsts` times 2**32 plus their workers in `attempts`.
+
+    The columns are the count, and in fixed point m, m**2, d and d**2. Here m is a test's mean in
+    `attempts` less `center`, and d its mean in `firsts` less that in `attempts`, both over `unit`.
+    """
+
+    metric: str
+    attempts: Grouping
+    firsts: Grouping
+    center: float
+    unit: float
+    scale: float
 
 
 @register_query_type

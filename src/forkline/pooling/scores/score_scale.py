@@ -66,28 +66,43 @@ class ScoreScale:
         lower, upper = (self.clip(math.nextafter(mean, end)) for end in (-math.inf, math.inf))
         context_terms = [term for term in fit.terms if term.factor.kind == "context"]
         intervals = []
-        for square, cluster_size, terms in (
-            (fit.floor_square, 1.0, ()),
-            (fit.evidence_square, fit.mean_cluster_size, context_terms),
-            (float(fit.total_squares[int(has_worker_effects)]), fit.mean_cluster_size, fit.terms),
+        for square, cluster_size, terms, shifts in (
+            (fit.floor_square, 1.0, (), {0.0}),
+            (fit.evidence_square, fit.mean_cluster_size, context_terms, {0.0}),
+            (
+                float(fit.total_squares[int(has_worker_effects)]),
+                fit.mean_cluster_size,
+                fit.terms,
+                {0.0, -fit.shift_below, fit.shift_above},
+            ),
         ):
-            if self.bounds:
-                below, above = _compute_bounded_margins(
-                    fit, square, cluster_size, terms, self.bounds
-                )
-            else:
-                below, above = _compute_unbounded_margins(fit, square)
-                lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
-                design = fit, square, cluster_size, terms
-                if self.unseen_low is not None and self.unseen_low < highest:
-                    bounds = min(lowest, self.unseen_low), highest
-                    below = max(below, _compute_bounded_margins(*design, bounds)[0])
-                if self.unseen_high is not None and self.unseen_high > lowest:
-                    bounds = lowest, max(highest, self.unseen_high)
-                    above = max(above, _compute_bounded_margins(*design, bounds)[1])
-            lower, upper = min(lower, self.clip(mean - below)), max(upper, self.clip(mean + above))
+            for center in (self.clip(mean + shift) for shift in shifts):
+                below, above = self._compute_margins(fit, center, square, cluster_size, terms)
+                lower = min(lower, self.clip(center - below))
+                upper = max(upper, self.clip(center + above))
             intervals.append(Interval(lower=lower, upper=upper, confidence=fit.confidence))
         return intervals
+
+    def _compute_margins(
+        self,
+        fit: SampleFit,
+        center: float,
+        square: float,
+        cluster_size: float,
+        terms: Sequence[FactorTerm],
+    ) -> tuple[float, float]:
+        design = fit, center, square, cluster_size, terms
+        if self.bounds:
+            return _compute_bounded_margins(*design, self.bounds)
+        below, above = _compute_unbounded_margins(fit, square)
+        lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
+        if self.unseen_low is not None and self.unseen_low < highest:
+            bounds = min(lowest, self.unseen_low), highest
+            below = max(below, _compute_bounded_margins(*design, bounds)[0])
+        if self.unseen_high is not None and self.unseen_high > lowest:
+            bounds = lowest, max(highest, self.unseen_high)
+            above = max(above, _compute_bounded_margins(*design, bounds)[1])
+        return below, above
 
 
 def choose_scale(metric: str, column: MetricColumn, options: PoolingOptions) -> ScoreScale:
@@ -117,13 +132,14 @@ def has_equal_values(fit: SampleFit) -> bool:
 
 def _compute_bounded_margins(
     fit: SampleFit,
+    center: float,
     square: float,
     cluster_size: float,
     terms: Sequence[FactorTerm],
     bounds: tuple[float, float],
 ) -> tuple[float, float]:
     test_count, lowest, width = fit.sums.test_count, bounds[0], bounds[1] - bounds[0]
-    mean = min(1.0, max(0.0, (fit.mean - lowest) / width))
+    mean = min(1.0, max(0.0, (center - lowest) / width))
     degrees_of_freedom = max(1, test_count - 1)
     critical_value = compute_critical_value(fit.confidence, degrees_of_freedom)
     error = (

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import groupby
 
 import msgspec
 import numpy as np
@@ -15,12 +16,13 @@ from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.copy_readings import find_readings
 from forkline.pooling.scores.factors import Factor, RecordSet, find_context_factors
-from forkline.pooling.scores.retry_detection import detect_retries
+from forkline.pooling.scores.retry_detection import list_attempt_rules
 from forkline.pooling.scores.sample_fit import (
     GroupEffects,
     SampleFit,
     apply_readings,
     count_unclustered_tests,
+    cover_alternatives,
     fit_samples,
 )
 from forkline.pooling.scores.score_queries import KeyedSums, Sample
@@ -56,6 +58,7 @@ class ScoredRun:
     metric: str
     # Of each metric: the factors of the run, and then of each reading of its copies and retries.
     factors: dict[str, list[list[Factor]]]
+    repeat_limits: dict[str, int]  # of each metric; see `Grouping`
 
     @property
     def may_have_retries(self) -> bool:
@@ -72,18 +75,29 @@ class ScoredRun:
 
     def build_sample(self, metric: str) -> Sample:
         """Return the tests that have `metric` and match the options."""
-        return Sample(
-            metric, self.factors[metric][0][0].grouping, self.options.where, self.options.cluster_by
-        )
+        grouping, options = self.factors[metric][0][0].grouping, self.options
+        sample = Sample(metric, grouping, options.where, options.cluster_by)
+        return sample.limit_repeats(self.repeat_limits.get(metric, 0))
+
+    def limit_repeats(self, samples: list[Sample]) -> Rounds[list[Sample]]:
+        """Let each of `samples`, slices of one metric, count the repeats that its tests have."""
+        if not (samples and self.columns.metrics.by_name[samples[0].metric].has_unequal_repeats):
+            return samples
+        limits = yield [queries.RepeatLimitQuery(sample) for sample in samples]
+        return list(map(Sample.limit_repeats, samples, limits))
 
     def fit_samples(
         self, samples: Sequence[Sample], confidence: float | None = None
     ) -> Rounds[list[SampleFit | None]]:
         """Fit variants of one `build_sample`, by default at the confidence of the options."""
-        fits, confidence = [], confidence or self.options.confidence
-        for factors in self.factors[samples[0].metric if samples else self.metric]:
-            fits.append((yield from fit_samples(samples, factors, confidence)))
-        return list(map(apply_readings, *fits))
+        readings, fits_by_rule = self.factors[samples[0].metric if samples else self.metric], []
+        confidence = confidence or self.options.confidence
+        for _, rows in groupby(readings, lambda factors: id(factors[0].records.attempt_rule)):
+            fits = []
+            for factors in rows:
+                fits.append((yield from fit_samples(samples, factors, confidence)))
+            fits_by_rule.append(list(map(apply_readings, *fits)))
+        return list(map(cover_alternatives, *fits_by_rule))
 
 
 @dataclass(frozen=True)
@@ -103,10 +117,13 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
     """
     records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
-    run, summaries = ScoredRun(columns, options, metric, {}), {}
+    run, summaries = ScoredRun(columns, options, metric, {}, {}), {}
     for name in run.list_metrics():
         scale = run.get_scale(name)
         run.factors[name] = yield from _find_factors(records, name, options.cluster_by)
+        if options.where:
+            [sample] = yield from run.limit_repeats([run.build_sample(name)])
+            run.repeat_limits[name] = sample.grouping.repeat_limit
         [fit] = yield from run.fit_samples([run.build_sample(name)])
         if fit:
             summary = msgspec.structs.asdict(scale.summarize_fit(fit))
@@ -165,8 +182,8 @@ def _find_factors(
     sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
     [totals] = yield [queries.TotalsQuery(sample)]
     rows = []
-    for has_retries in (yield from detect_retries(run, metric, totals)):
-        whole = replace(run, has_retries=True) if has_retries else run
+    for rule in (yield from list_attempt_rules(run, metric, totals)):
+        whole = replace(run, attempt_rule=rule) if rule else run
         for item in (yield from find_readings(whole, metric)) if totals.shared_count else [whole]:
             rows.append(item.tree_factors + (yield from find_context_factors(item, metric)))
     return rows
@@ -230,7 +247,7 @@ def _list_warnings(
         "possible_worker_effects": worker_interval is not None,
         "informative_branch_size": _does_size_predict_score(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
-        or run.may_have_retries,
+        or any(factors[0].records.attempt_rule for factors in run.factors[run.metric]),
     }
     return tuple(warning for warning, is_met in conditions.items() if is_met)
 
@@ -275,17 +292,24 @@ def _list_repeated_pass_rates(
     has_attempts = has_repeats or 2 * totals.shared_count >= totals.test_count
     if scale.model != "pass_fail" or run.may_have_retries or not has_attempts:
         return ()
-    histogram: KeyedSums
-    [histogram] = yield [queries.AttemptsQuery(sample)]
-    has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= totals.test_count
-    attempt_counts = [k for k in _ATTEMPT_COUNTS if k <= histogram.keys[::-1][has_half][0]]
+    # A copy is no attempt, so every reading must have k of them.
+    readings, max_count = [factors[0] for factors in run.factors[run.metric]], _ATTEMPT_COUNTS[-1]
+    for branches in readings:
+        histogram: KeyedSums
+        [histogram] = yield [queries.AttemptsQuery(sample.regroup(branches.grouping))]
+        has_half = 2 * np.cumsum(histogram.sums[::-1, 0]) >= totals.test_count
+        max_count = min(max_count, histogram.keys[::-1][has_half].max(initial=0))
+    attempt_counts = [k for k in _ATTEMPT_COUNTS if k <= max_count]
     samples = [
         replace(sample, attempt_count=k, needs_all_attempts=needs_all)
         for k in attempt_counts
         for needs_all in (False, True)
     ]
-    fits = yield from fit_samples(samples, run.factors[run.metric][0][:1], fit.confidence)
-    summaries = [scale.summarize_fit(_transfer_terms(fit, item)) for item in fits if item]
+    rows = []
+    for branches in readings:
+        fits = yield from fit_samples(samples, [branches], fit.confidence)
+        rows.append([item and _transfer_terms(fit, item) for item in fits])
+    summaries = [scale.summarize_fit(item) for item in map(cover_alternatives, *rows) if item]
     return tuple(
         RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
         for k, any_passes, all_pass in zip(
@@ -296,5 +320,7 @@ def _list_repeated_pass_rates(
 
 def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
     """Give `target` the factors' terms of `source`, in proportion to the tests' variance."""
+    unit = max(source.unit, target.unit)
+    source, target = source.convert_unit(unit), target.convert_unit(unit)
     ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
     return replace(target, terms=source.scale_terms(ratio))

@@ -1,0 +1,116 @@
+"""Tests whether the number of a test's attempts predicts its scores, on any scale."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.index.score_index import SQUARED_DEVIATIONS
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    compute_mean,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.factors import RecordSet
+from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.sample_fit import compute_unit
+from forkline.pooling.scores.score_queries import Grouping, RetryRule, Sample, Totals
+
+SIGNIFICANCE = 0.001
+# A test belongs to a shared suite if most of the records with a private test hold it, within these
+# limits on their number.
+_MIN_SUITE_HOLDER_COUNT, _MAX_SUITE_HOLDER_COUNT = 3, 16
+
+
+@dataclass(frozen=True)
+class _AttemptSums:
+    """The answer to an `AttemptSumsQuery`, with an element for each of its keys."""
+
+    first_counts: Integers
+    attempt_counts: Integers
+    test_counts: Floats
+    totals: Floats
+    squares: Floats
+    shifts: Floats
+    shift_squares: Floats
+
+
+def analyze_attempt_counts(
+    run: RecordSet, metric: str, totals: Totals, attempts: Integers, has_retries: bool
+) -> Rounds[tuple[RetryRule | None, list[RetryRule]]]:
+    """Return the rule of the first attempts, if the records show them, and the rules that bound it.
+
+    Records with equal `attempts` are one attempt. There are no rules unless `has_retries` is set,
+    or the number of attempts predicts the scores.
+    """
+    column, attempt_count = run.columns.metrics.by_name[metric], len(np.unique(attempts))
+    # If every test is private or held by all records, there is nothing to compare it with.
+    repeat_count = int(column.test_counts.sum()) - totals.test_count
+    is_one_suite = repeat_count == totals.shared_count * (attempt_count - 1)
+    if is_one_suite and totals.max_worker_count == attempt_count >= _MAX_SUITE_HOLDER_COUNT:
+        return None, []
+    grouping = run.group_attempts(attempts, run.positions)
+    center, unit = totals.compute_mean(), compute_unit(*column.observed_range)
+    scale = float(queries.get_fixed_point_scale(totals.test_count))
+
+    def sum_attempts(whole: Grouping, firsts: Grouping) -> Rounds[_AttemptSums]:
+        [answer] = yield [queries.AttemptSumsQuery(metric, whole, firsts, center, unit, scale)]
+        first_counts, attempt_counts = np.divmod(answer.keys, 1 << 32)
+        counts, *sums = answer.sums.T.astype(np.float64)
+        return _AttemptSums(first_counts, attempt_counts, counts, *(row / scale for row in sums))
+
+    [holder_counts] = yield [queries.MinHoldersQuery(Sample(metric, grouping, {}, None))]
+    has_private_test = holder_counts[0] == 1
+    originals = run.group_attempts(attempts, np.flatnonzero(has_private_test))
+    majority = len(np.unique(originals.workers)) // 2 + 1
+    suite_count = min(max(majority, _MIN_SUITE_HOLDER_COUNT), _MAX_SUITE_HOLDER_COUNT)
+    sums = yield from sum_attempts(grouping, originals)
+    slope_z_score = _compute_slope_z_score(sums, suite_count)
+    limit = compute_critical_value(1 - SIGNIFICANCE)
+    if not has_retries and abs(slope_z_score) <= limit:
+        return None, []
+
+    extremes = [RetryRule(originals, suite_count, is_highest) for is_highest in (False, True)]
+    # A retry has no private test, and fewer tests than the attempt before it.
+    ranks = np.where(has_private_test, 0, 1 + run.test_counts.max() - run.test_counts)
+    order = replace(run, attempt_rule=extremes[0]).build_factor("branches", ranks).grouping
+    [new_counts] = yield [queries.NewScoresQuery(metric, order)]
+    firsts = run.group_attempts(attempts, np.flatnonzero(new_counts))
+    sums = yield from sum_attempts(run.tree_factors[0].grouping, firsts)
+    # Attempts that follow a low score regress to the mean, so the first ones are lower (Hausman).
+    shift = math.copysign(1, slope_z_score) * sum_ordered(sums.shifts)
+    if shift > limit * math.sqrt(sum_ordered(sums.shift_squares)) > 0:
+        return RetryRule(firsts, 1), [extremes[slope_z_score > 0]]
+    design_effect = _compute_design_effect(column, new_counts[column.positions] > 0)
+    is_predictive = abs(slope_z_score) > limit * math.sqrt(design_effect)
+    return None, extremes if has_retries or is_predictive else []
+
+
+def _compute_slope_z_score(sums: _AttemptSums, suite_count: int) -> float:
+    """Correlate the tests' means with their attempts, apart from the differences between suites."""
+    suites = sums.first_counts * (sums.first_counts >= suite_count)
+    strata, counts = np.unique(suites, return_inverse=True)[1], sums.test_counts
+    stratum_counts, stratum_totals = sum_by_group(strata, counts), sum_by_group(strata, sums.totals)
+    min_counts = np.full(len(stratum_counts), queries.NO_HOLDER_COUNT)
+    np.minimum.at(min_counts, strata, sums.attempt_counts)
+    retry_shares = 1 - min_counts[strata] / sums.attempt_counts
+    retry_shares -= (sum_by_group(strata, counts * retry_shares) / stratum_counts)[strata]
+    variances = sum_by_group(strata, sums.squares) / stratum_counts
+    variances -= np.square(stratum_totals / stratum_counts)
+    variance = sum_ordered(counts * np.square(retry_shares) * variances[strata])
+    return sum_ordered(retry_shares * sums.totals) / math.sqrt(variance) if variance > 0 else 0.0
+
+
+def _compute_design_effect(column: MetricColumn, is_selected: Array) -> float:
+    """Return how much the effects of the selected records inflate the variance of their mean."""
+    counts = column.test_counts[is_selected].astype(np.float64)
+    estimates = column.compute_estimates()[is_selected]
+    between = sum_ordered(counts * np.square(estimates - compute_mean(counts, estimates)))
+    if not between:
+        return 1.0
+    total = between + sum_ordered(column.summaries[is_selected, SQUARED_DEVIATIONS])
+    return max(1.0, between / total * (sum_ordered(counts) - 1) / (len(counts) - 1))
