@@ -15,8 +15,8 @@ seal time and record set digest, and replaced its copy, although that copy does 
 - Every value has an XXH3 checksum, and a run or node must be under its own key. A process that reads the same damaged entry
   twice marks the store as stale.
 - A witness accepts no other result bytes for a seal, and no other content for a version that it has.
-- A value of an earlier release has no checksum, so the witnesses' copies stand in for one. It must pass the home group before
-  it is served, listed or changed, and is then committed again with a checksum. The home group also does that for all runs in
+- A value of an earlier release has no checksum, so the witnesses' copies stand in for one. It must pass the home group and
+  the replicas before it is served, listed or changed, and is then committed again with a checksum. The home group also does that for all runs in
   the background.
 - A start with `--recover-metadata` reads every entry. Before a recovery, damaged entries move under `forkline/damaged/`, and all
   others are written again.
@@ -25,10 +25,11 @@ seal time and record set digest, and replaced its copy, although that copy does 
 **Wrong guesses.** A digest of the result among a run's facts looked sufficient. But `is_deleted` is one bit too, and a
 tombstone was believed without any witness. A pin also commits before it is confirmed, and would have given the damaged
 value a valid checksum. Removing only the entries that the recovering node finds damaged is not enough either: it may read
-from an intact etcd member.
+from an intact etcd member. And the home group alone is no judge of an old value: one that gains a slot copies it from the store,
+damage included. A recovery therefore prefers the bytes that a majority of the run's replicas has.
 
-**Cost.** 8 bytes for each value. An upgrade commits each stored run once. Until then its result needs its home group, and a
-list makes one more peer request for it. A start with `--recover-metadata` reads the whole store, and the recovery of
+**Cost.** 8 bytes for each value. An upgrade commits each stored run once. Until then its result needs its home group and its replicas, and a
+list asks them too. A start with `--recover-metadata` reads the whole store, and the recovery of
 a snapshot writes all of it. One damaged entry makes the nodes refuse the whole store, as in an outage of etcd. 0.1.0 kept no
 copies, so damage from before the first start of a later release is found only if the value does not decode.
 

@@ -212,3 +212,24 @@ def test_damaged_key_does_not_serve_one_run_as_another():
         assert damaged_key not in cluster.metadata.entries
 
     run_steps(steps)
+
+
+def test_replicas_outvote_a_home_group_that_has_copied_a_damaged_value():
+    """A group copies from the store when it gains a slot, as at an upgrade from 0.2.0."""
+
+    async def steps(cluster):
+        document = await populate_as_release_0_3_0(cluster)
+        flip_bit_after(cluster, RUN_KEY, b'"record_count":')
+        new_machines = [cluster.add_node() for _ in range(3)]
+        for machine in new_machines:
+            machine.clock_offset_seconds = -3600  # it takes no share of the archives
+        await start_machines(new_machines)
+        assert [group.names for group in cluster.list_homes(RUN_ID)] == [("n3", "n4", "n5")]
+        with suppress(UnavailableError):
+            assert await seal_run(new_machines[0]) == document
+        await recover_store(cluster, cluster.metadata.take_image())
+        assert is_store_accepted(cluster)
+        for machine in cluster.machines:
+            assert await seal_run(machine) == document
+
+    run_steps(steps)

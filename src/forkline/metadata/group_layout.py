@@ -139,7 +139,8 @@ class Layout(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def get_slot(run_id: str) -> int:
-    return xxh3_64_intdigest(run_id.encode()) % SLOT_COUNT
+    """`run_id` can come from a damaged key of the store, which need not be UTF-8."""
+    return xxh3_64_intdigest(run_id.encode(errors="surrogateescape")) % SLOT_COUNT
 
 
 def build_initial_layout(node_names: Collection[str], min_replication_factor: int) -> Layout:

@@ -192,8 +192,13 @@ class ConfirmedRuns:
         return run
 
     async def verify_run(self, run: Run) -> None:
-        """Raise unless a majority of the home group accepts `run`, which has no checksum."""
-        await self._send_to_homes(run, None)
+        """Raise unless its home group and its replicas accept `run`, which has no checksum.
+
+        Either of them may have copied it from the store after the damage.
+        """
+        await asyncio.gather(
+            self._send_to_homes(run, None), self._send_to_replicas(run.primary_stream, run, None)
+        )
 
     async def is_absent(self, run_id: str) -> bool:
         """Whether a majority of the home group has no copy of the run."""
@@ -210,6 +215,8 @@ class ConfirmedRuns:
         try:
             return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
         except (UnavailableError, StorageFullError):
+            if not run.has_checksum:
+                await self.verify_run(run)
             if not _is_confirmed_final(run):
                 if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
                     raise
@@ -229,7 +236,9 @@ class ConfirmedRuns:
 
     async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
         """Have the witnesses store `run`. Returns False if one of them has a later value."""
-        if run.is_deleted and _is_confirmed_final(run):
+        if not run.has_checksum:
+            await self.verify_run(run)
+        elif run.is_deleted and not run.is_unconfirmed:
             return True  # nothing follows a tombstone, so even a stale store's is current
         streams = _list_logged_streams(run)
         homes = (await self.homes.get_layout()).list_homes(run.run_id)

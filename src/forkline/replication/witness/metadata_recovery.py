@@ -27,9 +27,9 @@ from msgspec.structs import replace
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
-from forkline.metadata.damage import DamagedEntryError, decode_entry
+from forkline.metadata.damage import DamagedEntryError, correct_damaged_copies, decode_entry
 from forkline.metadata.group_layout import Layout
-from forkline.metadata.history import choose_run, includes_run
+from forkline.metadata.history import choose_run, includes_run, list_facts
 from forkline.metadata.model import (
     Generation,
     Node,
@@ -350,7 +350,7 @@ class _Recovery:
         size = 0
         async for copies in _join_runs(sources):
             stored = copies.pop(STORE_SOURCE, None)
-            run = self._choose_value(stored, copies, missing, removed)
+            run = self._choose_value(stored, correct_damaged_copies(copies), missing, removed)
             for stream in run.streams:
                 epochs |= Counter(stream.epochs)
                 replica_names.update(stream.replicas)
@@ -452,6 +452,7 @@ class _Recovery:
             await self._restore_runs([(own, None)])
             return True
         has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
+        has_other_seal &= not list_facts(stored) >= list_facts(own)  # else `own` is damaged
         if (is_given_up or has_other_seal) and not stored.is_deleted:
             was_replaced = await self._was_replaced()
             if (merged := merge_returning_copy(own, stored, was_replaced=was_replaced)) is None:

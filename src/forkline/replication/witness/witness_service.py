@@ -134,7 +134,13 @@ class WitnessService:
         replies = await self._homes.gather_groups(
             layout, layout.list_homes(run_id), build_request, CopyReply, COPY_TIMEOUT_SECONDS
         )
-        return [reply.run for reply in replies] or [None]
+        runs = [reply.run for reply in replies]
+        for run in filter(None, runs):
+            if not (run.has_checksum or all(map(run.has_replica, layout.list_holders(run_id)))):
+                raise UnavailableError(
+                    f"the replicas of run {run_id!r} have yet to verify its value"
+                )
+        return runs or [None]
 
     async def _recall_run(self, run_id: str) -> Run:
         """Return a seal or a tombstone that is confirmed, and that no confirmed value follows."""
