@@ -1,0 +1,107 @@
+"""An export outlives the move of its records, a slow reader and a proxy's read timeout."""
+
+import asyncio
+import select
+import subprocess
+import sys
+import threading
+
+import pytest
+
+from forkline import Client
+from tests.cluster.helpers import create_sealed_run, generate_records
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.server.harness import encode_get, run_server
+from tests.simulator.reducers import split_records
+from tests.simulator.test_recovery_faults import (
+    RUN_ID,
+    call_ingress,
+    create_run,
+    seal_run,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import move_run, simulate
+
+EXPORT_PATH = b"/v1/runs/r1/records"
+
+
+@xfail_with_trigger("an export is reopened with the open stream, whose batches an archive replaced")
+@pytest.mark.parametrize("close_stream", [seal_run, move_run])
+def test_export_continues_after_its_records_were_archived(close_stream, has_trigger):
+    async def steps(cluster):
+        async def read_remaining_pages(_):
+            return b"".join([page async for page in pages])
+
+        first, record_count = cluster.machines[0], 1000
+        await create_run(first)
+        await submit_records(first, range(record_count))
+        selections = await call_ingress(first, lambda i: i.runs.select_export(RUN_ID, False))
+        pages = first.ingress.runs.export_records(selections)
+        body = await call_ingress(first, lambda _: anext(pages))
+        if has_trigger:
+            await close_stream(first)
+        await asyncio.sleep(10)
+        for machine in cluster.machines:  # a simulated archiver holds all records in memory
+            machine.kill_reducer()
+            machine.start()
+        with expect_no_error():
+            body += await call_ingress(first, read_remaining_pages)
+        assert len(split_records(body)) == len(set(split_records(body))) == record_count
+
+    simulate(steps, node_count=4)
+
+
+@xfail_with_trigger("a response gets no credit for what its reader takes from the socket buffers")
+def test_export_is_not_reset_while_its_reader_exceeds_the_minimum_rate(has_trigger):
+    async def advance_tick():
+        server.http._timer.cancel()
+        server.http._advance_tick()
+
+    min_bytes, chunks = 1024, [bytes(8192)] * 1024
+    with run_server(tick_seconds=3600, min_bytes_per_tick=min_bytes) as server:
+        server.services.export_chunks = chunks
+        client = server.connect()
+        client.send(encode_get(EXPORT_PATH))
+        read_size = 2 * min_bytes if has_trigger else 2**20
+        with client.socket.makefile("rb") as reader, expect_no_error(ConnectionResetError):
+            for _ in range(sum(map(len, chunks)) // read_size):
+                assert_correct(len(reader.read(read_size)) == read_size, "the export ended early")
+                asyncio.run_coroutine_threadsafe(advance_tick(), server.http.loop).result()
+
+
+@xfail_with_trigger("over HTTP/1.0 the whole export is rendered before its first byte is sent")
+def test_export_sends_its_first_byte_before_its_last_page_is_rendered(has_trigger):
+    async def export_records(selections):
+        yield b"{}\n"
+        await asyncio.to_thread(may_continue.wait)
+        yield b"{}\n"
+
+    may_continue = threading.Event()
+    with run_server() as server:
+        server.services.export_chunks, server.services.export_records = [], export_records
+        client = server.connect()
+        client.send(encode_get(EXPORT_PATH).replace(b"1.1", b"1.0" if has_trigger else b"1.1"))
+        readable, _, _ = select.select([client.socket], [], [], 5 if has_trigger else 120)
+        may_continue.set()
+        assert client.read_response()[::2] == (200, b"{}\n{}\n")
+    assert_correct(readable, "no byte was sent while the last page was pending")
+
+
+@xfail_with_trigger("an export that is cut between two lines is a valid file")
+def test_gate_does_not_pass_on_an_export_that_was_cut_between_lines(cluster, run_id, has_trigger):
+    with Client(cluster.urls) as client:
+        create_sealed_run(client, run_id, generate_records(20))
+        lines = b"".join(client.export_ndjson(run_id)).splitlines(keepends=True)
+    command = [
+        sys.executable,
+        "-m",
+        "forkline",
+        "check",
+        "-",
+        "--at-least=0",
+        "--url",
+        cluster.urls[0],
+    ]
+    export = b"".join(lines[:15] if has_trigger else lines)
+    process = subprocess.run(command, input=export, capture_output=True, timeout=120, check=False)
+    assert_correct((process.returncode == 0) != has_trigger, process)

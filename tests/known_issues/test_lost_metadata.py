@@ -1,0 +1,246 @@
+"""After etcd is lost or restored, a reply is right or is a refusal, and a recovery finishes."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.errors import RunSealedError, UnavailableError
+from forkline.metadata.registry import RUNS_PREFIX
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.store_faults import restart_to_recover
+from tests.simulator.test_old_disks import copy_volume
+from tests.simulator.test_recovery_faults import (
+    EMPTY_STORE,
+    RUN_ID,
+    create_run,
+    delete_files,
+    get_problems,
+    list_paths,
+    seal_run,
+    start_machines,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    delete_run,
+    disconnect_store,
+    get_cluster_status,
+    get_outcome,
+    get_result,
+    get_run,
+    pin_run,
+    restart_with_settings,
+    simulate,
+    stop_cleanly,
+)
+
+
+async def recover_with_machines(cluster, machines):
+    cluster.replace_store(EMPTY_STORE)
+    for machine in machines:
+        restart_to_recover(machine)
+    await asyncio.sleep(15)
+    await start_machines(machines)
+
+
+async def force_recovery(cluster, machine):
+    """Recover from `machine` alone with `allow_missing_nodes`, and then start all others."""
+    machine.settings = replace(machine.settings, allow_missing_nodes=True)
+    await recover_with_machines(cluster, [machine])
+    assert cluster.metadata.is_in_order()
+    await start_machines(cluster.machines)
+
+
+async def find_run(machine):
+    """Return the run's description, or None if the node refuses to start or to answer."""
+    try:
+        return await get_run(machine) if machine.ingress else None
+    except UnavailableError:
+        return None
+
+
+@xfail_with_trigger("delayed commits that repeat both anchors hide a restore from running nodes")
+def test_running_nodes_notice_a_restore(has_trigger):
+    async def steps(cluster):
+        def commit_and_record(expected_revisions, writes):
+            if revision := commit(expected_revisions, writes):
+                delayed_commits.append((revision, expected_revisions, writes))
+            return revision
+
+        first, commit, delayed_commits = cluster.machines[0], cluster.metadata.commit, []
+        image = cluster.metadata.take_image()
+        await create_run(first, "lost")
+        cluster.metadata.commit = commit_and_record
+        for run_id in "y", "z":
+            await create_run(first, run_id)
+        await asyncio.sleep(2)
+        cluster.metadata.commit = commit
+        cluster.replace_store(image)
+        for revision, expected_revisions, writes in delayed_commits:
+            cluster.metadata.revision = revision - 1  # other writers advance it
+            if has_trigger:
+                commit(expected_revisions, writes)
+        await asyncio.sleep(10)
+        assert RUNS_PREFIX + "lost" not in cluster.metadata.entries
+        status = await get_cluster_status(first)
+        assert_correct(not status.is_healthy, "the status passes on a store that lacks a run")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a recovery takes a rolled-back witness table for that of a full disk")
+@pytest.mark.parametrize("has_missed_epoch", [False, True])
+def test_recovery_loses_no_pin_with_old_witness_tables(has_missed_epoch, has_trigger):
+    async def steps(cluster):
+        *majority, third = cluster.machines
+        await create_sealed_run(third)
+        await stop_cleanly([third])
+        old_tables = [m.file_system.take_snapshot()[WITNESS_FILE_NAME] for m in majority]
+        if has_missed_epoch:
+            await restart_with_settings(majority)
+        await pin_run(majority[0])
+        for machine, table in zip(majority, old_tables, strict=True):
+            machine.kill_node()
+            if has_trigger:
+                files = machine.file_system.take_snapshot() | {WITNESS_FILE_NAME: table}
+                machine.file_system.restore_snapshot(files)
+        await recover_with_machines(cluster, cluster.machines)
+        run = await find_run(third)
+        assert run or has_trigger
+        assert_correct(run is None or run.is_pinned, "the run is described without its pin")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a recovery finishes without a node, and trusts an old disk that looks current")
+def test_recovery_with_an_old_disk_and_a_stopped_node_denies_no_sealed_run(has_trigger):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await stop_cleanly([third])
+        old_volume = copy_volume(first, is_block_copy=True)
+        await create_sealed_run(first)
+        first.lose_power()
+        second.lose_power()
+        if has_trigger:
+            first.file_system.mount_volume(old_volume)
+        await recover_with_machines(cluster, [first, third])
+        outcome = await get_outcome(get_result(third)) if third.ingress else "unavailable"
+        assert_correct(outcome.startswith(("ok", "unavailable")), outcome)
+        await start_machines([second])
+        await start_machines(cluster.machines)
+        await get_result(third)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a restored store's sealed run is served without its home group")
+def test_restored_store_serves_no_deleted_run(has_trigger):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        await stop_cleanly([third])
+        image = cluster.metadata.take_image()
+        await delete_run(first)
+        first.kill_node()
+        second.kill_node()
+        if has_trigger:
+            cluster.replace_store(image)
+        await start_machines([third])
+        outcome = await get_outcome(get_result(third))
+        assert_correct(outcome.startswith(("run_deleted", "unavailable")), outcome)
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a sealed run does not report the disks that a forced recovery gave up")
+def test_sealed_run_reports_that_it_may_lack_late_records_after_a_forced_recovery(has_trigger):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        if has_trigger:
+            await stop_cleanly([third])
+        with pytest.raises(RunSealedError):
+            await submit_records(first, [1])
+        await asyncio.sleep(5)
+        for machine in first, second:
+            delete_files(machine, "")
+        await force_recovery(cluster, third)
+        run = await get_run(third)
+        assert_correct(run.has_late_records or run.lost_disks, "no late record and no lost_disks")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a forced recovery marks an open run for good, even if every disk returns")
+def test_run_has_no_lost_disks_after_all_of_them_have_returned(has_trigger):
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await create_run(first)
+        await submit_records(first, range(5))
+        await stop_cleanly(cluster.machines)
+        if has_trigger:
+            await force_recovery(cluster, third)
+        else:
+            await recover_with_machines(cluster, cluster.machines)
+        document = await seal_run(first)
+        assert document.record_count == 5
+        assert_correct(not document.lost_disks, f"lost_disks is {document.lost_disks}")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("the batches of a run that a forced recovery lost stay in the log unreported")
+def test_log_space_of_a_lost_run_is_freed_or_reported(has_trigger):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        outage = disconnect_store(cluster, [third])
+        await create_run(first)
+        if has_trigger:
+            await submit_records(first, range(5))
+            await asyncio.sleep(0.1)
+            assert list_paths(third, ".segment")
+        third.kill_node()
+        cluster.network.unblock(outage)
+        for machine in first, second:
+            delete_files(machine, "")
+        await force_recovery(cluster, third)
+        assert (await get_outcome(get_run(third))).startswith("run_not_found")
+        await asyncio.sleep(30)
+        segments = list_paths(third, ".segment")
+        assert_correct(not segments or await get_problems(third), f"{segments} are not reported")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a disk that was too full to store its epoch counts as rolled back")
+def test_recovery_counts_a_node_that_started_on_a_full_disk(has_trigger):
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await create_sealed_run(first)
+        free_bytes = first.file_system.free_bytes
+        await stop_cleanly([first])
+        first.file_system.free_bytes = 0 if has_trigger else free_bytes
+        await start_machines([first])
+        for machine in cluster.machines:
+            machine.kill_node()
+        first.file_system.free_bytes = free_bytes
+        await recover_with_machines(cluster, [first, third])
+        assert_correct(await find_run(third), "two intact disks of three make no recovery")
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a recovery waits for a majority of every home group")
+def test_recovery_serves_the_runs_of_a_complete_group_while_another_is_down(has_trigger):
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        [home] = cluster.list_homes(RUN_ID)
+        await stop_cleanly(cluster.machines)
+        others = [machine for machine in cluster.machines if machine.node_name not in home.names]
+        stopped = others[:2] if has_trigger else []
+        await recover_with_machines(cluster, [m for m in cluster.machines if m not in stopped])
+        assert_correct(await find_run(cluster.nodes[home.names[0]]), "the run is unavailable")
+
+    simulate(steps, node_count=6)

@@ -1,0 +1,103 @@
+"""A quota bounds every path, and nothing is refused below it."""
+
+import asyncio
+import itertools
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.errors import RunSealedError
+from forkline.service.background import maintenance
+from forkline.service.open_run_limit import OpenRunLimit
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.test_recovery_faults import (
+    create_run,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    get_outcome,
+    move_run,
+    simulate,
+)
+
+QUOTA_BYTES = 40_000  # 1,000 simulated records
+
+
+async def fill_quota(machine, first_number):
+    """Submit records until the run refuses them, and return how many it has accepted."""
+    for count in itertools.count(0, 100):
+        numbers = range(first_number + count, first_number + count + 100)
+        if (outcome := await get_outcome(submit_records(machine, numbers))) != "ok":
+            break
+    assert outcome.startswith("limit_exceeded")
+    return count
+
+
+@xfail_with_trigger("each record stream of a run gets the whole quota")
+def test_run_stays_within_its_quota_on_each_node_when_it_moves(has_trigger):
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_run(first)
+        count = await fill_quota(first, 0)
+        for _ in range(4):
+            if has_trigger:
+                await move_run(first)
+            count += await fill_quota(first, count)
+        archive_bytes = max(machine.get_status().archive_bytes for machine in cluster.machines)
+        assert_correct(archive_bytes <= 2 * QUOTA_BYTES, f"{archive_bytes=}, {count=}")
+
+    simulate(steps, node_count=4, run_quota_bytes=QUOTA_BYTES)
+
+
+@xfail_with_trigger("a slow clock closes each late stream at once, and later ones get less quota")
+def test_wrong_clock_does_not_shrink_the_quota_of_late_records(has_trigger):
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_sealed_run(first)
+        with mock.patch.multiple(maintenance, **lifetimes):
+            first.clock_offset_seconds = -2 * 86_400 if has_trigger else 0
+            for number in range(1, 9):
+                with pytest.raises(RunSealedError):
+                    await submit_records(first, [number])
+                await asyncio.sleep(3)
+            first.clock_offset_seconds = 0
+            for start in range(100, 400, 50):
+                outcome = await get_outcome(submit_records(first, range(start, start + 50)))
+                assert_correct(outcome.startswith("run_sealed"), outcome)
+
+    # Production's values, which a simulation reduces.
+    names = "LATE_STREAM_SECONDS", "MAX_LATE_STREAM_SECONDS"
+    lifetimes = {name: getattr(maintenance, name) for name in names}
+    simulate(steps, run_quota_bytes=QUOTA_BYTES)
+
+
+@xfail_with_trigger("recent runs are counted twice, and a slow listing suppresses the recount")
+def test_no_creation_is_refused_below_max_open_runs(has_trigger):
+    async def steps(cluster):
+        async def list_active_runs():
+            await asyncio.sleep(0.5 if has_trigger else 0)
+            return list(runs), 1
+
+        async def create_runs(count, delay_seconds):
+            await asyncio.sleep(delay_seconds)
+            for run_id in itertools.islice(run_ids, count):
+                outcome = await get_outcome(limit.admit_run(run_id))
+                assert_correct(outcome == "ok", f"with {len(runs)} open runs: {outcome}")
+                runs.append(SimpleNamespace(run_id=run_id, state="open"))
+
+        runs, run_ids = [], map(str, itertools.count())
+        registry = SimpleNamespace(
+            count_active_runs=mock.AsyncMock(side_effect=lambda: len(runs)),
+            find_runs=mock.AsyncMock(side_effect=lambda ids: [r for r in runs if r.run_id in ids]),
+            list_active_runs=list_active_runs,
+        )
+        settings = replace(cluster.machines[0].settings, max_open_runs=100)
+        limit = OpenRunLimit(SimpleNamespace(registry=registry, settings=settings))
+        # The creation at 1.05 s begins a listing, and that at 1.1 s a count that follows it.
+        schedule = [(30, 0), (20, 0.3), (20, 0.9), (1, 1.05), (1, 1.1), (28, 2)]
+        await asyncio.gather(*itertools.starmap(create_runs, schedule))
+
+    simulate(steps)

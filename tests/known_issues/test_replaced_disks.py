@@ -1,0 +1,137 @@
+"""Old, copied, replaced and cut-off replicas lose no record, and acknowledge none wrongly."""
+
+import asyncio
+
+import pytest
+
+from forkline.errors import UnavailableError
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.metadata import METADATA_NAME
+from tests.simulator.test_old_disks import copy_volume
+from tests.simulator.test_recovery_faults import (
+    create_run,
+    delete_files,
+    seal_run,
+    start_machines,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import (
+    block_messages,
+    delete_run,
+    disconnect_store,
+    get_cluster_status,
+    get_outcome,
+    partition_machines,
+    simulate,
+    stop_cleanly,
+)
+
+
+async def assert_seal_is_complete_or_refused(machine, acknowledged_count, *, may_refuse):
+    try:
+        document = await seal_run(machine)
+    except UnavailableError:
+        assert may_refuse
+    else:
+        observation = f"sealed {document.record_count} of {acknowledged_count} records"
+        assert_correct(document.record_count >= acknowledged_count, observation)
+
+
+async def roll_back_majority(cluster, *, is_block_copy, is_rolled_back):
+    """Two nodes acknowledge a record that no checkpoint covers, crash, and get earlier disks."""
+    *majority, third = cluster.machines
+    await create_run(third)
+    await submit_records(majority[0], [0])
+    await asyncio.sleep(1)
+    await stop_cleanly([third])
+    outage = disconnect_store(cluster, majority)
+    volumes = [copy_volume(machine, is_block_copy=is_block_copy) for machine in majority]
+    await submit_records(majority[0], [1])
+    for machine, volume in zip(majority, volumes, strict=True):
+        (machine.lose_power if is_block_copy else machine.kill_node)()
+        if is_rolled_back:
+            machine.file_system.mount_volume(volume)
+    cluster.network.unblock(outage)
+    await start_machines(cluster.machines)
+    await assert_seal_is_complete_or_refused(third, 2, may_refuse=is_rolled_back)
+
+
+@xfail_with_trigger("a file copy on its original's kernel is trusted like a moved directory")
+def test_seal_omits_no_record_after_a_majority_starts_on_file_copies(has_trigger):
+    simulate(lambda c: roll_back_majority(c, is_block_copy=False, is_rolled_back=has_trigger))
+
+
+@xfail_with_trigger("a rollback by less than one checkpoint looks like a crash")
+def test_seal_omits_no_record_after_a_majority_of_block_devices_is_rolled_back(has_trigger):
+    simulate(lambda c: roll_back_majority(c, is_block_copy=True, is_rolled_back=has_trigger))
+
+
+@xfail_with_trigger("a cloned machine looks like a reboot, while its original still acknowledges")
+def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledge(has_trigger):
+    async def steps(cluster):
+        *originals, third = cluster.machines
+        await create_run(third)
+        await submit_records(originals[0], [0])
+        await asyncio.sleep(1)
+        successors = [cluster.add_machine(machine.node_name) for machine in originals]
+        disconnect_store(cluster, originals)
+        partition_machines(cluster, originals, [third, *successors])
+        successors[0].file_system.mount_volume(copy_volume(originals[0], is_block_copy=True))
+        for machine in () if has_trigger else originals:
+            machine.lose_power()
+        await start_machines(successors)
+        await asyncio.sleep(5)
+        acknowledged_count = 1
+        if has_trigger:
+            acknowledged_count += await get_outcome(submit_records(originals[0], [1])) == "ok"
+        await assert_seal_is_complete_or_refused(
+            successors[0], acknowledged_count, may_refuse=has_trigger
+        )
+
+    simulate(steps)
+
+
+@xfail_with_trigger("a deletion is confirmed before a majority of the run's replicas knows of it")
+def test_no_record_is_acknowledged_after_the_deletion_of_its_run(has_trigger):
+    async def steps(cluster):
+        for run_id in map(str, range(20)):
+            names = await create_run(cluster.machines[0], run_id)
+            if set(names).isdisjoint(cluster.list_homes(run_id)[0].names):
+                break
+        else:
+            pytest.fail("each of 20 runs was placed on its home group")
+        replicas = [cluster.nodes[name] for name in names]
+        others = [machine for machine in cluster.machines if machine not in replicas]
+        await submit_records(replicas[0], [0], run_id)
+        if has_trigger:
+            disconnect_store(cluster, replicas)
+            partition_machines(cluster, replicas, others)
+        deletion = await get_outcome(delete_run(others[0], run_id))
+        assert deletion == "ok" or has_trigger
+        await asyncio.sleep(2)
+        submission = await get_outcome(submit_records(replicas[0], [1], run_id))
+        assert_correct((deletion, submission) != ("ok", "ok"), "both were acknowledged")
+
+    simulate(steps, node_count=6)
+
+
+@xfail_with_trigger("a delayed creation names the epochs of disks that were replaced meanwhile")
+def test_run_accepts_records_if_two_disks_were_replaced_during_its_creation(has_trigger):
+    async def steps(cluster):
+        first, *others = cluster.machines
+        held = block_messages(
+            cluster, [first.ingress_name], [METADATA_NAME], "commit", is_holding=True
+        )
+        assert await get_outcome(create_run(first)) != "ok"
+        for machine in others[: 2 if has_trigger else 1]:
+            delete_files(machine, "")
+            await start_machines([machine])
+            assert (await get_cluster_status(first)).is_healthy
+        cluster.network.unblock(held)
+        await asyncio.sleep(5)
+        await get_outcome(create_run(first))
+        outcome = await get_outcome(submit_records(first, [0]))
+        assert_correct(outcome == "ok", outcome)
+        assert not (await seal_run(first)).lost_disks
+
+    simulate(steps)
