@@ -31,3 +31,4 @@ retry with backoff. A run's value grows by 10 bytes for each logged request, up 
 sending side before the reply cannot be told from one that has left, so its change is dropped.
 
 **Tests.** `tests/simulator/test_delayed_requests.py`, `tests/server/test_change_requests.py`, `tests/client/test_request_ids.py`.
+The simulator sends competing and delayed label edits in every seed, and finds the planted bug `repeat_changes`.

@@ -118,6 +118,9 @@ class RunChecker:
     # What clients had been told before `--allow-missing-nodes`, by the time of the run's creation.
     abandoned_records: dict[float, frozenset[bytes]] = field(default_factory=dict)
     abandoned_results: dict[float, bytes] = field(default_factory=dict)
+    # The values of label edits, each of which is one request's own.
+    applied_labels: set[str] = field(default_factory=set)
+    answered_labels: set[str] = field(default_factory=set)
 
     @property
     def has_tombstone(self) -> bool:
@@ -183,6 +186,10 @@ class RunChecker:
             return
         if previous is not None:
             require(run.is_deleted or not previous.is_deleted, "a deleted run came back")
+            for value in set(run.labels.values()) - set(previous.labels.values()):
+                require(value not in self.applied_labels, "a label edit took effect twice")
+                require(value not in self.answered_labels, "a label edit followed its reply")
+                self.applied_labels.add(value)
             require(len(run.streams) >= len(previous.streams), "a stream disappeared")
             is_same = len(run.record_streams) == len(previous.record_streams)
             require(is_same or previous.state == "open", "a record stream followed the fence")
@@ -198,6 +205,11 @@ class RunChecker:
         elif run.result is not None:
             self._check_seal(run, run.result)
             self.first_seal = run
+
+    def check_label_reply(self, value: str, *, is_applied: bool) -> None:
+        self.answered_labels.add(value)
+        if self.committed_seals is None:  # `check_transition` follows one history of the store
+            require(is_applied == (value in self.applied_labels), "a reply misstates a label edit")
 
     def check_creation(self, before: ClientView, info: RunInfo, is_new: bool) -> None:
         require(not (is_new and before.implies_creation()), "201 for a run that existed")

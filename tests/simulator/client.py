@@ -5,9 +5,16 @@ import contextlib
 import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
-from forkline.errors import ConflictError, ForklineError, LimitExceededError, RunSealedError
+from forkline.errors import (
+    ConflictError,
+    ForklineError,
+    LimitExceededError,
+    RequestSupersededError,
+    RunSealedError,
+)
 from forkline.metadata.group_layout import Names
 from forkline.schema import LossAcceptance, RunConfig
+from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
 from forkline.service.scaling.run_mover import RunMover
 from tests.simulator.checker import ClientView, attribute_violations, require
@@ -95,6 +102,31 @@ class RunClient:
             self.checker.update_view(is_pinned=True)
 
         return self._start_request(machine, pin_run)
+
+    def hedge_label_edit(
+        self, machine: Machine, copies: Sequence[tuple[float, Machine]]
+    ) -> asyncio.Future[str]:
+        """Get a request ID, and send one edit with it to each machine of `copies`, delayed."""
+
+        async def issue_request_id(runs: RunService, before: ClientView) -> None:
+            request = ChangeRequest(await runs.issue_request_id(self.run_id))
+            for delay_seconds, target in copies:
+                self._cluster.controller.call_later(delay_seconds, self.edit_label, target, request)
+
+        return self._start_request(machine, issue_request_id)
+
+    def edit_label(self, machine: Machine, request: ChangeRequest) -> asyncio.Future[str]:
+        value = request.request_id or self._cluster.rng.randbytes(8).hex()
+
+        async def edit_label(runs: RunService, before: ClientView) -> None:
+            try:
+                await runs.edit_labels(self.run_id, {"edit": value}, request)
+            except RequestSupersededError:
+                self.checker.check_label_reply(value, is_applied=False)
+            else:
+                self.checker.check_label_reply(value, is_applied=True)
+
+        return self._start_request(machine, edit_label)
 
     def route_run(self, machine: Machine, groups: Sequence[Names]) -> asyncio.Future[str]:
         """Act as the balancer."""

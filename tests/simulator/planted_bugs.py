@@ -36,6 +36,7 @@ from forkline.service import lifecycle, run_listing, submissions
 from forkline.service.background import replica_node
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.retention import Retention
+from forkline.service.request_guard import RunRequestGuard
 from forkline.service.run_service import RunService
 from forkline.service.scaling.run_mover import RunMover
 from forkline.service.submissions import Submissions
@@ -543,6 +544,11 @@ def expire_without_majority() -> Patch:
         return QuorumReply(retention._replica.get_epochs(request.replicas))
 
     return mock.patch.object(Retention, "check_expiry", check_expiry)
+
+
+@register_bug
+def repeat_changes() -> Patch:
+    return mock.patch.object(RunRequestGuard, "wrap_change", lambda guard, change: change)
 
 
 @register_bug

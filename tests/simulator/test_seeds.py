@@ -29,6 +29,7 @@ SEARCHED_BUGS = {
     "hide_given_up_disks": ("replace_store_without_majority", 3, "no lost_disks"),
     "ignore_restored_checkpoints": ("replace_store_and_damage_majority", 3, "lacks"),
     "start_in_old_generation": ("replace_store_during_start", 3, "does not end"),
+    "repeat_changes": ("kill_process", 3, "took effect twice"),
     "remove_any_node": ("remove_majority", 4, "the status passes"),
 }
 # Each block of seeds must reach these, or the simulator has stopped testing them.

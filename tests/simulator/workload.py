@@ -4,6 +4,7 @@ import asyncio
 import functools
 
 from forkline.schema import RunConfig, RunFilter
+from forkline.service.request_guard import REQUEST_WITHOUT_ID
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.cluster_client import ClusterClient
@@ -86,11 +87,18 @@ class Workload:
             client.get_run: 0.5,
             client.create_run: 0.2,
             client.pin_run: 0.2,
+            functools.partial(self.edit_labels, client): 0.2,
             self.list_runs: 0.5,
             self.cluster_client.write_backup: 0.15,
             self.cluster_client.get_status: 0.1,
         }
         rng.choices(list(requests), list(requests.values()))[0](machine)
+
+    def edit_labels(self, client: RunClient, machine: Machine) -> asyncio.Future[str]:
+        """Start two competing edits: one without a request ID, and one with a delayed copy."""
+        copies = [(0, machine), (self._rng.random() ** 4 / 2, self.choose_machine())]
+        client.hedge_label_edit(machine, copies)
+        return client.edit_label(self.choose_machine(), REQUEST_WITHOUT_ID)
 
     def move_run(self, client: RunClient, machine: Machine) -> asyncio.Future[str]:
         """Route the run to random groups, or evacuate one of its streams."""
