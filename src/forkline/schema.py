@@ -23,6 +23,10 @@ REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
+_Labels = Annotated[
+    dict[Annotated[str, Meta(max_length=128)], Annotated[str, Meta(max_length=1024)]],
+    Meta(max_length=64),
+]
 _ScoreBound = Annotated[float, Meta(ge=-1e30, le=1e30)]
 # The lowest and the highest possible score. msgspec 0.23 reads invalid memory for a union of a
 # fixed-length tuple and a constrained dict, so the length is a constraint.
@@ -82,10 +86,7 @@ class RunOptions(MethodOptions, frozen=True, kw_only=True):
     require_scores: bool = False  # refuse a record without `scores`
     expected_workers: Annotated[int, Meta(ge=1, le=10**9)] | None = None
     auto_seal: bool = False
-    labels: Annotated[
-        dict[Annotated[str, Meta(max_length=128)], Annotated[str, Meta(max_length=1024)]],
-        Meta(max_length=64),
-    ] = {}
+    labels: _Labels = {}
     # Evidence partitions of the reduce; None chooses by run size. It cannot change the result.
     partition_count: Annotated[int, Meta(ge=1, le=MAX_PARTITION_COUNT)] | None = None
 
@@ -151,6 +152,8 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     branch_depth: int | None = None
     metric: str | None = None
     require_scores: bool = False
+    initial_labels: dict[str, str] | None = None  # those of the creation, if `labels` differ
+    is_restoring: bool = False  # then it serves only its restore, its description and a deletion
 
 
 class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -185,10 +188,27 @@ class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     lost_disks: Annotated[list[Annotated[str, Meta(max_length=63)]], Meta(max_length=100)] = []
     sealed_at: UnixTime | None = None
     result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
+    # Of the records, where the result has another: 0.3.0 could seal with the digest of no set.
+    record_set_digest: Annotated[str, Meta(max_length=64)] | None = None
 
     def __post_init__(self) -> None:
         if (self.result is None) != (self.sealed_at is None):
             raise ValueError("result and sealed_at must be given together")
+
+
+class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The body of `POST /v1/runs/{run_id}/restore/finish`."""
+
+    labels: _Labels
+    is_pinned: bool
+
+
+class RunContent(msgspec.Struct, frozen=True, kw_only=True):
+    """What a run holds, for a restore to compare with its backup."""
+
+    record_ids: list[str]
+    late_record_ids: list[str]
+    result: str | None  # the sealed reply
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

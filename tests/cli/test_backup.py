@@ -103,8 +103,9 @@ def test_restore_keeps_the_bytes_of_a_result_and_needs_its_records(source, start
         target.restore_run("open", RunRestoration(created_at=1.0, lost_disks=["a", "b"]))
         assert target.seal("open").lost_disks == ("a", "b")
         write_backup(source, tmp_path)
-        with pytest.raises(ConflictError, match="another run 'open'"):
-            forkline.backup.restore_backup(target, tmp_path)
+        errors = forkline.backup.restore_backup(target, tmp_path).restore_errors
+        assert isinstance(errors["open"], ConflictError)
+        assert "another run 'open'" in str(errors["open"])
 
 
 def test_pin_commands(source, run_on_cluster):

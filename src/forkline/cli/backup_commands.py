@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from forkline.cli.exit_codes import get_exit_code
 from forkline.cli.options import ConnectionOptions, JsonFlag
 from forkline.cli.output import print_outcome
 from forkline.cli.text import print_diagnostic
@@ -52,6 +53,15 @@ def restore_cluster(
             raise InvalidRequestError(f"the backup is damaged: {error}") from None
     for run_id, reason in summary.failures.items():
         print_diagnostic(f"the backup lacks run {run_id}: {reason}")
+    if errors := summary.restore_errors:
+        for run_id, run_error in errors.items():
+            print_diagnostic(f"run {run_id}: {run_error}", "error")
+        print_diagnostic(
+            f"{len(errors):,} runs of {summary.manifest_path} were not restored; "
+            f"{_format_counts(summary.run_counts)} were",
+            "error",
+        )
+        raise typer.Exit(max(map(get_exit_code, errors.values())))
     message = f"Restored {summary.manifest_path}: {_format_counts(summary.run_counts)}."
     document = {
         "manifest": str(summary.manifest_path),

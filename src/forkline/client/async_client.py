@@ -35,7 +35,9 @@ from forkline.schema import (
     ClusterStatus,
     LossAcceptance,
     MissingWorkers,
+    RestoreCompletion,
     Roster,
+    RunContent,
     RunEdit,
     RunInfo,
     RunOrder,
@@ -199,6 +201,31 @@ class AsyncClient:
         """Return the JSON of `get_result` as the cluster sends it."""
         request = ApiRequest("GET", build_run_path(run_id, "/result"), run_id=run_id, is_long=True)
         return (await self._get_session().send(request)).body
+
+    async def begin_restore(
+        self, run_id: str, created_at: float, **config: Unpack[RunArguments]
+    ) -> RunInfo:
+        """Create a run of a backup, unless it exists. It serves clients after `finish_restore`."""
+        path = build_run_path(run_id, "/restore") + build_query(created_at=created_at)
+        body = msgspec.json.encode(convert_document(config, RunRequest))
+        is_long = config.get("roster") is not None
+        return await self._fetch_run(ApiRequest("PUT", path, body, run_id=run_id, is_long=is_long))
+
+    async def get_run_content(self, run_id: str) -> RunContent:
+        """Return the record IDs and the sealed result of a run, also during its restore."""
+        request = ApiRequest("GET", build_run_path(run_id, "/restore"), run_id=run_id)
+        return await self._fetch_document(request, RunContent)
+
+    async def restore_records(self, run_id: str, batch: RequestBatch) -> None:
+        """Store records of a backup, as late records if the run is sealed."""
+        path = build_run_path(run_id, "/restore/batches")
+        request = ApiRequest("POST", path, batch.body, batch.content_type, run_id)
+        await self._get_session().send(request)
+
+    async def finish_restore(self, run_id: str, completion: RestoreCompletion) -> None:
+        """Give a run of `begin_restore` its labels and pin, and let it serve clients."""
+        path, body = build_run_path(run_id, "/restore/finish"), msgspec.json.encode(completion)
+        await self._send_change(ApiRequest("POST", path, body, run_id=run_id))
 
     async def restore_run(self, run_id: str, restoration: RunRestoration) -> None:
         """Give an open run the times and the sealed result that a backup has for it."""

@@ -86,7 +86,7 @@ def build_options_query(options: Mapping[str, object], **parameters: str | None)
     return build_query(**texts, **parameters)
 
 
-def build_query(**parameters: str | int | None) -> str:
+def build_query(**parameters: str | float | None) -> str:
     """Return the query string of the parameters that are not None."""
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     return query and f"?{query}"

@@ -43,6 +43,8 @@ def list_facts(run: Run) -> set[Fact]:
             facts.add(("evacuated", *identity))
         if stream.is_final:
             facts.add(("closed", *identity, stream.record_set_digest))
+        if stream.incorrect_digest:
+            facts.add(("closed", *identity, stream.incorrect_digest))
     return facts
 
 

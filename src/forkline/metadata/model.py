@@ -105,6 +105,8 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     state: Literal["open", "fenced", "closed", "archived"] = "open"
     manifest: BatchSet | None = None
     record_set_digest: str | None = None
+    # The digest of no set with which 0.3.0 closed it, once `record_set_digest` is corrected.
+    incorrect_digest: str | None = None
     # The nodes whose earlier disks an operator gave up, with their epochs at that time.
     accepted_losses: dict[str, int] = {}
     # The same in all record streams of a run. It increases whenever one is added, rerouted or
@@ -154,6 +156,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
+    # Set only at the creation, so no process has cached the run as one that serves clients.
+    is_restoring: bool = False
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False

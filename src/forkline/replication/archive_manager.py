@@ -334,8 +334,31 @@ class ArchiveManager:
             if not (is_late and await self._copy_archive(stream, path)):
                 digest = await self._write_archive(run, stream, path)
                 if digest != stream.record_set_digest:
+                    await self._correct_digest(run, run.get_stream(stream.stream_id), digest)
                     self._mismatched_ids.add(stream.stream_id)
                 check_archive_digest(stream, digest)
+
+    async def _correct_digest(self, run: Run, stream: Stream, archive_digest: str) -> None:
+        """0.3.0 could close a stream with the digest of an index that held a record twice.
+
+        The manifest defines the stream's records. If the archive and a new index of those agree,
+        store their digest and raise `UnavailableError`, so that the next attempt uses it.
+        """
+        if stream.manifest is None or stream.incorrect_digest:
+            return
+        selection = select_final(run, replace(stream, record_set_digest=None))
+        counts = await self._reducers.count_records(selection)
+        if counts.record_set_digest != archive_digest:
+            return
+        logger.warning("correcting the digest with which %s was closed", stream.stream_id)
+        corrected = run.replace_stream(
+            stream.stream_id,
+            record_set_digest=archive_digest,
+            incorrect_digest=stream.record_set_digest,
+            record_count=counts.record_count if stream.is_evacuated else 0,
+        )
+        await self._commit_move(corrected, run)
+        raise UnavailableError(f"the digest of {stream.stream_id!r} has changed")
 
     def _guess_manifest(self, stream: Stream) -> Stream:
         """Treat an archived stream as closed with this log's batches. The digest then decides.

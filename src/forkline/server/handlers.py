@@ -1,7 +1,8 @@
 """Request handlers. Each docstring is its operation's description in the OpenAPI document."""
 
+import asyncio
 from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
@@ -9,8 +10,9 @@ import msgspec
 from msgspec import Meta
 
 from forkline.concurrency import limit_duration
-from forkline.errors import ForklineError, OverloadedError, UnavailableError
+from forkline.errors import ForklineError, OverloadedError, RunSealedError, UnavailableError
 from forkline.records.export_mark import add_export_marks
+from forkline.records.ingest import parse_body
 from forkline.replication.reducers import Selection
 from forkline.run_gaps import build_export_marks, describe_run_gap
 from forkline.schema import (
@@ -18,8 +20,10 @@ from forkline.schema import (
     REQUEST_ID_HEADER,
     LossAcceptance,
     RequestId,
+    RestoreCompletion,
     RunEdit,
     RunRestoration,
+    UnixTime,
 )
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
@@ -59,6 +63,10 @@ class Backend:
 
 class MissingWorkersQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=0, le=10**9)] | None = None
+
+
+class RestoreQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    created_at: UnixTime
 
 
 class SealOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -136,6 +144,36 @@ async def pin_run(backend: Backend, request: HttpRequest, body: bytes) -> Respon
 async def unpin_run(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Let retention delete a run again, at once if its period has ended."""
     await backend.runs.set_pinned(request.resource_id, False, _describe_change(request, body))
+    return NO_CONTENT
+
+
+async def begin_restore(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Create a run of a backup, unless it exists. It serves clients once its restore finishes."""
+    config, roster_records = await backend.documents.decode_run_request(body)
+    run_id, created_at = request.resource_id, request.query.created_at
+    run = await backend.runs.begin_restore(run_id, config, roster_records, created_at)
+    return build_json_response(run)
+
+
+async def get_run_content(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get the IDs of a run's records and late records, and its sealed result, for a restore."""
+    return build_json_response(await backend.runs.get_content(request.resource_id))
+
+
+async def restore_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Store records of a backup, as late records if the run is sealed. No quota applies."""
+    with suppress(RunSealedError):
+        records = await asyncio.to_thread(parse_body, body)
+        await backend.runs.restore_records(request.resource_id, records)
+    return NO_CONTENT
+
+
+async def finish_restore(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Give a run that is being restored its labels and pin, and let it serve clients."""
+    completion = await backend.documents.decode_body(body, RestoreCompletion)
+    await backend.runs.finish_restore(
+        request.resource_id, completion, _describe_change(request, body)
+    )
     return NO_CONTENT
 
 

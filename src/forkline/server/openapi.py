@@ -77,8 +77,11 @@ def _describe_parameters(route: Route[Any]) -> list[_Schema]:
         schema = {"type": "string", **pattern}
         parameters.append({"name": name, "in": "path", "required": True, "schema": schema})
     for field in msgspec.structs.fields(route.query_type):
-        schema = msgspec.json.schema(field.type) | {"default": field.default}
-        parameters.append({"name": field.name, "in": "query", "schema": schema})
+        default = {} if field.required else {"default": field.default}
+        schema = msgspec.json.schema(field.type) | default
+        parameters.append(
+            {"name": field.name, "in": "query", "required": field.required, "schema": schema}
+        )
     if route.takes_request_id:
         parameters.append({"name": REQUEST_ID_HEADER, "in": "header", "schema": {"type": "string"}})
     return parameters

@@ -76,7 +76,7 @@ def parse_query(query: str, query_type: type[msgspec.Struct]) -> Any:
 
     `where` and `label` can be repeated; of any other parameter, the last value counts.
     """
-    if not query:
+    if not query and query_type is NoParameters:
         return query_type()
     pairs = parse_qsl(query)
     parameters: dict[str, object] = dict(pairs)

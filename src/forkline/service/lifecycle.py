@@ -25,7 +25,7 @@ from forkline.replication.quorum_reader import select_by_quorum, select_final, u
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.schema import MissingWorkers, RunConfig
+from forkline.schema import MissingWorkers, RunConfig, RunRestoration
 from forkline.service.cluster_service import broadcast
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas
@@ -39,8 +39,23 @@ def require_live(run: Run) -> Run:
     return run
 
 
+def require_restored(run: Run) -> Run:
+    """Return `run`, or raise `UnavailableError` while it has only a part of its backup."""
+    if run.is_restoring:
+        raise UnavailableError(
+            f"run {run.run_id!r} is being restored; if the restore has failed, repeat it"
+        )
+    return run
+
+
 def _list_digests(streams: Iterable[Stream]) -> dict[str, str | None]:
     return {stream.stream_id: stream.record_set_digest for stream in streams}
+
+
+def get_restored_digest(restoration: RunRestoration) -> str:
+    """Return the digest of the records that the result of `restoration` belongs to."""
+    counts = msgspec.json.decode(restoration.result or "", type=RecordCounts)
+    return restoration.record_set_digest or counts.record_set_digest
 
 
 def _close_part(run: Run, part: Selection, counts: RecordCounts) -> Run:
@@ -74,13 +89,15 @@ class Lifecycle:
         """Like `read_run`, for a caller that needs no late stream. It survives more outages."""
         return require_live(await self.runs.read_result_run(run_id))
 
-    async def create_run(self, run_id: str, config: RunConfig, created_at: float) -> Run:
+    async def create_run(
+        self, run_id: str, config: RunConfig, created_at: float, *, is_restoring: bool = False
+    ) -> Run:
         """Return the run, whose `created_at` tells whether this call created it."""
         run, nodes = await asyncio.gather(
             self._registry.find_run(run_id), self.context.directory.refresh()
         )
         if run is None:
-            run = await self._place_run(run_id, config, created_at, nodes)
+            run = await self._place_run(run_id, config, created_at, nodes, is_restoring)
         run = await self.runs.confirm_run(run)
         if require_live(run).config != config:
             stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
@@ -150,6 +167,7 @@ class Lifecycle:
 
     async def set_pinned(self, run_id: str, is_pinned: bool, guard: RunRequestGuard) -> None:
         def change_pin(run: Run) -> Run:
+            require_restored(run)
             return replace(run, pin_version=run.pin_version + (run.is_pinned != is_pinned))
 
         require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
@@ -160,6 +178,7 @@ class Lifecycle:
         """Set the labels in `changes`, and remove those whose value is None."""
 
         def apply_changes(run: Run) -> Run:
+            require_restored(run)
             labels = {
                 name: value for name, value in (run.labels | changes).items() if value is not None
             }
@@ -188,6 +207,7 @@ class Lifecycle:
                 edited_labels=None,
                 result=None,
                 restoration=None,
+                is_restoring=False,
                 streams=streams,
             )
             return replace(run, is_deleted=True, is_unconfirmed=True)
@@ -266,16 +286,20 @@ class Lifecycle:
             return run
         await self.read_epochs()
         selection = await self._select_parts(run, select_part)
-        result = await self._compute_sealed_result(run, selection)
-        return await self._commit_sealed(selection, result)
+        return await self._commit_sealed(
+            selection, *await self._compute_sealed_result(run, selection)
+        )
 
-    async def _compute_sealed_result(self, run: Run, selection: Selection) -> bytes:
+    async def _compute_sealed_result(
+        self, run: Run, selection: Selection
+    ) -> tuple[bytes, RecordCounts]:
         if run.restoration and run.restoration.result:
             result = run.restoration.result.encode()
             counts = await self.reducers.count_records(selection)
-            if counts == msgspec.json.decode(result, type=RecordCounts):
-                return result
-        return await self.reducers.compute_result(selection, "sealed")
+            if counts.record_set_digest == get_restored_digest(run.restoration):
+                return result, counts
+        result = await self.reducers.compute_result(selection, "sealed")
+        return result, msgspec.json.decode(result, type=RecordCounts)
 
     async def read_epochs(self) -> None:
         """Exclude superseded processes from the seal. One that starts later reads the fence."""
@@ -297,9 +321,10 @@ class Lifecycle:
 
         return require_live(await self.runs.modify_run(selection.run_id, close))
 
-    async def _commit_sealed(self, selection: Selection, result: bytes) -> Run:
+    async def _commit_sealed(
+        self, selection: Selection, result: bytes, counts: RecordCounts
+    ) -> Run:
         """Publish `selection`, unless a competing sealer has published its own."""
-        counts = msgspec.json.decode(result, type=RecordCounts)
         part_counts = await self.reducers.count_parts(selection) if selection.others else [counts]
 
         def close(run: Run) -> Run:
@@ -324,24 +349,39 @@ class Lifecycle:
         return require_live(await self.runs.modify_run(selection.run_id, close))
 
     async def _place_run(
-        self, run_id: str, config: RunConfig, created_at: float, nodes: dict[str, Node]
+        self,
+        run_id: str,
+        config: RunConfig,
+        created_at: float,
+        nodes: dict[str, Node],
+        is_restoring: bool,
     ) -> Run:
         """The home group is asked first: a creation that it refuses must not stay in the store."""
         stream, is_absent = await asyncio.gather(
-            self.plan_stream(run_id, 0, nodes), self.runs.is_absent(run_id)
+            self.plan_stream(run_id, 0, nodes, is_new_run=not is_restoring),
+            self.runs.is_absent(run_id),
         )
         roster_stream = replace(
             stream, stream_id=format_stream_id(run_id, 1, self._registry.generation), kind="roster"
         )
         streams = (stream, roster_stream) if config.roster_digest else (stream,)
-        planned = Run(run_id=run_id, config=config, created_at=created_at, streams=streams)
+        planned = Run(
+            run_id=run_id,
+            config=config,
+            created_at=created_at,
+            streams=streams,
+            is_restoring=is_restoring,
+        )
         registry = self._registry
         if run := await (registry.create_run(planned) if is_absent else registry.find_run(run_id)):
             return run
         raise UnavailableError(f"the metadata store has lost run {run_id!r}")
 
-    async def plan_stream(self, run_id: str, index: int, nodes: dict[str, Node]) -> Stream:
-        replicas = await request_replicas(self.context, run_id if index == 0 else None)
+    async def plan_stream(
+        self, run_id: str, index: int, nodes: dict[str, Node], *, is_new_run: bool = False
+    ) -> Stream:
+        """With `is_new_run`, the run must be within `max_open_runs`."""
+        replicas = await request_replicas(self.context, run_id if is_new_run else None)
         if not nodes.keys() >= set(replicas):
             raise UnavailableError(f"one of the nodes {', '.join(replicas)} has only just joined")
         return Stream(

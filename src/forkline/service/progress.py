@@ -80,6 +80,8 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         warnings=sealed.warnings,
         missing_scores=sealed.missing_scores,
         is_pinned=run.is_pinned and not run.is_deleted,
+        is_restoring=run.is_restoring,
+        initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=bool(run.late_streams),
         lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
     )

@@ -1,13 +1,18 @@
-"""Giving a run that was filled from a backup the times and the sealed result of its original."""
+"""The steps by which a run of a backup becomes a run of this cluster.
+
+It is created with `is_restoring`, which keeps every other client from it. It then gets its records,
+its times and sealed result, and its late records. The last commit adds its labels and its pin.
+"""
 
 import msgspec
 from msgspec.structs import replace
 
 from forkline.errors import ConflictError, InvalidRequestError
 from forkline.metadata.model import Run
-from forkline.results import Result
-from forkline.schema import RunRestoration
-from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.replication.reducers import RecordCounts, Selection
+from forkline.schema import RestoreCompletion, RunContent, RunRestoration
+from forkline.service.lifecycle import Lifecycle, get_restored_digest, require_live
 from forkline.service.request_guard import RunRequestGuard
 
 
@@ -23,10 +28,11 @@ async def restore_run(
     if restoration.auto_seal and run.config.expected_workers is None:
         raise InvalidRequestError(f"auto_seal is true, but run {run_id!r} has no expected_workers")
     if run.state == "open" and restoration.result is not None:
-        expected_digest = _decode_result(run_id, restoration.result).record_set_digest
+        _check_result(run_id, restoration.result)
+        expected_digest = get_restored_digest(restoration)
         selection = await lifecycle.select_records(run)
         digest = (await lifecycle.reducers.count_records(selection)).record_set_digest
-        if digest != expected_digest or not selection.has_records:
+        if digest != expected_digest or not (selection.has_records or restoration.lost_disks):
             raise ConflictError(
                 f"run {run_id!r} has record set digest {digest}, and the result {expected_digest}"
             )
@@ -57,9 +63,59 @@ async def restore_run(
     return run
 
 
-def _decode_result(run_id: str, text: str) -> Result:
+async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
+    """Return the run's content. This fails unless its replicas can read its records."""
+
+    async def list_ids(selection: Selection) -> list[str]:
+        if not (selection.stream.is_final or selection.has_records):
+            return []
+        return (
+            (await lifecycle.reducers.list_record_ids(selection)).hex(" ", RECORD_ID_SIZE).split()
+        )
+
+    run = await lifecycle.read_run(run_id)
+    if run.state == "sealing":
+        run = await lifecycle.close_records(run_id)
+    late_ids = []
+    for stream in run.late_streams:
+        late_ids += await list_ids(await lifecycle.select_stream(run, stream))
+    return RunContent(
+        record_ids=await list_ids(await lifecycle.select_records(run)),
+        late_record_ids=late_ids,
+        result=run.result.decode() if run.result else None,
+    )
+
+
+async def finish_restore(
+    lifecycle: Lifecycle, run_id: str, completion: RestoreCompletion, guard: RunRequestGuard
+) -> None:
+    """Let the run serve clients. A run that already does is left as it is."""
+
+    def apply_completion(run: Run) -> Run:
+        if not run.is_restoring:
+            return run
+        return replace(
+            run,
+            is_restoring=False,
+            pin_version=run.pin_version + (run.is_pinned != completion.is_pinned),
+            edited_labels=None if completion.labels == run.config.labels else completion.labels,
+            label_version=run.label_version + 1,
+        )
+
+    require_live(await lifecycle.runs.modify_run(run_id, guard.wrap_change(apply_completion)))
+
+
+class _ResultIdentity(RecordCounts, frozen=True):
+    """The fields that the sealed result of every release has. 0.3.0 could seal null bounds."""
+
+    run_id: str | None
+    state: str
+    method: str
+
+
+def _check_result(run_id: str, text: str) -> None:
     try:
-        result = msgspec.json.decode(text, type=Result)
+        result = msgspec.json.decode(text, type=_ResultIdentity)
     except msgspec.DecodeError as error:
         raise InvalidRequestError(f"invalid result: {error}", field="result") from None
     if (result.run_id, result.state) != (run_id, "sealed") or not text.endswith("}"):
@@ -68,4 +124,3 @@ def _decode_result(run_id: str, text: str) -> Result:
             f"one of run {result.run_id!r}",
             field="result",
         )
-    return result

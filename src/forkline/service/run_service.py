@@ -27,13 +27,15 @@ from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
     PoolingOptions,
+    RestoreCompletion,
     RunConfig,
+    RunContent,
     RunFilter,
     RunInfo,
     RunPage,
     RunRestoration,
 )
-from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.service.lifecycle import Lifecycle, require_live, require_restored
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_new_run, describe_runs
 from forkline.service.request_guard import (
@@ -43,7 +45,7 @@ from forkline.service.request_guard import (
     RunRequestGuard,
 )
 from forkline.service.request_ids import issue_run_request_id
-from forkline.service.restoration import restore_run
+from forkline.service.restoration import finish_restore, read_content, restore_run
 from forkline.service.roster import RosterWriter, require_stored_roster
 from forkline.service.run_listing import find_runs
 from forkline.service.submissions import Submissions, build_score_policy
@@ -66,6 +68,7 @@ class RunService:
         self._reducers = reducers
         self._lifecycle = Lifecycle(context, reducers)
         self._submissions = Submissions(self._lifecycle, pack_batch)
+        self.restore_records = Submissions(self._lifecycle, pack_batch, is_restore=True).submit
         self._roster_writer = RosterWriter(self._lifecycle)
         self._result_reads = Coalescer(self._read_result)
         self.submit = self._submissions.submit
@@ -218,6 +221,26 @@ class RunService:
         attempt = partial(self._lifecycle.set_pinned, run_id, is_pinned)
         await self._change_run(run_id, "pin", request, attempt)
 
+    async def begin_restore(
+        self, run_id: str, config: RunConfig, roster_records: Sequence[bytes], created_at: float
+    ) -> RunInfo:
+        async def create_run() -> Run:
+            run = await self._lifecycle.create_run(run_id, config, created_at, is_restoring=True)
+            return await self._roster_writer.store_roster(run, roster_records)
+
+        run = await self._retry_attempt(create_run)
+        [info] = await describe_runs(self._context, self._reducers, [run])
+        return info
+
+    async def get_content(self, run_id: str) -> RunContent:
+        return await self._retry_attempt(partial(read_content, self._lifecycle, run_id))
+
+    async def finish_restore(
+        self, run_id: str, completion: RestoreCompletion, request: ChangeRequest
+    ) -> None:
+        attempt = partial(finish_restore, self._lifecycle, run_id, completion)
+        await self._change_run(run_id, "restore", request, attempt)
+
     async def restore_run(
         self, run_id: str, restoration: RunRestoration, request: ChangeRequest = REQUEST_WITHOUT_ID
     ) -> None:
@@ -282,7 +305,7 @@ class RunService:
                 current = await self._lifecycle.read_result_run(run_id)
                 if (current.state, current.placement_version) == ("open", run.placement_version):
                     raise
-        run = await self._lifecycle.read_result_run(run_id)
+        run = require_restored(await self._lifecycle.read_result_run(run_id))
         self._submissions.remember_run(run)
         if run.state == "sealing":
             run = await self._lifecycle.close_records(run_id)
@@ -291,7 +314,7 @@ class RunService:
     async def _select_export(self, run_id: str, late: bool) -> list[Selection]:
         if not late:
             return [(await self._read_selection(run_id))[1]]
-        run = await self._lifecycle.read_run(run_id)
+        run = require_restored(await self._lifecycle.read_run(run_id))
         return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
 
     async def _read_result(self, key: tuple[str, bool, str]) -> bytes:

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import takewhile
@@ -30,7 +31,7 @@ from forkline.replication.quorum_reader import (
     select_sealed,
     unite_parts,
 )
-from forkline.service.lifecycle import Lifecycle, require_live
+from forkline.service.lifecycle import Lifecycle, require_live, require_restored
 from forkline.service.roster import require_stored_roster
 
 # Of the node's memory budget, for all ingress processes together.
@@ -53,10 +54,17 @@ class Submissions:
     """Answers each submission once, by its own deadline.
 
     Submissions share appends and metadata reads. Shared work lasts until the latest deadline of its
-    members, so an old submission cannot fail a fresh one.
+    members, so an old submission cannot fail a fresh one. With `is_restore`, the records are
+    those of a backup: a run that is being restored accepts them, and no quota applies.
     """
 
-    def __init__(self, lifecycle: Lifecycle, pack_batch: Callable[[list[bytes]], bytes]) -> None:
+    def __init__(
+        self,
+        lifecycle: Lifecycle,
+        pack_batch: Callable[[list[bytes]], bytes],
+        *,
+        is_restore: bool = False,
+    ) -> None:
         settings = lifecycle.context.settings
         # Runs last seen open. They need no metadata store until a replica reports a fence.
         self.open_runs: dict[str, Run] = {}
@@ -68,7 +76,8 @@ class Submissions:
         self._max_cached_runs = 2 * settings.max_open_runs
         self._deadlines: dict[asyncio.Future[None], float] = {}  # of unanswered ones, ascending
         self._is_expiry_scheduled = False
-        self._quota_bytes = settings.run_quota_bytes
+        self._is_restore = is_restore
+        self._quota_bytes = sys.maxsize if is_restore else settings.run_quota_bytes
         self._pending_bytes = 0
         self._pending_run_bytes: dict[str, int] = {}  # by run ID; never 0
         self._max_pending_bytes = int(
@@ -139,7 +148,7 @@ class Submissions:
 
     def remember_run(self, run: Run) -> None:
         """Update the cache of open runs with `run`."""
-        if run.state != "open" or run.awaits_roster:
+        if run.state != "open" or run.awaits_roster or (run.is_restoring and not self._is_restore):
             self.forget_run(run.run_id)
         elif (cached := self.open_runs.get(run.run_id)) is None:
             if len(self.open_runs) >= self._max_cached_runs:
@@ -259,7 +268,7 @@ class Submissions:
     async def _route_submissions(self, key: _RouterKey, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
         run = await self._find_run(key.run_id, submissions)
-        self.remember_run(require_stored_roster(run))
+        self.remember_run(require_stored_roster(run if self._is_restore else require_restored(run)))
         policy = build_score_policy(run)
         submissions[:] = [item for item in submissions if self._admit_submission(policy, item)]
         if run.state == "open":

@@ -121,6 +121,7 @@ class Maintenance:
         record_count = self._replica.store.get_record_count(stream.stream_id)
         return (
             run.config.auto_seal
+            and not run.is_restoring
             and run.config.expected_workers is not None
             and (record_count >= run.config.expected_workers or run.placement_version > 0)
             and (record_count, run.placement_version)

@@ -1,0 +1,75 @@
+"""Whether a manifest has the newest state of every run that the earlier ones name.
+
+A cluster never forgets a run ID, a record, a seal or a deletion. A manifest that does is from
+another cluster, or from an earlier state of this one.
+"""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+from forkline.backup.backup_files import RunEntry, read_manifest, read_saved_ids
+from forkline.errors import CorruptDataError
+
+
+class Regression(NamedTuple):
+    reason: str
+    earlier_entry: RunEntry | None  # None if no backup has saved the run
+
+
+def find_regressions(
+    entries: dict[str, RunEntry], earlier_paths: list[Path]
+) -> dict[str, Regression]:
+    """Return the runs of which `entries` lack something that an earlier manifest has."""
+    regressions = {}
+    for path, run_id, earlier in _iterate_last_entries(earlier_paths):
+        if problem := _describe_regression(path.parent, entries.get(run_id), earlier):
+            reason = (
+                f"{problem.format(manifest=path.name)}; if that is lost, or this is another "
+                "cluster, back up into a new directory"
+            )
+            regressions[run_id] = Regression(reason, earlier)
+    return regressions
+
+
+def _iterate_last_entries(paths: list[Path]) -> Iterator[tuple[Path, str, RunEntry | None]]:
+    """Yield the newest entry of each run that the last non-empty manifest names, with its path."""
+    pending_paths: dict[str, Path] = {}  # by run ID
+    for path in reversed(paths):
+        with contextlib.suppress(CorruptDataError):
+            entries, failures = read_manifest(path)
+            pending_paths = pending_paths or dict.fromkeys([*entries, *failures], path)
+            for run_id in [run_id for run_id in pending_paths if run_id in entries]:
+                del pending_paths[run_id]
+                yield path, run_id, entries[run_id]
+            if entries and not pending_paths:
+                return
+    yield from ((path, run_id, None) for run_id, path in pending_paths.items())
+
+
+def _describe_regression(
+    directory: Path, entry: RunEntry | None, earlier: RunEntry | None
+) -> str | None:
+    if entry is None:
+        return "the cluster did not list it, although {manifest} names it"
+    if earlier is None or entry.state == "deleted":
+        return None
+    if earlier.state == "deleted":
+        return "it exists, although {manifest} has its deletion"
+    if earlier.result not in (None, entry.result):
+        return "it lacks the sealed result that {manifest} has"
+    if set(entry.run.lost_disks) - set(earlier.run.lost_disks):  # an operator gave up records
+        return None
+    run_id = entry.run.run_id
+    for digest, earlier_digest in (
+        (entry.records_digest, earlier.records_digest),
+        (entry.late_records_digest, earlier.late_records_digest),
+    ):
+        with contextlib.suppress(CorruptDataError, FileNotFoundError):  # it restores nothing
+            if digest != earlier_digest and (
+                lost_ids := read_saved_ids(directory, run_id, earlier_digest)
+                - read_saved_ids(directory, run_id, digest)
+            ):
+                return f"it lacks {len(lost_ids)} records that {{manifest}} has"
+    return None

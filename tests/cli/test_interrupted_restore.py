@@ -1,0 +1,231 @@
+"""A restore that exits with 0 has the manifest's state, and one that fails can be repeated."""
+
+import contextlib
+
+import pytest
+
+import forkline
+from forkline.backup import backup_restorer, backup_writer, restore_backup, write_backup
+from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
+from tests.cluster.helpers import (
+    export_raw,
+    generate_records,
+    list_archives,
+    send_request,
+    wait_until,
+)
+
+RECORDS, LATE_RECORDS = generate_records(30), generate_records(3, seed=1)
+
+
+class InterruptionError(Exception):
+    """Stands for the end of the command's process."""
+
+
+@pytest.fixture
+def open_client(start_cluster):
+    """A function that starts a cluster of one node, which its client has as `node`."""
+    with contextlib.ExitStack() as stack:
+
+        def start(*node_arguments, **options):
+            cluster = start_cluster(1, node_arguments=list(node_arguments))
+            client = stack.enter_context(forkline.Client(cluster.urls, **options))
+            client.cluster, client.node = cluster, cluster.nodes[0]
+            return client
+
+        yield start
+
+
+def create_run(client, run_id, records=RECORDS, *, is_sealed=True, late_records=(), **options):
+    client.create_run(run_id, **options)
+    client.submit_many(run_id, records)
+    if is_sealed:
+        client.seal(run_id)
+    with contextlib.suppress(forkline.RunSealedError):
+        client.submit_many(run_id, late_records)
+
+
+def interrupt_restore(client, path, batch_count):
+    """Restore until `batch_count` requests with one record each are acknowledged."""
+    restore_records, batch_indexes = client.restore_records, iter(range(batch_count))
+
+    def restore_or_exit(run_id, batch):
+        if next(batch_indexes, None) is None:
+            raise InterruptionError
+        restore_records(run_id, batch)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(backup_restorer, "MAX_BATCH_BYTES", 1)
+        patch.setattr(backup_restorer, "map_concurrently", map)
+        patch.setattr(client, "restore_records", restore_or_exit)
+        with pytest.raises(InterruptionError):
+            restore_backup(client, path)
+
+
+@pytest.mark.parametrize("batch_count", [10, 31], ids=["before the seal", "in the late records"])
+def test_run_that_is_being_restored_serves_no_client_and_no_backup(
+    open_client, tmp_path, batch_count
+):
+    source, target = open_client(), open_client("--request-timeout-seconds", "1")
+    create_run(source, "a", late_records=LATE_RECORDS)
+    create_run(source, "b")
+    write_backup(source, tmp_path)
+    interrupt_restore(target, tmp_path, batch_count)
+
+    assert target.get_run("a").is_restoring
+    for method, path, body in (
+        ("POST", "/records", generate_records(1, seed=2)),
+        ("POST", "/seal", {}),
+        ("GET", "/result", None),
+        ("GET", "/records", None),
+        ("GET", "/late_records", None),
+        ("PUT", "/pin", None),
+        ("PATCH", "", {"labels": {"name": "value"}}),
+    ):
+        assert send_request(target.node, method, f"/v1/runs/a{path}", json=body).status_code == 503
+    assert write_backup(target, tmp_path).failures.keys() == {"a", "b"}
+
+    summary = restore_backup(target, tmp_path)
+    assert (summary.run_counts, summary.restore_errors) == ({"sealed": 2}, {})
+    for run_id in "ab":
+        assert target.export_result(run_id) == source.export_result(run_id)
+    assert len(export_raw(target, "a", late=True)) == len(LATE_RECORDS)
+    assert not write_backup(target, tmp_path).failures
+
+
+def test_earlier_manifest_does_not_finish_the_restore_of_a_later_one(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:1], is_sealed=False)
+    earlier_path = write_backup(source, tmp_path).manifest_path
+    create_run(source, "a")
+    write_backup(source, tmp_path)
+    interrupt_restore(target, tmp_path, 10)
+    assert "later manifest" in str(restore_backup(target, earlier_path).restore_errors["a"])
+    assert target.get_run("a").is_restoring
+
+
+def test_restore_adds_records_and_seals_and_refuses_every_other_difference(
+    open_client, run_on_cluster, tmp_path
+):
+    source, target = open_client(), open_client()
+    changed_ids = ["deleted", "labelled", "pinned"]
+    for run_id in changed_ids:
+        create_run(source, run_id)
+    # The last worker's second record must not miss an automatic seal on the target.
+    options = {"expected_workers": 30, "auto_seal": True}
+    create_run(source, "sealed", RECORDS[:5], is_sealed=False, **options)
+    earlier_path = write_backup(source, tmp_path / "backup").manifest_path
+    source.delete_run("deleted")
+    source.edit_labels("labelled", {"status": "retracted"})
+    source.pin_run("pinned")
+    create_run(source, "sealed", [*RECORDS, RECORDS[-1] | {"estimate": 0.1}], **options)
+    create_run(source, "unseen")
+    write_backup(source, tmp_path / "backup")
+
+    assert not restore_backup(target, earlier_path).restore_errors
+    outcome = run_on_cluster("cluster", "restore", "backup", "--url", target.urls[0], exit_code=4)
+    assert all(f"run {run_id}:" in outcome.stderr for run_id in changed_ids)
+    for run_id in "sealed", "unseen":
+        assert target.export_result(run_id) == source.export_result(run_id)
+        assert target.get_run(run_id).sealed_at == source.get_run(run_id).sealed_at
+
+    newer_runs = list(source.list_runs())
+    assert restore_backup(source, earlier_path).restore_errors.keys() == {*changed_ids, "sealed"}
+    assert list(source.list_runs()) == newer_runs
+
+
+def test_run_whose_archive_is_lost_does_not_count_as_restored(open_client, tmp_path):
+    client = open_client("--request-timeout-seconds", "1")
+    create_run(client, "a")
+    write_backup(client, tmp_path)
+    wait_until(lambda: not list(client.node.data_directory.glob("log/*.segment")))
+    client.node.stop()
+    list_archives(client.node)[0].unlink()
+    client.cluster.restart_node(0)
+    with forkline.Client(client.urls, timeout_seconds=3) as short_client:
+        summary = restore_backup(short_client, tmp_path)
+    assert (list(summary.restore_errors), summary.run_counts) == (["a"], {})
+
+
+def test_repeated_restore_fits_the_limits_of_its_source(open_client, tmp_path):
+    source = open_client()
+    records = generate_records(100, id_count=200)
+    create_run(source, "a-open", records[:30], is_sealed=False)
+    create_run(source, "b-sealed", records[:1], late_records=records[1:])
+    source.create_run("c-deleted")
+    source.delete_run("c-deleted")
+    write_backup(source, tmp_path)
+    quota_gib = 40 * 6700 / 2**30  # a record takes up to 6,700 bytes
+    target = open_client("--max-open-runs", "1", "--run-quota-gib", str(quota_gib))
+    for batch_count in 25, 25, 70:
+        interrupt_restore(target, tmp_path, batch_count)
+    assert restore_backup(target, tmp_path).run_counts == {"open": 1, "sealed": 1, "deleted": 1}
+    assert len(export_raw(target, "b-sealed", late=True)) == 99
+    for record in records[30:33]:
+        target.submit("a-open", record)
+
+
+def test_creation_can_be_repeated_after_a_label_edit_and_a_restore(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    source.create_run("a", labels={"model": "m", "draft": "yes"})
+    source.edit_labels("a", {"owner": "evals", "draft": None})
+    write_backup(source, tmp_path)
+    restore_backup(target, tmp_path)
+    run = target.create_run("a", labels={"model": "m", "draft": "yes"})
+    assert run.labels == {"model": "m", "owner": "evals"}
+
+
+def test_backup_that_overlaps_another_is_refused(open_client, tmp_path, monkeypatch):
+    source, save_runs = open_client(), backup_writer._save_runs
+
+    def save_runs_and_start_another_backup(*arguments):
+        monkeypatch.undo()
+        with pytest.raises(ConflictError, match="another backup"):
+            write_backup(source, tmp_path)
+        return save_runs(*arguments)
+
+    monkeypatch.setattr(backup_writer, "_save_runs", save_runs_and_start_another_backup)
+    assert write_backup(source, tmp_path).manifest_path.name == "manifest-000001.jsonl"
+
+
+@pytest.mark.parametrize("change", ["records", "seal", "late records", "deletion"])
+def test_newest_manifest_is_never_an_earlier_state(open_client, tmp_path, change):
+    source, target = open_client(), open_client()
+    create_run(source, "a", is_sealed=change == "late records")
+    earlier_path = write_backup(source, tmp_path).manifest_path
+    if change == "deletion":
+        source.delete_run("a")
+    elif change == "seal":
+        source.seal("a")
+    else:
+        create_run(source, "a", is_sealed=False, late_records=LATE_RECORDS)
+    assert not write_backup(source, tmp_path).failures
+    restore_backup(target, earlier_path)
+    for _ in range(2):
+        summary = write_backup(target, tmp_path)
+        assert "manifest-000002" in summary.failures["a"]
+    summary.manifest_path.write_bytes(earlier_path.read_bytes())  # as 0.3.0 would have written
+    with pytest.raises(InvalidRequestError, match="manifest-000002"):
+        restore_backup(target, tmp_path)
+
+
+def test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks(
+    open_client, tmp_path, monkeypatch
+):
+    source = open_client()
+    changes, export = {"deleted": source.delete_run, "sealed": source.seal}, source.export_ndjson
+    for run_id in [*changes, "unreadable"]:
+        create_run(source, run_id, is_sealed=False)
+
+    def export_until_change(run_id, **options):
+        if run_id == "unreadable":
+            raise forkline.ForklineError("internal error")
+        yield from export(run_id, **options)
+        if change := changes.pop(run_id, None):
+            change(run_id)
+            raise UnavailableError("the reply is incomplete")
+
+    monkeypatch.setattr(source, "export_ndjson", export_until_change)
+    summary = write_backup(source, tmp_path)
+    assert summary.run_counts == {"sealed": 1, "deleted": 1}
+    assert list(summary.failures) == ["unreadable"]
