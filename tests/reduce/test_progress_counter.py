@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from forkline.metadata.model import Stream
 from forkline.reduce.progress_counter import ProgressCounter
 from forkline.reduce.reducer_messages import CountProgress
-from forkline.replication.reducers import Selection
+from forkline.replication.reducers import Progress, Selection
 from forkline.schema import RunConfig
 
 
@@ -32,3 +32,17 @@ def test_count_without_the_roster_does_not_affect_a_count_with_it():
         return [progress.missing_worker_count for [progress] in replies]
 
     assert asyncio.run(count_missing_workers()) == [None, 2]
+
+
+def test_count_after_an_accepted_loss_uses_no_earlier_index():
+    stream = Stream(
+        stream_id="r#1", replicas=("a",), epochs={"a": 1}, opened_at=0, accepted_losses={"b": 0}
+    )
+    counter = ProgressCounter(
+        mock.Mock(read_roster=mock.AsyncMock(return_value=None)),
+        mock.Mock(count_indexed=mock.AsyncMock(return_value=Progress(10, 10))),
+        mock.Mock(admit=lambda *_: nullcontext()),
+        max_run_count=10,
+    )
+    request = CountProgress([Selection("r", RunConfig(), stream, {}, ("a",))])
+    assert asyncio.run(counter.count_progress(request)) == [Progress(0, 0)]

@@ -191,11 +191,13 @@ class RunChecker:
                 require(value not in self.answered_labels, "a label edit followed its reply")
                 self.applied_labels.add(value)
             require(len(run.streams) >= len(previous.streams), "a stream disappeared")
-            is_same = len(run.record_streams) == len(previous.record_streams)
+            is_same = all(s.kind != "records" for s in run.streams[len(previous.streams) :])
             require(is_same or previous.state == "open", "a record stream followed the fence")
             for old, new in zip(previous.streams, run.streams, strict=False):
                 order = STREAM_STATES.index
                 require(order(new.state) >= order(old.state), "a stream's state went backward")
+                is_kept = not new.is_abandoned or new.kind == "roster"
+                require(is_kept or new.accepted_losses, "records were abandoned without a loss")
                 is_same = old.record_set_digest in (None, new.record_set_digest)
                 require(is_same, "the content of a closed stream changed")
         if run.is_deleted:

@@ -126,7 +126,8 @@ def revive_node(cluster: Cluster, node_name: str) -> None:
 
 def list_streams(cluster: Cluster) -> list[Stream]:
     runs = [checker.stored for checker in cluster.checker.runs.values()]
-    return [stream for run in runs if run and not run.is_deleted for stream in run.streams]
+    streams = [stream for run in runs if run and not run.is_deleted for stream in run.streams]
+    return [stream for stream in streams if not stream.is_abandoned]
 
 
 async def check_status(cluster: Cluster, client: RunClient) -> None:

@@ -115,7 +115,11 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Whether new records go here. Set only once the other streams' replicas know of this one.
     is_routed: bool = True
     is_evacuated: bool = False  # fenced while its run stayed open, so that it can leave its nodes
-    record_count: int = 0  # of an evacuated stream, once it is final
+    record_count: int = 0  # of an evacuated stream or a roster, once it is final
+    # No replica has the content of this final stream of an unsealed run. A disk may yet return.
+    is_missing: bool = False
+    # The run goes on without this stream, which counts as archived: it was lost, or a short roster.
+    is_abandoned: bool = False
     # A store revision at which the stream existed in this state. Set on read, not stored.
     revision: int = 0
 
@@ -202,7 +206,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def record_streams(self) -> list[Stream]:
-        return [stream for stream in self.streams if stream.kind == "records"]
+        return [s for s in self.streams if s.kind == "records" and not s.is_abandoned]
 
     @property
     def primary_stream(self) -> Stream:
@@ -222,16 +226,32 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def roster_stream(self) -> Stream | None:
-        return self.streams[1] if self.config.roster_digest else None
+        """The last one. A repeated creation adds another if this one is abandoned."""
+        streams = reversed(self.streams) if self.config.roster_digest else ()
+        return next((stream for stream in streams if stream.kind == "roster"), None)
+
+    @property
+    def has_stored_roster(self) -> bool:
+        return (
+            (stream := self.roster_stream) is not None
+            and stream.is_final
+            and not stream.is_abandoned
+        )
 
     @property
     def awaits_roster(self) -> bool:
-        """Whether the run's creation is unfinished. It then accepts no record."""
-        return self.roster_stream is not None and not self.roster_stream.is_final
+        """Whether the roster is neither stored nor given up. The run then accepts no record."""
+        return not (
+            self.config.roster_digest is None
+            or self.has_stored_roster
+            or any(
+                s.kind == "roster" and s.is_abandoned and s.accepted_losses for s in self.streams
+            )
+        )
 
     @property
     def late_streams(self) -> list[Stream]:
-        return [stream for stream in self.streams if stream.kind == "late_records"]
+        return [s for s in self.streams if s.kind == "late_records" and not s.is_abandoned]
 
     def choose_record_stream(self, node_name: str) -> Stream:
         """Return the stream of an open run to which the node appends: its own, if it has one."""

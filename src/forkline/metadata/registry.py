@@ -11,7 +11,7 @@ Keys, under one prefix:
     last_node             a copy of the entry under nodes/ that was written last
     checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
-    active/RUN_ID         a copy of each run that still lives in the logs
+    active/RUN_ID         a copy of each run that still lives in the logs; empty for a large one
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
     damaged/KEY           a damaged value that a recovery has removed from KEY; never read
@@ -59,6 +59,8 @@ NOTIFICATIONS_PREFIX = "forkline/notices/"
 CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
 PAGE_SIZE = 250
+# The largest labels, options and result take 1.3 MB, and etcd's requests are limited to 1.5 MiB.
+MAX_ACTIVE_COPY_BYTES = 2**18
 NOTIFICATION_PAGE_SIZE = 1000
 
 P = ParamSpec("P")
@@ -339,7 +341,12 @@ class Registry:
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""
         entries, revision = await self.store.list_prefix(ACTIVE_PREFIX)
-        return [_decode_run(entry) for entry in entries], revision
+        large_ids = [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries if not entry.value]
+        large_runs = await self.find_runs(large_ids) if large_ids else []
+        revisions = {ACTIVE_PREFIX + run.run_id: run.revision for run in large_runs}
+        if any(revisions.get(e.key, 0) < e.revision for e in entries if not e.value):
+            raise UnavailableError("the metadata store has returned to an earlier revision")
+        return [_decode_run(entry) for entry in entries if entry.value] + large_runs, revision
 
     async def count_active_runs(self) -> int:
         return await self.store.count_prefix(ACTIVE_PREFIX)
@@ -464,7 +471,8 @@ def _build_log_writes(logs: RequestLogs) -> dict[str, bytes]:
 
 def _build_writes(run: Run) -> dict[str, bytes | None]:
     value = encode_value(_set_revision(run, 0))
-    active_value = value if run.is_active else None
+    copy = value if len(value) <= MAX_ACTIVE_COPY_BYTES else b""
+    active_value = copy if run.is_active else None
     return {RUNS_PREFIX + run.run_id: value, ACTIVE_PREFIX + run.run_id: active_value}
 
 

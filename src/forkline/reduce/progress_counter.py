@@ -86,13 +86,14 @@ class ProgressCounter:
 
     async def _count_stream(self, selection: Selection) -> Progress:
         key = " ".join(item.stream_id for item in (selection.stream, selection.roster) if item)
+        key = " ".join((key, *selection.lost_disks))  # a loss can take away a counted stream
         self._selections.setdefault(key, []).append(selection)
         return await self._counts.get(key)
 
     async def _count_selections(self, key: str) -> Progress:
         """Answer all waiting calls at once. The last selection probably includes the others."""
         selections = self._selections.pop(key)[::-1]
-        if selections[0].roster is None:
+        if selections[0].roster is None and not selections[0].lost_disks:
             async with self._admit(selections[0]):
                 if progress := await self._cache.count_indexed(selections):
                     return progress

@@ -25,6 +25,7 @@ from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.set_digest import hash_sorted_ids
+from forkline.reduce.finite_documents import require_finite
 from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
@@ -277,7 +278,9 @@ class Root:
             lost_disks=tuple(selection.lost_disks),
             missing_worker_count=missing_count,
         )
-        return add_sequential_interval(result)
+        result = add_sequential_interval(result)
+        require_finite(result, f"the result of run {selection.run_id!r}")
+        return result
 
     async def _get_sealed_result(self, selection: Selection) -> Result:
         """Reduce the prepared selection if it has the same records: retries add only batches."""

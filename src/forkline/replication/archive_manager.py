@@ -15,12 +15,16 @@ from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
 from forkline.replication.archive_placement import get_membership, plan_next_replicas
+from forkline.replication.lost_streams import is_stream_lost, set_missing
 from forkline.replication.quorum import Quorums
 from forkline.replication.quorum_reader import select_final
 from forkline.replication.reducers import Reducers
 from forkline.replication.replica import FETCH_TIMEOUT_SECONDS, REPAIR_RESERVE_FRACTION, Replica
 from forkline.replication.replica_messages import (
+    Blocker,
     CheckArchive,
+    CopyState,
+    InspectCopy,
     ObtainArchive,
     QuorumReply,
     ReadArchive,
@@ -45,6 +49,7 @@ MAX_CONCURRENT_COPIES = 2
 # A larger stream stays in a congested log for up to this long: see journal/long-trials.md.
 MIN_DEFERRED_BYTES = 2**20
 MAX_DEFERRAL_SECONDS = 120.0
+MAX_BLOCKER_COUNT = 1000  # beyond this, the status only counts sealed runs that lack an archive
 
 logger = logging.getLogger(__name__)
 
@@ -90,12 +95,15 @@ class ArchiveManager:
         """Whether `reconcile_stream` would do anything."""
         stream_id = stream.stream_id
         has_batches = stream_id in self._replica.store.streams
+        if stream.is_abandoned and not run.is_deleted:
+            return has_batches or self._has_useless_file(stream)
         if run.is_deleted or self._replica.name not in stream.replicas:
             return has_batches or self._archives.has_file(stream_id)
         return (stream.state == "closed" and stream_id not in self._archived_ids) or (
             stream.state == "archived"
             and (
                 has_batches
+                or stream.is_missing
                 or not self._archives.has_intact_archive(stream_id)
                 or self._needs_move(run, stream)
             )
@@ -103,6 +111,8 @@ class ArchiveManager:
 
     def lacks_copies(self, stream: Stream) -> bool:
         """Whether `stream` lacks replicas, or those that it has gained may lack its archive."""
+        if stream.is_abandoned:
+            return False
         is_replicating = stream.stream_id in self._replicating_ids
         return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
@@ -112,7 +122,12 @@ class ArchiveManager:
         Raises:
             ForklineError: work remains; call again later.
         """
-        if run.is_deleted or self._replica.name not in stream.replicas:
+        has_left = run.is_deleted or self._replica.name not in stream.replicas
+        if stream.kind != "records" and (has_left or stream.is_abandoned):
+            self._replica.run_blockers.pop(stream.stream_id, None)
+        if stream.is_abandoned and not run.is_deleted:
+            await self._free_abandoned_stream(run, stream)
+        elif has_left:
             if self.needs_work(run, stream):
                 if not run.is_deleted:
                     await self._require_verified_replicas(run, stream)
@@ -130,7 +145,12 @@ class ArchiveManager:
             if not self._archives.has_intact_archive(stream.stream_id):
                 if is_waiting and stream.stream_id not in self._holders:
                     return
-                await self._obtain_archive(run, stream)
+                try:
+                    await self._obtain_archive(run, stream)
+                except UnavailableError:
+                    await self._report_loss(run, stream)
+                    raise
+            await self._report_loss(run, stream)
             if stream.state == "closed":
                 if not is_waiting:
                     await self._confirm_archived(run, stream)
@@ -138,6 +158,48 @@ class ArchiveManager:
                 await self._salvage_batches(run, stream)
                 self._drop_batches(stream)
                 await self._move_stream(run, stream)
+
+    async def inspect_copy(self, request: InspectCopy) -> CopyState:
+        stream_id, archives = request.stream.stream_id, self._archives
+        is_unverified = archives.has_file(stream_id) and stream_id not in self._reverified_ids
+        is_mismatched = request.stream.manifest is None and stream_id in self._mismatched_ids
+        batches = {} if is_mismatched else self._replica.store.list_batches(stream_id)
+        return CopyState(is_unverified or archives.has_intact_archive(stream_id), batches)
+
+    async def _report_loss(self, run: Run, stream: Stream) -> None:
+        """Publish whether a stream that its run can do without is lost.
+
+        An unsealed run must refuse records, maybe on other nodes, so the store says it. For sealed
+        runs, unmounted volumes would then cause a commit each.
+        """
+        stream_id, blockers = stream.stream_id, self._replica.run_blockers
+        if run.result and stream.kind == "records":
+            return
+        has_archive = self._archives.has_intact_archive(stream_id)
+        is_lost = not has_archive and await is_stream_lost(self._context, stream)
+        if run.result:
+            if has_archive:
+                blockers.pop(stream_id, None)
+            elif is_lost and len(blockers) < MAX_BLOCKER_COUNT:
+                blockers[stream_id] = Blocker(missing_nodes=tuple(sorted(stream.replicas)))
+        elif has_archive if stream.is_missing else is_lost:
+            changed = set_missing(run, stream_id, is_lost)
+            if committed := await self._context.registry.replace_run(changed, run):
+                await self._runs.confirm_run(committed)
+
+    def _has_useless_file(self, abandoned: Stream) -> bool:
+        """An intact archive of records stays until its run is deleted: it is their only copy."""
+        is_kept = abandoned.kind != "roster" and self._archives.has_intact_archive(
+            abandoned.stream_id
+        )
+        return self._archives.has_file(abandoned.stream_id) and not is_kept
+
+    async def _free_abandoned_stream(self, run: Run, stream: Stream) -> None:
+        if self.needs_work(run, stream):
+            await self._runs.confirm_run(run)
+            self._drop_batches(stream)
+            if self._has_useless_file(stream):
+                await self._archives.remove(stream.stream_id)
 
     def note_holder(self, stream: Stream, holder: str) -> None:
         """Have the next `reconcile_stream` copy the archive from `holder`."""

@@ -26,6 +26,7 @@ from forkline.replication.replica_messages import (
     CheckArchive,
     GetLoad,
     GetStatus,
+    InspectCopy,
     ListBlockers,
     ListChangedStreams,
     ListOpenStreamIds,
@@ -119,6 +120,7 @@ class Reconciler:
             ApplyRun: self.apply_run,
             GetLoad: self.get_load,
             GetStatus: self.get_status,
+            InspectCopy: self._archiver.inspect_copy,
             ListChangedStreams: self.list_changed_streams,
             ListBlockers: self.list_blockers,
             ListOpenStreamIds: self.list_open_stream_ids,
@@ -248,7 +250,7 @@ class Reconciler:
         for run in self._orphaned_runs.values():
             if self._witness.needs_copy(run):  # no notification follows a slot that has moved away
                 blockers |= find_removed_quorum(run, self._removed_names)
-        return blockers | self._replica.blockers
+        return self._replica.run_blockers | blockers | self._replica.blockers
 
     async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH
@@ -373,7 +375,9 @@ class Reconciler:
     def _lacks_records(self, stream: Stream, has_failed: bool) -> bool:
         """Whether this node should hold a final stream, and has neither its archive nor batches."""
         replica, stream_id = self._replica, stream.stream_id
-        is_expected = stream.is_final and replica.name in stream.replicas
+        is_expected = (
+            stream.is_final and replica.name in stream.replicas and not stream.is_abandoned
+        )
         if not is_expected or replica.archives.has_intact_archive(stream_id):
             return False
         if stream.manifest is not None:

@@ -56,7 +56,7 @@ class Selection(msgspec.Struct, frozen=True):
 
 def get_roster(run: Run) -> Stream | None:
     """Return the value of `Selection.roster` for `run`."""
-    return None if run.awaits_roster else run.roster_stream
+    return run.roster_stream if run.has_stored_roster else None
 
 
 class Progress(msgspec.Struct, frozen=True):

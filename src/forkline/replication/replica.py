@@ -85,6 +85,8 @@ class Replica:
         self.epoch = epoch
         self.epochs = Epochs({self.name: epoch})
         self.blockers: dict[str, Blocker] = {}  # by stream ID, as of the last listing
+        # By stream ID: what its run lacks beyond that stream's log. Such a stream takes no batch.
+        self.run_blockers: dict[str, Blocker] = {}
         self.streams = streams
         self.store = store
         self.archives = archives
@@ -124,6 +126,8 @@ class Replica:
             state = self.streams.get_state(stream_id, item.revision)
             if state is None or state.is_fenced:
                 fenced_ids.append(stream_id)
+            elif blocker := self.run_blockers.get(stream_id):
+                refusals[stream_id] = Refusal(describe_blocker(blocker, [stream_id]), True)
             elif state.may_confirm or self.streams.may_confirm(stream_id, item.opened_epochs):
                 state.may_confirm = True
                 batches.append(item.batch)

@@ -123,12 +123,15 @@ class StreamListings(QuorumReply, frozen=True):
 
 
 class Blocker(msgspec.Struct, frozen=True):
-    """Why a stream cannot be recovered or served. Exactly one tuple is not empty."""
+    """Why a stream cannot be recovered or served. Exactly one cause is set."""
 
     damaged_nodes: tuple[str, ...] = ()  # a majority, which includes any removed nodes
     awaited_nodes: tuple[str, ...] = ()  # peers that do not answer
     removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
     is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
+    missing_nodes: tuple[str, ...] = ()  # had the only copies of a final stream of the run
+    awaits_roster: bool = False
+    seal_error: str = ""  # why a seal that has long begun does not finish
 
 
 class ListBlockers(PeerRequest, frozen=True):
@@ -154,6 +157,19 @@ class CheckArchive(PeerRequest, frozen=True):
     """Reply: `QuorumReply`. Fails unless the replica holds the stream's verified archive."""
 
     stream: Stream
+
+
+class InspectCopy(PeerRequest, frozen=True):
+    """Reply: `CopyState`."""
+
+    stream: Stream
+
+
+class CopyState(msgspec.Struct, frozen=True):
+    """What a replica has of a final stream."""
+
+    may_have_archive: bool
+    batches: BatchSet  # empty if they are known to give another digest than an archived stream's
 
 
 class ObtainArchive(PeerRequest, frozen=True):

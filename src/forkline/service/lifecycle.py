@@ -20,8 +20,15 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.metadata.model import Node, Run, Stream, format_stream_id
-from forkline.replication.quorum import Quorums
-from forkline.replication.quorum_reader import select_by_quorum, select_final, unite_parts
+from forkline.replication.lost_streams import finish_roster
+from forkline.replication.quorum import DamagedMajorityError, Quorums
+from forkline.replication.quorum_reader import (
+    select_by_quorum,
+    select_final,
+    select_sealed,
+    unite_parts,
+)
+from forkline.replication.recovery.blockers import describe_blocker, find_missing_streams
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.witness.confirmation import ConfirmedRuns
@@ -48,6 +55,18 @@ def require_restored(run: Run) -> Run:
     return run
 
 
+def require_all_streams(run: Run) -> Run:
+    """Return `run`, or raise `UnavailableError` if it lacks something that a result needs."""
+    if not run.result and (blocker := find_missing_streams(run)):
+        error_class = DamagedMajorityError if blocker.missing_nodes else UnavailableError
+        raise error_class(describe_blocker(blocker, [run.run_id]))
+    return run
+
+
+def _begin_seal(run: Run) -> Run:
+    return require_all_streams(run).fence_records()
+
+
 def _list_digests(streams: Iterable[Stream]) -> dict[str, str | None]:
     return {stream.stream_id: stream.record_set_digest for stream in streams}
 
@@ -59,11 +78,12 @@ def get_restored_digest(restoration: RunRestoration) -> str:
 
 
 def _close_part(run: Run, part: Selection, counts: RecordCounts) -> Run:
+    is_counted = part.stream.is_evacuated or part.stream.kind == "roster"
     return run.replace_stream(
         part.stream.stream_id,
         state="closed",
         manifest=part.batches,
-        record_count=counts.record_count if part.stream.is_evacuated else 0,
+        record_count=counts.record_count if is_counted else 0,
         record_set_digest=counts.record_set_digest,
         accepted_losses=part.stream.accepted_losses,
     )
@@ -113,6 +133,18 @@ class Lifecycle:
         """Return everything acknowledged in the record streams of an open or sealed run."""
         return await self._select_parts(run, self.select_stream)
 
+    async def select_without_result(self, run: Run) -> Selection:
+        """Return everything acknowledged in a sealing run. The sealed set will contain it.
+
+        A sealer that has listed other replicas may lack unacknowledged records of this selection.
+        The next placement version makes it list them again.
+        """
+        selection = await self._select_fenced(run)
+        run = await self.runs.modify_run(
+            run.run_id, lambda run: run if run.result else run.advance_placement()
+        )
+        return select_sealed(run) if require_live(run).result else selection
+
     async def select_stream(self, run: Run, stream: Stream) -> Selection:
         """Return everything acknowledged in `stream`, finishing its close if one has begun."""
         if stream.state == "fenced":
@@ -125,7 +157,8 @@ class Lifecycle:
     async def seal_run(self, run_id: str, allow_incomplete: bool) -> Run:
         run = await self.read_result_run(run_id)
         if run.state == "open":
-            return await self.seal_selected(await self.select_records(run), allow_incomplete)
+            selection = await self.select_records(require_all_streams(run))
+            return await self.seal_selected(selection, allow_incomplete)
         return run if run.result else await self.close_records(run_id)
 
     async def seal_selected(
@@ -142,7 +175,7 @@ class Lifecycle:
         if not allow_incomplete:
             await self._require_complete(selection)
         if guard:  # The fence is the request's effect: any node finishes a seal that has begun.
-            await self.runs.modify_run(selection.run_id, guard.wrap_change(Run.fence_records))
+            await self.runs.modify_run(selection.run_id, guard.wrap_change(_begin_seal))
         return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:
@@ -229,7 +262,7 @@ class Lifecycle:
         return unite_parts(run, await asyncio.gather(*(select(run, item) for item in streams)))
 
     async def _require_complete(self, selection: Selection) -> None:
-        if selection.config.roster_digest:
+        if selection.roster:
             await self._require_roster_reported(selection)
         elif (expected_workers := selection.config.expected_workers) is not None:
             worker_count = (await self.reducers.count_records(selection)).worker_count
@@ -275,17 +308,20 @@ class Lifecycle:
             run = await self._commit_closed(selection, await self.reducers.count_records(selection))
         return run if run.get_stream(stream_id).is_final else await self.close_records(run_id)
 
-    async def _close_records(self, run_id: str) -> Run:
+    async def _select_fenced(self, run: Run) -> Selection:
         async def select_part(run: Run, stream: Stream) -> Selection:
             if stream.is_final:
                 return select_final(run, stream)
             return await self._select_by_quorum(run, stream)
 
-        run = require_live(await self.runs.modify_run(run_id, Run.fence_records))
+        await self.read_epochs()
+        return await self._select_parts(run, select_part)
+
+    async def _close_records(self, run_id: str) -> Run:
+        run = require_live(await self.runs.modify_run(run_id, _begin_seal))
         if run.result:
             return run
-        await self.read_epochs()
-        selection = await self._select_parts(run, select_part)
+        selection = await self._select_fenced(run)
         return await self._commit_sealed(
             selection, *await self._compute_sealed_result(run, selection)
         )
@@ -313,6 +349,8 @@ class Lifecycle:
             stream = run.get_stream(selection.stream.stream_id)
             if stream.is_final or (stream.kind == "records" and run.state != "open"):
                 return run
+            if stream.kind == "roster":
+                return finish_roster(_close_part(run, selection, counts), stream.stream_id)
             if stream.kind != "records":
                 return _close_part(run, selection, counts)
             if not stream.is_evacuated:
@@ -330,7 +368,8 @@ class Lifecycle:
         def close(run: Run) -> Run:
             if run.result:
                 return run
-            if _list_digests(run.record_streams) != _list_digests(
+            has_moved = run.placement_version != selection.stream.placement_version
+            if has_moved or _list_digests(run.record_streams) != _list_digests(
                 p.stream for p in selection.parts
             ):
                 raise UnavailableError(f"the streams of run {run.run_id!r} changed during its seal")

@@ -1,4 +1,4 @@
-"""The operator's decision to continue runs that have lost a majority of their disks."""
+"""The operator's decision to continue runs without the data of their lost disks."""
 
 import asyncio
 from contextlib import suppress
@@ -7,7 +7,8 @@ from msgspec.structs import replace
 
 from forkline.context import NodeContext
 from forkline.errors import ConflictError, UnavailableError
-from forkline.metadata.model import Run, get_run_id
+from forkline.metadata.model import Node, Run, Stream, get_run_id
+from forkline.replication.lost_streams import abandon_stream, is_stream_lost
 from forkline.replication.recovery.blockers import describe_blocker, find_removed_quorum
 from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster_service import collect_blockers
@@ -17,6 +18,7 @@ from forkline.service.request_guard import ClusterRequestGuard
 # The replicas learn of an acceptance at their next poll, and refuse requests at once until then.
 ADOPTION_TIMEOUT_SECONDS = 2.0
 ADOPTION_POLL_SECONDS = 0.1
+MAX_CONCURRENT_INSPECTIONS = 100
 
 
 async def accept_losses(
@@ -28,38 +30,102 @@ async def accept_losses(
         ConflictError: a run of `request.run_ids` does not wait for damaged or removed nodes.
     """
     context = lifecycle.context
-    damage_by_run = await _find_damage(context)
+    # Read first, so that the acceptance cannot cover a disk that is lost after the reports.
+    nodes = await context.directory.refresh()
+    damage_by_run = await _find_damage(context, nodes)
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
-    for run_id in sorted(set(run_ids) - damage_by_run.keys()):
-        run = await lifecycle.read_run(run_id)
-        blockers = find_removed_quorum(run, context.directory.list_removed_names())
-        for stream_id, blocker in blockers.items():
-            raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
-        if not any(stream.accepted_losses for stream in run.streams):
-            raise ConflictError(
-                f"no replica reports a damaged majority for run {run_id!r}, so no loss was "
-                "accepted; `forkline cluster status` shows what the run waits for"
-            )
+    lost_by_run = await _find_lost_streams(context, run_ids)
+    for run_id in run_ids:
+        if not (request.all_runs or damage_by_run.get(run_id) or run_id in lost_by_run):
+            _require_earlier_acceptance(context, await lifecycle.read_run(run_id))
     damage = {k: v for run_id in run_ids for k, v in damage_by_run.get(run_id, {}).items()}
     for stream_id, epochs in damage.items():
         await _accept_stream_loss(lifecycle, stream_id, epochs, guard)
+    for streams in lost_by_run.values():
+        await _abandon_streams(lifecycle, streams, nodes, guard)
     for stream_id, epochs in damage.items():  # last, since no stream is placed on damaged disks
         if epochs.keys() & context.directory.list_removed_names():
             await _fence_remaining_replicas(lifecycle, stream_id, guard)
+    accepted_ids = {*map(get_run_id, damage), *lost_by_run}
+    earlier_ids = await _list_accepted_runs(context, nodes) if request.all_runs else {*run_ids}
     await guard.log_completion()
     with suppress(TimeoutError, UnavailableError):
         async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
-            while (await _find_damage(context)).keys() & run_ids:
+            while (await _find_damage(context, nodes)).keys() & accepted_ids:
                 await asyncio.sleep(ADOPTION_POLL_SECONDS)
-    return AcceptedLosses(run_ids)
+    return AcceptedLosses(sorted(accepted_ids | earlier_ids))
 
 
-async def _find_damage(context: NodeContext) -> dict[str, dict[str, dict[str, int]]]:
-    """Return the epoch of each damaged or removed node, by run ID and stream ID."""
-    # Read first, so that the acceptance cannot cover a disk that is lost after the reports.
-    nodes = await context.directory.refresh()
+def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
+    blockers = find_removed_quorum(run, context.directory.list_removed_names())
+    for stream_id, blocker in blockers.items():
+        raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
+    if not any(stream.accepted_losses for stream in run.streams):
+        raise ConflictError(
+            f"no replica reports a damaged majority for run {run.run_id!r}, so no loss was "
+            "accepted; `forkline cluster status` shows what the run waits for"
+        )
+
+
+async def _list_accepted_runs(context: NodeContext, nodes: dict[str, Node]) -> set[str]:
+    """Return the runs that any attempt has continued since one of their nodes last started."""
+    epochs = {(name, node.epoch) for name, node in nodes.items() if node.epoch}
+    return {
+        run.run_id
+        for run in (await context.registry.list_active_runs())[0]
+        if any(epochs.intersection(stream.accepted_losses.items()) for stream in run.streams)
+    }
+
+
+async def _find_lost_streams(context: NodeContext, run_ids: list[str]) -> dict[str, list[Stream]]:
+    """Return the final streams to give up, by run ID."""
+
+    async def inspect_run(run: Run) -> list[Stream]:
+        streams = [
+            stream
+            for stream in (() if run.is_deleted else run.streams)
+            if stream.is_final and not stream.is_abandoned and await is_stream_lost(context, stream)
+        ]
+        if run.result and any(stream.kind == "records" for stream in streams):
+            return []  # a sealed set cannot change
+        if run.awaits_roster:
+            streams += (s for s in run.streams if s.kind == "roster" and s.is_abandoned)
+        return streams
+
+    found: list[list[Stream]] = []
+    for start in range(0, len(run_ids), MAX_CONCURRENT_INSPECTIONS):
+        runs = await context.registry.find_runs(run_ids[start : start + MAX_CONCURRENT_INSPECTIONS])
+        found += await asyncio.gather(*map(inspect_run, runs))
+    return {get_run_id(streams[0].stream_id): streams for streams in found if streams}
+
+
+async def _abandon_streams(
+    lifecycle: Lifecycle, streams: list[Stream], nodes: dict[str, Node], guard: ClusterRequestGuard
+) -> None:
+    def abandon_all(run: Run) -> Run:
+        for lost in streams:
+            stream = run.get_stream(lost.stream_id)
+            if stream.is_abandoned and stream.accepted_losses:
+                continue
+            is_sealed = run.result and stream.kind == "records"
+            if is_sealed or (stream.state, stream.replicas) != (lost.state, lost.replicas):
+                raise UnavailableError(f"run {run.run_id!r} changed after its loss was found")
+            epochs = {name: nodes[name].epoch if name in nodes else 0 for name in lost.replicas}
+            run = abandon_stream(run, lost.stream_id, epochs)
+        return run
+
+    run_id = get_run_id(streams[0].stream_id)
+    await lifecycle.runs.modify_run(run_id, abandon_all, guard.read_conditions)
+
+
+async def _find_damage(
+    context: NodeContext, nodes: dict[str, Node]
+) -> dict[str, dict[str, dict[str, int]]]:
+    """Return the epoch of each damaged or removed node, by run ID and unfinished stream's ID."""
     damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
     for stream_id, blocker in await collect_blockers(context, list(nodes)):
+        if blocker.missing_nodes:
+            damage_by_run.setdefault(get_run_id(stream_id), {})
         for name in blocker.removed_nodes if blocker.is_acceptable else blocker.damaged_nodes:
             streams = damage_by_run.setdefault(get_run_id(stream_id), {})
             streams.setdefault(stream_id, {})[name] = nodes[name].epoch

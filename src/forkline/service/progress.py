@@ -20,7 +20,7 @@ class _SealedSummary(msgspec.Struct):
     """The fields of a sealed result that a run's description repeats."""
 
     estimate: float | None = None
-    interval: Interval | None = None
+    interval: msgspec.Raw = msgspec.Raw(b"null")
     metric: str | None = None
     is_incomplete: bool = False
     lost_disks: tuple[str, ...] = ()
@@ -75,7 +75,7 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         reported_worker_count=reported_count,
         is_incomplete=bool(sealed.is_incomplete or sealed.lost_disks or run.labels.get(GAP_LABEL)),
         estimate=sealed.estimate,
-        interval=sealed.interval,
+        interval=_decode_interval(sealed.interval),
         result_metric=sealed.metric or run.config.metric if run.result else None,
         warnings=sealed.warnings,
         missing_scores=sealed.missing_scores,
@@ -85,6 +85,13 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         has_late_records=bool(run.late_streams),
         lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
     )
+
+
+def _decode_interval(encoded: msgspec.Raw) -> Interval | None:
+    try:
+        return msgspec.json.decode(encoded, type=Interval)
+    except msgspec.ValidationError:  # null, or a null bound: 0.3.0 could seal an infinite one
+        return None
 
 
 async def _count_progress(

@@ -3,11 +3,15 @@
 import asyncio
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run
 from forkline.records.formats.batch import pack_raw_batch
-from forkline.replication.appender import FULL_BYTES, Appender, Submission
-from forkline.service.lifecycle import Lifecycle
+from forkline.replication.appender import FULL_BYTES, Appender, StreamWriter, Submission
+from forkline.replication.lost_streams import abandon_stream, finish_roster
+from forkline.replication.quorum_reader import select_final
+from forkline.service.lifecycle import Lifecycle, require_live
 
 
 def require_stored_roster(run: Run) -> Run:
@@ -20,11 +24,32 @@ def require_stored_roster(run: Run) -> Run:
     return run
 
 
+def has_uncounted_roster(run: Run) -> bool:
+    """Whether a release before 0.4.0, which could close a short roster, has stored the run's."""
+    stream = run.roster_stream
+    return stream is not None and run.has_stored_roster and not (stream.record_count or run.result)
+
+
+async def verify_roster(lifecycle: Lifecycle, run: Run) -> Run:
+    """Count the roster of a run that `has_uncounted_roster`, and abandon it if it is short."""
+    stream = run.streams[1]
+    counts = await lifecycle.reducers.count_records(select_final(run, stream))
+
+    def store_count(run: Run) -> Run:
+        if not has_uncounted_roster(run):
+            return run
+        counted = run.replace_stream(stream.stream_id, record_count=counts.record_count)
+        return finish_roster(counted, stream.stream_id)
+
+    return require_live(await lifecycle.runs.modify_run(run.run_id, store_count))
+
+
 class RosterWriter:
     """Fills and closes the roster stream, which is created with the run.
 
-    The stream is fenced only after a majority has all of its records, so a closed one is complete.
-    Until then the run accepts no record. Repeating an interrupted creation finishes it.
+    The stream is fenced only after a majority has all of its records, and is abandoned if it lacks
+    any when it closes. Until then the run accepts no record. Repeating the creation finishes an
+    interrupted roster, and replaces a lost one.
     """
 
     def __init__(self, lifecycle: Lifecycle) -> None:
@@ -34,13 +59,16 @@ class RosterWriter:
             lifecycle.quorums,
             pack_raw_batch,
             on_done=_finish_submissions,
-            on_closed=lambda _, submissions: _finish_submissions(submissions, None),
+            on_closed=_fail_submissions,
         )
 
     async def store_roster(self, run: Run, records: Sequence[bytes]) -> Run:
         """Return the run once `records`, which have its `roster_digest`, are durable."""
         stream = run.roster_stream
-        if stream is None or stream.is_final:
+        if stream and has_uncounted_roster(run) and not stream.is_missing:
+            run = await verify_roster(self._lifecycle, run)
+        run = await self._replace_lost_roster(run)
+        if (stream := run.roster_stream) is None or stream.is_final:
             return run
         loop = asyncio.get_running_loop()
         writer = self._appender.create_writer(stream)
@@ -56,7 +84,28 @@ class RosterWriter:
                 self._appender.append(writer, submission)
                 await submission.future
                 part, size = [], 0
-        return await self._lifecycle.close_stream(run.run_id, stream.stream_id)
+        run = await self._lifecycle.close_stream(run.run_id, stream.stream_id)
+        if not run.has_stored_roster:
+            raise UnavailableError(f"the roster of run {run.run_id!r} was closed without some IDs")
+        return run
+
+    async def _replace_lost_roster(self, run: Run) -> Run:
+        lost, lifecycle = run.roster_stream, self._lifecycle
+        if run.result or lost is None or not (lost.is_missing or lost.is_abandoned):
+            return run
+        nodes = await lifecycle.context.directory.refresh()
+        stream = await lifecycle.plan_stream(run.run_id, len(run.streams), nodes)
+        changed = abandon_stream(run, lost.stream_id, {})
+        changed = replace(changed, streams=(*changed.streams, replace(stream, kind="roster")))
+        if (committed := await lifecycle.context.registry.replace_run(changed, run)) is None:
+            raise UnavailableError(f"run {run.run_id!r} changed while its roster was replaced")
+        return require_live(await lifecycle.runs.confirm_run(committed))
+
+
+def _fail_submissions(writer: StreamWriter, submissions: list[Submission]) -> None:
+    """After a restore of the store, replicas also report a stream as fenced that is only new."""
+    error = UnavailableError(f"a replica refuses the roster {writer.stream.stream_id!r} as closed")
+    _finish_submissions(submissions, error)
 
 
 def _finish_submissions(submissions: list[Submission], error: BaseException | None) -> None:

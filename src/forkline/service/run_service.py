@@ -9,10 +9,16 @@ from typing import TypeVar
 
 import msgspec
 
-from forkline.concurrency import Coalescer, retry_while_unavailable
+from forkline.concurrency import Coalescer, limit_duration, retry_while_unavailable
 from forkline.context import NodeContext
 from forkline.documents import resolve_pooling_options
-from forkline.errors import ConflictError, RequestDroppedError, RunIncompleteError, UnavailableError
+from forkline.errors import (
+    ConflictError,
+    ForklineError,
+    RequestDroppedError,
+    RunIncompleteError,
+    UnavailableError,
+)
 from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.records.formats.batch import pack_batch
@@ -35,7 +41,12 @@ from forkline.schema import (
     RunPage,
     RunRestoration,
 )
-from forkline.service.lifecycle import Lifecycle, require_live, require_restored
+from forkline.service.lifecycle import (
+    Lifecycle,
+    require_all_streams,
+    require_live,
+    require_restored,
+)
 from forkline.service.losses import accept_losses
 from forkline.service.progress import describe_new_run, describe_runs
 from forkline.service.request_guard import (
@@ -54,6 +65,7 @@ T = TypeVar("T")
 # Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
 Overrides = Mapping[str, object]
 NO_OVERRIDES: Overrides = MappingProxyType({})
+EXPORT_SEAL_WAIT_SECONDS = 1.0
 
 
 class RunService:
@@ -283,7 +295,8 @@ class RunService:
     async def _select_records(self, run_id: str) -> AsyncIterator[tuple[Run, Selection]]:
         """Enclose a reduce of the run's current records."""
         run, selection = await self._read_selection(run_id)
-        if run.result and selection.roster:
+        require_all_streams(run)
+        if run.result and run.config.roster_digest:
             missing_count = msgspec.json.decode(run.result, type=Progress).missing_worker_count
             selection = msgspec.structs.replace(selection, sealed_missing_count=missing_count)
         try:
@@ -293,8 +306,10 @@ class RunService:
                 self._submissions.forget_run(run_id)
             raise
 
-    async def _read_selection(self, run_id: str) -> tuple[Run, Selection]:
-        """Return the run and its records. A read that meets a fence waits for the seal."""
+    async def _read_selection(
+        self, run_id: str, *, needs_result: bool = True
+    ) -> tuple[Run, Selection]:
+        """Return the run and its records. With `needs_result`, finish a seal that has begun."""
         if run := self._submissions.open_runs.get(run_id):
             try:
                 return run, await self._lifecycle.select_records(run)
@@ -307,13 +322,19 @@ class RunService:
                     raise
         run = require_restored(await self._lifecycle.read_result_run(run_id))
         self._submissions.remember_run(run)
-        if run.state == "sealing":
+        if run.state == "sealing" and not needs_result:
+            try:  # waiting spares a prompt seal a second attempt
+                async with limit_duration(EXPORT_SEAL_WAIT_SECONDS, "the seal"):
+                    run = await self._lifecycle.close_records(run_id)
+            except ForklineError:
+                return run, await self._lifecycle.select_without_result(run)
+        elif run.state == "sealing":
             run = await self._lifecycle.close_records(run_id)
         return run, await self._lifecycle.select_records(run)
 
     async def _select_export(self, run_id: str, late: bool) -> list[Selection]:
         if not late:
-            return [(await self._read_selection(run_id))[1]]
+            return [(await self._read_selection(run_id, needs_result=False))[1]]
         run = require_restored(await self._lifecycle.read_run(run_id))
         return [await self._lifecycle.select_stream(run, stream) for stream in run.late_streams]
 
@@ -340,7 +361,10 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     if not run.result or options != run.config.get_pooling_options():
         return body
     explanation = msgspec.json.decode(body, type=Explanation)
-    sealed = msgspec.json.decode(run.result, type=Result)
+    try:
+        sealed = msgspec.json.decode(run.result, type=Result)
+    except msgspec.ValidationError:  # 0.3.0 could seal null in place of an infinite bound
+        return body
     if sealed == explanation.result:
         return body
     references = compute_reference_intervals(sealed)
@@ -356,4 +380,6 @@ def _get_state(run: Run) -> ResultState:
 def _require_roster(run: Run) -> Run:
     if run.roster_stream is None:
         raise ConflictError(f"run {run.run_id!r} was created without a roster of worker IDs")
-    return require_stored_roster(run)
+    if not require_stored_roster(run).has_stored_roster:
+        raise ConflictError(f"the roster of run {run.run_id!r} was given up with its lost disks")
+    return run

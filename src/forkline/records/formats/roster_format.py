@@ -55,6 +55,11 @@ def encode_roster(worker_ids: Sequence[object]) -> EncodedRoster:
     return EncodedRoster(records, len(distinct), digest.hexdigest())
 
 
+def count_roster_records(worker_count: int) -> int:
+    """Return how many records `encode_roster` makes of `worker_count` distinct IDs."""
+    return len(range(0, worker_count, _IDS_PER_RECORD))
+
+
 def decode_roster(buffers: Iterable[Buffer]) -> list[str]:
     """Return the sorted worker IDs of a roster's records, which may come in any order or twice."""
     slices = {path[0]: path[:-1] for _, path in iterate_paths(buffers)}

@@ -17,10 +17,18 @@ def find_removed_quorum(run: Run, removed_names: Collection[str]) -> dict[str, B
     for stream in run.streams if removed_names and not run.is_deleted else ():
         names = tuple(sorted(name for name in stream.replicas if name in removed_names))
         min_count = 1 if stream.state == "archived" else stream.majority
-        if len(stream.replicas) - len(names) < min_count:
+        is_reported = not (stream.is_missing or stream.is_abandoned)
+        if is_reported and len(stream.replicas) - len(names) < min_count:
             is_lost = stream.is_final or len(names) == len(stream.replicas) or run.awaits_roster
             blockers[stream.stream_id] = Blocker(removed_nodes=names, is_acceptable=not is_lost)
     return blockers
+
+
+def find_missing_streams(run: Run) -> Blocker | None:
+    """Return why the unsealed `run` can have no result until an operator acts, if so."""
+    if names := {name for stream in run.streams if stream.is_missing for name in stream.replicas}:
+        return Blocker(missing_nodes=tuple(sorted(names)))
+    return Blocker(awaits_roster=True) if run.awaits_roster else None
 
 
 def group_blockers(blockers: Iterable[tuple[str, Blocker]]) -> dict[Blocker, list[str]]:
@@ -36,6 +44,19 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
     run_ids = sorted(set(map(get_run_id, stream_ids)))
     runs = format_runs(run_ids)
     acceptance = f"cluster accept-loss {run_ids[0] if len(run_ids) == 1 else '--all'}"
+    if blocker.seal_error:
+        return f"the seal of {runs} does not finish: {blocker.seal_error}"
+    if blocker.awaits_roster:
+        return (
+            f"the roster of {runs} is not stored: create the run again with the same roster, or "
+            "delete it"
+        )
+    if blocker.missing_nodes:
+        return (
+            f"the roster or some records of {runs} have no intact copy on "
+            f"{format_nodes(blocker.missing_nodes)}. Restart one on its original data directory, "
+            f"or run `forkline {acceptance}`"
+        )
     if blocker.removed_nodes:
         command = acceptance if blocker.is_acceptable else "runs delete"
         return (

@@ -7,12 +7,13 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
-from forkline.errors import RunIncompleteError, UnavailableError
+from forkline.errors import ForklineError, RunIncompleteError, UnavailableError
 from forkline.metadata.model import Run, Stream, get_run_id
 from forkline.replication.archive_manager import get_replica_rank
 from forkline.replication.archive_placement import get_membership
 from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.replica import Replica
+from forkline.replication.replica_messages import Blocker
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.scaling.run_mover import RunMover
@@ -25,6 +26,7 @@ LATE_STREAM_SECONDS = 30.0
 MAX_LATE_STREAM_SECONDS = 86_400.0
 METADATA_COMPACTION_SECONDS = 300.0
 MAX_CONCURRENT_EVACUATIONS = 16
+OVERDUE_SEAL_SECONDS = 10.0
 
 
 class Maintenance:
@@ -80,9 +82,8 @@ class Maintenance:
             # Whoever fenced the stream has the first rank.
             rank = get_replica_rank(stream, self._replica.name) + (stream.state == "fenced")
             if now - due_since[stream.stream_id] >= rank * TAKEOVER_SECONDS:
-                self._jobs.start(
-                    stream.stream_id, functools.partial(self._close_stream, run, stream)
-                )
+                job = self._finish_seal if run.state == "sealing" else self._close_stream
+                self._jobs.start(stream.stream_id, functools.partial(job, run, stream))
         self._due_since = due_since
         for values in self._incomplete_counts, self._seen_since:
             for stream_id in [key for key in values if key not in self._replica.streams.states]:
@@ -102,7 +103,7 @@ class Maintenance:
         if stream.state != "open":
             return stream.state == "fenced"
         if stream.kind == "roster":  # only its writer knows when it is complete
-            return False
+            return run.state == "sealed"
         if self._membership.lacks_replicas(stream):
             return True
         if run.state == "sealed":
@@ -127,6 +128,18 @@ class Maintenance:
             and (record_count, run.placement_version)
             != self._incomplete_counts.get(stream.stream_id)
         )
+
+    async def _finish_seal(self, run: Run, stream: Stream) -> None:
+        """Have the status name a seal that keeps failing, until the run's value changes."""
+        try:
+            await self._close_stream(run, stream)
+        except ForklineError as error:
+            now = asyncio.get_running_loop().time()
+            is_overdue = now - self._due_since.get(stream.stream_id, now) > OVERDUE_SEAL_SECONDS
+            if is_overdue and self._poller.active_runs.get(run.run_id) == run:
+                blocker = Blocker(seal_error=str(error))
+                self._replica.run_blockers.setdefault(run.primary_stream.stream_id, blocker)
+            raise
 
     async def _close_stream(self, run: Run, stream: Stream) -> None:
         is_open = (run.state, stream.state) == ("open", "open")

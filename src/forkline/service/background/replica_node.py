@@ -27,6 +27,7 @@ from forkline.replication.witness.witness_service import WitnessService
 from forkline.rpc.transport import Handlers
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.retention import Retention
+from forkline.service.background.run_monitor import RunMonitor
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.scaling.balancer import Balancer
 from forkline.service.scaling.load_meter import LoadMeter
@@ -126,10 +127,12 @@ async def _serve_and_maintain(
             LoadMeter(replica, reconciler.poller, host),
             RunSizeService(replica, reconciler.poller),
         )
+        monitor = RunMonitor(lifecycle, replica, reconciler.poller, Jobs(group))
         parts = (replica, reconciler, retention, handoffs, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(handoffs.run())
             group.create_task(retention.run())
+            group.create_task(monitor.run())
             group.create_task(Balancer(lifecycle, Jobs(group)).run())
             group.create_task(Maintenance(lifecycle, replica, reconciler.poller, Jobs(group)).run())
             await reconciler.run()

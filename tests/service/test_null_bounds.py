@@ -1,0 +1,37 @@
+"""0.3.0 could seal an infinite bound as null. Such a run is still listed and explained."""
+
+import asyncio
+from unittest import mock
+
+import msgspec
+from msgspec.structs import replace
+
+import forkline
+from forkline.metadata.model import Node, Run, Stream
+from forkline.schema import RunConfig
+from forkline.service.progress import describe_runs
+from forkline.service.run_service import complete_explanation
+
+RECORDS = [{"worker_id": "w", "scores": {"t0": 0, "t1": 1}}]
+STREAM = Stream(stream_id="r#0", replicas=("a",), epochs={"a": 1}, opened_at=0, state="archived")
+
+
+def build_sealed_run(result: forkline.Result, upper: float) -> Run:
+    encoded = msgspec.json.encode(replace(result, interval=replace(result.interval, upper=upper)))
+    return Run(run_id="r", config=RunConfig(), created_at=0, streams=(STREAM,), result=encoded)
+
+
+def test_null_bound_fails_no_description():
+    result = forkline.pool(RECORDS)
+    runs = [build_sealed_run(result, upper) for upper in (float("inf"), result.interval.upper)]
+    context, reducers = mock.Mock(), mock.Mock(count_progress=mock.AsyncMock(return_value=[]))
+    context.directory.get_node = mock.AsyncMock(return_value=Node(name="a", url="http://a"))
+    infos = asyncio.run(describe_runs(context, reducers, runs))
+    assert [info.interval for info in infos] == [None, result.interval]
+    assert [info.estimate for info in infos] == [0.5, 0.5]
+
+
+def test_null_bound_fails_no_explanation():
+    explanation = forkline.explain(RECORDS)
+    run, body = build_sealed_run(explanation.result, float("inf")), msgspec.json.encode(explanation)
+    assert complete_explanation(body, run, run.config.get_pooling_options()) == body
