@@ -141,6 +141,19 @@ def test_refused_seal_does_not_seal_later():
     run_steps(steps)
 
 
+def test_sealed_run_issues_an_id_and_repeats_its_seal_while_the_store_is_down():
+    async def steps(cluster):
+        a, b, _ = cluster.machines
+        await create_run(a)
+        await submit_records(a, [0])
+        result = await call_runs(a, "seal", RUN_ID, False, await create_run_request(a))
+        await asyncio.sleep(1)
+        Script(cluster).block("get")
+        assert await call_runs(b, "seal", RUN_ID, False, await create_run_request(b)) == result
+
+    run_steps(steps)
+
+
 def test_copy_that_is_older_than_the_log_has_an_unknown_outcome():
     async def steps(cluster):
         a, b, _ = cluster.machines
