@@ -9,11 +9,13 @@ import pytest
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Stream
 from forkline.reduce.client import ReducerClient
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.streams import StreamTable
 from forkline.schema import LossAcceptance, RunConfig
 from forkline.service import lifecycle, roster
 from forkline.service.background import maintenance
 from forkline.service.cluster_service import ClusterService
+from forkline.service.scaling.run_mover import RunMover
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator import progress
 from tests.simulator.client import RunClient
@@ -51,6 +53,16 @@ async def remove_archives(script: Script, stream: Stream) -> dict[str, File]:
         file_system.link({path: None})
     await asyncio.sleep(SETTLING_SECONDS)
     return {path: file}
+
+
+async def remove_holders(script: Script, stream: Stream) -> None:
+    """Remove the stream's nodes one at a time, before any can hand over its archive."""
+    cluster = script.cluster
+    with mock.patch.object(ArchiveManager, "_needs_move", return_value=False):
+        for name in stream.replicas:
+            await progress.stop_machines([cluster.nodes.pop(name)])
+            await progress.complete_membership_changes(cluster, [name])
+            await asyncio.sleep(SETTLING_SECONDS)
 
 
 async def accept_all_losses(script: Script, machine: Machine) -> list[str]:
@@ -103,16 +115,25 @@ def test_run_without_its_roster_is_blocked_until_a_remedy(remedies):
     run_script(steps)
 
 
-def test_moved_run_continues_without_its_lost_part():
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_moved_run_continues_without_its_lost_part(is_removed):
     async def steps(script: Script) -> None:
         machine = script.list_replicas()[0]
         client = RunClient(script.cluster, "x", RunConfig())
         assert await client.create_run(machine) == "ok"
         assert await client.submit(machine, [FIRST]) == "ok"
-        assert await client.evacuate_stream(machine) == "ok"
+        run = await call_ingress(machine, lambda item: item.runs._lifecycle.read_run("x"))
+        group = tuple(sorted(script.cluster.nodes.keys() - run.primary_stream.replicas))
+        await call_ingress(
+            machine, lambda item: RunMover(item.runs._lifecycle).route_run(run, [group], ["x#0"])
+        )
         await asyncio.sleep(SETTLING_SECONDS)
         names = client.checker.stored.streams[0].replicas
-        await remove_archives(script, client.checker.stored.streams[0])
+        machine = script.cluster.nodes[client.checker.stored.primary_stream.replicas[0]]
+        assert await script.client.delete_run(machine) == "ok"
+        await (remove_holders if is_removed else remove_archives)(
+            script, client.checker.stored.streams[0]
+        )
         await assert_blocked(script, client, machine)
         assert await accept_all_losses(script, machine) == ["x"]
         document = await seal_and_decode(client, machine)
@@ -181,8 +202,8 @@ def test_run_whose_seal_fails_is_exported_and_named():
         with mock.patch.object(ReducerClient, "compute_result", side_effect=failure):
             assert await client.seal(machine) == "unavailable"
             assert client.checker.stored.state == "sealing"
-            assert await client.export_records(machine) == "ok"
             await asyncio.sleep(3 * SETTLING_SECONDS)
+            assert await client.export_records(machine) == "ok"
             assert await read_problems(script) == [
                 f"the seal of run run does not finish: {failure}"
             ]

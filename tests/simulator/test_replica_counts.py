@@ -94,6 +94,23 @@ def test_status_names_a_run_that_counts_on_a_removed_node(is_sealed):
     run_script(steps, 4)
 
 
+def test_status_waits_for_the_records_that_a_stopped_node_has_missed():
+    async def steps(script: Script) -> None:
+        stopped, other, _ = script.list_replicas()
+        await progress.stop_machines([stopped])
+        assert await script.client.submit(other, [RECORD]) == "ok"
+        fetches = script.block("FetchBatches")
+        start_machines([stopped])
+        for _ in range(50):
+            assert (problems := await read_problems(script))
+            await asyncio.sleep(0.1)
+        assert f"node {stopped.node_name} holds 1 runs" in problems[0]
+        script.unblock(fetches)
+        await progress.wait_for_status(script.cluster)
+
+    run_script(steps)
+
+
 def test_run_that_cannot_be_evacuated_is_sealed_automatically():
     async def steps(script: Script) -> None:
         cluster, machine = script.cluster, script.list_replicas()[0]

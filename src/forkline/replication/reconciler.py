@@ -221,6 +221,9 @@ class Reconciler:
 
     async def get_status(self, request: GetStatus) -> ReplicaStatus:
         replica, log = self._replica, self._replica.store.log
+        lagging_ids = dict.fromkeys(map(get_run_id, self._repairer.list_lagging_streams()))
+        further_ids = [run_id for run_id in lagging_ids if run_id not in self._under_replicated_ids]
+        run_ids = itertools.chain(self._under_replicated_ids, further_ids)
         return ReplicaStatus(
             open_run_count=len(self.poller.open_run_ids),
             recovering_run_count=len(self._repairer.list_recovering_streams()),
@@ -229,10 +232,8 @@ class Reconciler:
             has_checked_archives=self._has_swept
             and {*request.removed_names} <= self._removed_names
             and request.membership_key in (None, self._membership_key),
-            under_replicated_run_count=len(self._under_replicated_ids),
-            under_replicated_run_ids=[
-                *itertools.islice(self._under_replicated_ids, MAX_NAMED_RUNS)
-            ],
+            under_replicated_run_count=len(self._under_replicated_ids) + len(further_ids),
+            under_replicated_run_ids=[*itertools.islice(run_ids, MAX_NAMED_RUNS)],
             blocked_run_count=len(replica.blockers),
             damaged_run_count=sum(bool(o.damaged_nodes) for o in replica.blockers.values()),
             archive_count=len(replica.archives.sizes),

@@ -46,10 +46,9 @@ async def broadcast(
 
 async def collect_blockers(
     context: NodeContext, node_names: list[str]
-) -> list[tuple[str, Blocker]]:
-    """Return each stream ID that a node reports as blocked, with that node's reason."""
-    replies = await broadcast(context, node_names, ListBlockers(), dict[str, Blocker])
-    return [item for blockers in replies.values() for item in blockers.items()]
+) -> dict[str, dict[str, Blocker]]:
+    """Return the blockers that the nodes report, by node and stream ID."""
+    return await broadcast(context, node_names, ListBlockers(), dict[str, Blocker])
 
 
 class ClusterService:
@@ -154,8 +153,16 @@ class ClusterService:
         await context.liveness.require_contact([node.name for node in self._list_nodes()])
 
     async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
-        groups = group_blockers(await collect_blockers(self._context, list(replicas)))
-        return [describe_blocker(blocker, stream_ids) for blocker, stream_ids in groups.items()]
+        replies = await collect_blockers(self._context, list(replicas))
+        groups = group_blockers(item for blockers in replies.values() for item in blockers.items())
+        return [
+            *(describe_blocker(blocker, stream_ids) for blocker, stream_ids in groups.items()),
+            *(
+                f"node {n} has not listed its blocked runs in time"
+                for n in replicas
+                if n not in replies
+            ),
+        ]
 
     def _list_nodes(self) -> list[Node]:
         nodes = sorted(self._context.directory.nodes.items())
@@ -268,7 +275,7 @@ def _describe_problem(node: Node, status: NodeStatus) -> str | None:
         return (
             f"node {node.name} holds {replica.under_replicated_run_count} runs that lack replicas "
             f"or count on a leaving node, such as {', '.join(replica.under_replicated_run_ids)}; "
-            "they are copied to other nodes while those are up"
+            "the nodes copy them, which needs every node of a group up"
         )
     if not replica.has_checked_archives:
         return f"node {node.name} is still checking its archives"

@@ -123,7 +123,8 @@ async def _find_damage(
 ) -> dict[str, dict[str, dict[str, int]]]:
     """Return the epoch of each damaged or removed node, by run ID and unfinished stream's ID."""
     damage_by_run: dict[str, dict[str, dict[str, int]]] = {}
-    for stream_id, blocker in await collect_blockers(context, list(nodes)):
+    replies = await collect_blockers(context, list(nodes))
+    for stream_id, blocker in (item for blockers in replies.values() for item in blockers.items()):
         if blocker.missing_nodes:
             damage_by_run.setdefault(get_run_id(stream_id), {})
         for name in blocker.removed_nodes if blocker.is_acceptable else blocker.damaged_nodes:

@@ -60,6 +60,8 @@ class Repairer:
         # By peer: the streams of which it may have further batches, and its version as of those.
         self._unlisted_ids: dict[str, dict[str, None]] = {}
         self._peer_versions: dict[str, int] = {}
+        # By stream ID: batches that this node has missed. None: not compared since the start.
+        self._missed_batches: dict[str, BatchSet | None] = {}
 
     def track_run(self, run: Run) -> None:
         name = self._replica.name
@@ -68,11 +70,14 @@ class Repairer:
             if stream.is_final or run.is_deleted or name not in stream.replicas:
                 if self._streams.pop(stream_id, None):
                     self._recovering_ids.pop(stream_id, None)
+                    self._missed_batches.pop(stream_id, None)
                     for stream_ids in self._unlisted_ids.values():
                         stream_ids.pop(stream_id, None)
                 continue
             if stream_id not in self._streams:
                 self._recovering_ids[stream_id] = None
+                if stream.epochs[name] < self._replica.epoch:
+                    self._missed_batches[stream_id] = None
                 for peer in stream.replicas:
                     if peer != name:
                         self._unlisted_ids.setdefault(peer, {})[stream_id] = None
@@ -83,6 +88,17 @@ class Repairer:
         recovering = [s for s in streams if not self._replica.streams.is_caught_up(s)]
         self._recovering_ids = dict.fromkeys(stream.stream_id for stream in recovering)
         return recovering
+
+    def list_lagging_streams(self) -> list[str]:
+        """Return the IDs of the streams whose peers may have batches that this node has missed."""
+        find_missing = self._replica.store.find_missing
+        self._missed_batches = {
+            stream_id: batches
+            for stream_id, batches in self._missed_batches.items()
+            if self._list_peers(self._streams[stream_id])
+            and (batches is None or find_missing(stream_id, batches))
+        }
+        return list(self._missed_batches)
 
     async def repair_changes(self) -> None:
         """ListStreams the peers once, and start pulling what this node lacks."""
@@ -135,6 +151,10 @@ class Repairer:
             )
             for peer in () if missing else items:
                 self._unlisted_ids.get(peer, {}).pop(stream_id, None)
+            overdue = previously_missing.get(stream_id, {})
+            is_first = self._missed_batches.get(stream_id, {}) is None
+            if items and (is_first or overdue) and stream_id in self._streams:
+                self._missed_batches[stream_id] = missing if is_first else overdue
             is_caught_up = self._replica.streams.is_caught_up(stream)
             if not is_caught_up and (blocker := self._find_blocker(stream, items)):
                 blockers[stream_id] = blocker
@@ -145,7 +165,6 @@ class Repairer:
             elif missing:
                 # A batch that is missing for the first time is probably still in flight.
                 self._previously_missing[stream_id] = missing
-                overdue = previously_missing.get(stream_id, {})
                 self._jobs.start(
                     stream_id, functools.partial(self._pull_missing, stream, overdue, items)
                 )

@@ -130,7 +130,7 @@ class Maintenance:
         )
 
     async def _finish_seal(self, run: Run, stream: Stream) -> None:
-        """Have the status name a seal that keeps failing, until the run's value changes."""
+        """Have the status name a seal that keeps failing."""
         try:
             await self._close_stream(run, stream)
         except ForklineError as error:

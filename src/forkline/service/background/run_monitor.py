@@ -46,13 +46,15 @@ class RunMonitor:
     def _follow_run(self, applied: Run) -> None:
         run = self._poller.active_runs.get(applied.run_id)  # `applied` can be outdated
         self._unchecked_runs.pop(applied.run_id, None)
+        blockers, is_sealing = self._replica.run_blockers, run and run.state == "sealing"
         for stream in (run or applied).streams:
-            if stream.kind == "records":
-                self._replica.run_blockers.pop(stream.stream_id, None)
+            blocker = blockers.get(stream.stream_id) if stream.kind == "records" else None
+            if blocker and not (blocker.seal_error and is_sealing):  # `Maintenance` adds those
+                del blockers[stream.stream_id]
         if run is None or run.result:
             return
         if blocker := self._find_blocker(run):
-            self._replica.run_blockers |= {s.stream_id: blocker for s in run.record_streams}
+            blockers |= {s.stream_id: blocker for s in run.record_streams}
         if has_uncounted_roster(run) or self._find_removed_stream(run):
             self._unchecked_runs[run.run_id] = run
 
