@@ -78,8 +78,7 @@ def draw_copies(records: Records, kind: str, is_inside: bool, rng: Generator) ->
 
 def compute_gate_interval(records: Records) -> Interval:
     """Return the interval that a gate uses."""
-    result = forkline.pool(records)
-    interval = result.worker_effects_interval or result.interval
+    interval = forkline.pool(records).interval
     assert interval
     return interval
 

@@ -43,6 +43,7 @@ class ScoreDesign:
     # tree: two subforks in each branch. flat: one snapshot. The last two ignore `branch_sizes`.
     lineage: Literal["tree", "flat", "none"] = "tree"
     stray_count: int = 0  # of the workers, these are in a fork beside the trunk
+    branch_depth: int | None = None
     shared_count: int = 0  # tests that every worker holds
     own_count: int = 10  # further tests of each worker
     # private: no other worker has them. seeds: each branch has the same. zipf: drawn by popularity.
@@ -102,6 +103,7 @@ class ScoreDesign:
         """The keyword arguments of `forkline.pool`."""
         return {
             "score_range": (0, 1) if self.score == "graded" else None,
+            "branch_depth": self.branch_depth,
             "cluster_by": "repo" if self.cluster_weights else None,
             "where": {"suite": "0"} if self.slice_stride else None,
         }
@@ -235,7 +237,7 @@ def draw_design(seed: int) -> ScoreDesign:
         cluster=2 * draw_stddev(cluster_count),
         branch=draw_stddev(is_tree),
         subfork=draw_stddev(is_tree and choose(0, 1)),
-        worker=draw_stddev(lineage != "none" or shared_count >= own_count),
+        worker=draw_stddev(True),
         prompt=draw_stddev(prompt_count),
         model=draw_stddev(model_count),
         interaction=draw_stddev(is_tree),

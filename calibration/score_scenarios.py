@@ -9,6 +9,7 @@ _CLUSTERED = Effects(cluster=0.6)
 _SHARDS = ScoreDesign(lineage="none")
 _CORE = ScoreDesign(_FORKED, shared_count=30, own_count=5)
 _PASS_FAIL_CLUSTERS = replace(_SHARDS, effects=_CLUSTERED, score="pass_fail")
+_STRAYS = ScoreDesign(Effects(branch=0.2), (5,) * 12, branch_depth=2)
 _PAIR = ScoreDesign(Effects(noise=0.3), statistic="difference")
 _FORKED_PAIR = replace(_PAIR, effects=Effects(branch=0.1, noise=0.3))
 _ZIPF_WEIGHTS = tuple(1 / rank**1.3 for rank in range(1, 13))
@@ -41,9 +42,11 @@ SCORE_SCENARIOS = {
     "rare_failing_branch": ScoreDesign(
         Effects(test=0.3, branch=0.6), (2,) * 5, score="pass_fail", rate=0.92, max_width_ratio=2.5
     ),
-    "one_stray": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=1),
-    "two_strays": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=2),
-    "three_strays": ScoreDesign(Effects(branch=0.2), (5,) * 12, stray_count=3, max_width_ratio=2.5),
+    "one_stray": replace(_STRAYS, stray_count=1),
+    "two_strays": replace(_STRAYS, stray_count=2),
+    "three_strays": replace(_STRAYS, stray_count=3),
+    # At 1 degree of freedom, the median t interval is 4.4 times as wide as the normal one.
+    "small_fork": ScoreDesign(Effects(branch=0.3), (30, 1), own_count=50, max_width_ratio=5.5),
     "exact_clones": ScoreDesign(
         Effects(worker=0.3, noise=0.5), (1,) * 8, "flat", shared_count=10, clone_count=30
     ),

@@ -14,7 +14,7 @@ ResultWarning = Literal[
     "missing_cluster_tag",  # some tests lack the `cluster_by` tag and count as independent
     "missing_metric",  # no record has `metric`, so the result has no statistics
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
-    "possible_worker_effects",  # workers without a lineage disagree beyond their tests' noise
+    "possible_worker_effects",  # workers without a lineage widen the interval by a quarter
     "informative_branch_size",  # a branch's size predicts its score
     "unequal_repeats",  # some repeats do not count, or may be retries of failures
 ]
@@ -139,8 +139,8 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
-    # Only with the warning `possible_worker_effects`. It contains `interval`, and holds if the
-    # workers differ by effects of their own, and not only by the difficulty of their tests.
+    # Only with the warning `possible_worker_effects`. It equals `interval`, and is wider in results
+    # of forkline-scores/2.
     worker_effects_interval: Interval | None = None
     # Only SCORE_METHOD_VERSION sets the rest.
     metric: str | None = None  # of `estimate` and `interval`

@@ -372,9 +372,7 @@ def test_workers_that_disagree_need_a_branch_depth(run_command, write_records):
     ]
     gate = ["check", write_records(records), "--at-least", 0.7]
     outcome = run_command(*gate, exit_code=3)
-    assert "Allowing for worker effects" in outcome.stdout
-    assert "--branch-depth" in outcome.stderr
-    assert "Worker effects" in run_command("pool", gate[1]).stdout
+    assert "--branch-depth 0" in outcome.stderr
     run_command(*gate, "--branch-depth", 0)
     run_command(*gate, "--branch-depth", 1, exit_code=3)
 
@@ -394,4 +392,7 @@ def test_good_parents_that_are_forked_more_are_refused(run_command, write_record
     ]
     gate = ["check", write_records(records), "--at-least", 0.6]
     assert "--allow-informative-branch-size" in run_command(*gate, exit_code=4).stderr
-    assert "predicts its score" in run_command(*gate, "--allow-informative-branch-size").stderr
+    # With equal weights for the branches, the rate is 0.59.
+    outcome = run_command(*gate, "--allow-informative-branch-size", exit_code=3)
+    assert "predicts its score" in outcome.stderr
+    run_command(*gate[:-1], 0.45, "--allow-informative-branch-size")

@@ -39,8 +39,8 @@ WARNINGS: dict[str, str] = {
     "missing_metric": "no record has this metric",
     "ambiguous_metric": "the records have several metrics; choose one with --metric",
     "possible_worker_effects": (
-        "workers without a lineage disagree beyond their tests' noise; pass --branch-depth 0 if "
-        "they are shards of unequal difficulty, or 1 if each has an effect of its own"
+        "the interval allows for an effect of each worker without a lineage; pass --branch-depth 0 "
+        "if they are only shards of one evaluation"
     ),
     "unequal_repeats": (
         "tests have unequal repeats or failures were retried, so only first attempts count; if the "
@@ -145,7 +145,7 @@ def describe_widening(
 
 
 def _list_worker_effect_rows(item: Result | Comparison, sign: str = "") -> list[tuple[Cell, Cell]]:
-    if (interval := item.worker_effects_interval) is None:
+    if (interval := item.worker_effects_interval) is None or interval == item.interval:
         return []
     bounds = NumberFormat(interval).format_interval(interval, sign)
     return [("Worker effects", f"{bounds} if workers have effects of their own; gates use this")]

@@ -59,9 +59,8 @@ def test_workers_without_a_lineage_that_disagree_give_a_wider_interval_too(first
         for start in (0, first)
     )
     comparison, declared = compare(a, b), compare(a, b, branch_depth=1)
-    assert comparison.interval == compare(a, b, branch_depth=0).interval
-    assert comparison.worker_effects_interval == declared.interval
-    assert get_width(declared.interval) > 3 * get_width(comparison.interval)
+    assert comparison.interval == comparison.worker_effects_interval == declared.interval
+    assert get_width(declared.interval) > 3 * get_width(compare(a, b, branch_depth=0).interval)
     assert declared.worker_effects_interval is None
 
 

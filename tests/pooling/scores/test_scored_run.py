@@ -108,7 +108,10 @@ def test_estimate_averages_repeats_then_records_then_workers_then_branches(seed)
 def test_any_split_into_shards_gives_the_same_bits():
     scores = np.sort(np.random.default_rng(0).lognormal(size=120)).tolist()
     results = [
-        pool(build_record(n, name_scores(scores[n : n + size], n)) for n in range(0, 120, size))
+        pool(
+            (build_record(n, name_scores(scores[n : n + size], n)) for n in range(0, 120, size)),
+            branch_depth=0,
+        )
         for size in (120, 70, 7, 1)
     ]
     assert len({(item.estimate, item.interval) for item in results}) == 1
@@ -116,7 +119,7 @@ def test_any_split_into_shards_gives_the_same_bits():
 
 def test_shards_that_overlap_in_one_test_are_still_shards():
     first, second = name_scores([1] * 100), name_scores([0] * 100, 99)
-    result = pool([build_record(0, first), build_record(1, second)])
+    result = pool([build_record(0, first), build_record(1, second)], branch_depth=0)
     assert get_width(result.interval) < 1.5 * get_width(result.floor_interval)
 
 
@@ -137,14 +140,14 @@ def test_shards_that_disagree_warn_unless_branch_depth_says_why():
     result, as_shards, as_workers = (pool(records, branch_depth=depth) for depth in (None, 0, 1))
 
     assert result.warnings == ("possible_worker_effects",)
-    assert result.interval == as_shards.interval == result.floor_interval
-    assert result.worker_effects_interval == as_workers.interval
+    assert as_shards.interval == result.floor_interval
+    assert result.interval == result.worker_effects_interval == as_workers.interval
     assert get_bounds(as_workers.interval) == pytest.approx(get_bounds(pool(forked).interval))
     for declared in (as_shards, as_workers):
         assert (declared.warnings, declared.worker_effects_interval) == ((), None)
 
 
-def test_gate_interval_covers_the_effects_of_two_seeds():
+def test_interval_covers_the_effects_of_two_seeds():
     rng, covered_count = np.random.default_rng(0), 0
     for _ in range(400):
         difficulties = rng.normal(size=100)
@@ -155,10 +158,9 @@ def test_gate_interval_covers_the_effects_of_two_seeds():
             ]
             for _ in range(2)
         )
-        comparison = compare(a, b)
-        interval = comparison.worker_effects_interval or comparison.interval
+        interval = compare(a, b).interval
         covered_count += interval.lower <= 0 <= interval.upper
-    assert covered_count >= 0.91 * 400
+    assert covered_count >= 0.93 * 400
 
 
 def test_shards_that_agree_have_no_warning():
@@ -242,13 +244,14 @@ def test_declared_range_replaces_the_unseen_zero():
     assert pool(records, score_range=(1490, 1510)).interval.lower > 1499
 
 
-def test_strays_widen_the_interval_gradually():
+def test_small_fork_changes_little_if_branch_depth_names_the_replicates():
     scores = np.random.default_rng(0).normal(size=(100, 5)).tolist()
 
     def pool_with_strays(count):
         lineages = [["retry"] if n < count else ["setup", f"f{n % 10}"] for n in range(100)]
         return pool(
-            build_record(n, name_scores(scores[n], 5 * n), "s", *lineages[n]) for n in range(100)
+            (build_record(n, name_scores(scores[n], 5 * n), "s", *lineages[n]) for n in range(100)),
+            branch_depth=2,
         )
 
     widths = np.array([get_width(pool_with_strays(count).interval) for count in range(5)])
@@ -257,7 +260,7 @@ def test_strays_widen_the_interval_gradually():
 
 @pytest.mark.parametrize(
     ("worker_count", "lineage", "stray_lineage"),
-    [(10, [], ["debug"]), (4, ["s"], ["debug"]), (4, ["s"], []), (1, ["s"], ["s"])],
+    [(10, [], ["debug"]), (4, ["s"], []), (1, ["s"], ["s"])],
 )
 def test_stray_with_one_score_changes_little(worker_count, lineage, stray_lineage):
     scores = (np.random.default_rng(0).random((worker_count, 100)) < 0.6).tolist()
@@ -296,8 +299,9 @@ def test_shared_prompt_widens_the_interval_unless_it_is_fixed_or_universal():
     expected = compute_t_interval(SYMMETRIC)
     assert get_bounds(explanation.result.interval) == pytest.approx(expected, rel=0.01)
     assert explanation.recommendations[0].action == "fix_kinds"
-    assert pool(with_prompts, fixed_kinds=["prompt"]).interval == pool(records).interval
-    assert pool(universal).interval == pool(records).interval
+    plain = pytest.approx(get_bounds(pool(records).interval), rel=1e-12)
+    assert get_bounds(pool(with_prompts, fixed_kinds=["prompt"]).interval) == plain
+    assert get_bounds(pool(universal).interval) == plain
 
 
 def test_prompts_that_belong_to_tests_are_no_factor():

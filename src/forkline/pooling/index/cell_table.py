@@ -11,6 +11,7 @@ from forkline.pooling.index import score_kernels as kernels
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.score_index import (
     CONTEXT,
+    FINGERPRINT,
     KEY_COUNT,
     MIN_REPEAT_COUNT,
     REPEATS_START,
@@ -27,10 +28,13 @@ from forkline.pooling.scores.score_queries import (
     ContextQuery,
     DifferingScoresQuery,
     Grouping,
+    HolderSetsQuery,
+    KeyedSums,
     NewScoresQuery,
     ReexecutionRule,
     RetryRule,
 )
+from forkline.records.record_layout import TEST_CASE_MASK
 from forkline.records.record_limits import MAX_REPEATS
 
 # A fit alternates between the table of the branches and that of one other grouping.
@@ -84,6 +88,7 @@ class CellTable:
     means: Array
     holders: Array
     order: tuple[Array, Array, Array]
+    log: ScoreLog
 
     @cached_property
     def is_held(self) -> Array:
@@ -102,8 +107,9 @@ class CellTable:
         kernels.count_passes(log, np.sort(segments[is_plain]), dense, counts)
         attempts = np.column_stack([counts >> 32, counts & (2**32 - 1)])
         others = tuple(column[~is_plain] for column in self.order)
-        last_workers = allocate_zeros(self.means.shape, np.int32)
-        kernels.count_attempts(log, others, np.empty(len(dense)), last_workers, attempts)
+        hashes = self.log.key_words, self.log.summaries[others[0], FINGERPRINT].view(np.uint64)
+        scratch = np.empty(len(dense)), allocate_zeros((len(self.means), 4), np.int32)
+        kernels.count_attempts(log, others, hashes, scratch, attempts)
         return attempts
 
     @cached_property
@@ -155,17 +161,35 @@ class SelectedScores:
             self._tables[key] = table
             return table
 
+    def count_holder_sets(self, query: HolderSetsQuery) -> KeyedSums:
+        """Return this partition's answer to `query`."""
+        _, labels = self._label_holders(query)
+        labels, counts = np.unique(labels[labels > 0], return_counts=True)
+        return query.merge_answers([KeyedSums(labels, counts[:, None])])
+
     def rank_context(self, query: ContextQuery) -> Array:
         """Return this partition's answer to `query`."""
-        order = self._sort_segments(self.log.segments[:, SUBJECT] < CONTEXT, query.branches)
-        states = allocate_zeros((self.key_count, 4), np.int64)
-        labels = allocate_zeros((self.key_count,), np.int64)
-        kernels.label_context(self._log_arrays, order, query.worker_count, states, labels)
+        segments, labels = self._label_holders(query.sets)
+        keys = np.flatnonzero(labels)
+        labels[keys] *= np.isin(labels[keys], query.labels)
         answer = np.zeros((self._record_count, 2 * CONTEXT_GROUPS_PER_RECORD), np.int64)
-        limits = np.array(query.test_counts, np.int64), query.max_test_worker_count
-        positions = self.positions[order[0]]
-        kernels.rank_context(self._log_arrays, order[0], positions, labels, limits, answer)
+        positions, test_counts = self.positions[segments], np.array(query.test_counts, np.int64)
+        kernels.rank_context(self._log_arrays, segments, positions, labels, test_counts, answer)
         return answer
+
+    def _label_holders(self, query: HolderSetsQuery) -> tuple[Array, Array]:
+        """Return the segments of the kind of `query`, and the label of each key."""
+        is_kind = np.maximum(0, CONTEXT - self.log.segments[:, SUBJECT]) & query.kind > 0
+        if query.kind == TEST_CASE_MASK:
+            is_kind = self._find_metric_segments(query.metric)
+        branches = query.branches
+        segments, groups, _ = self._sort_segments(is_kind, branches)
+        states = allocate_zeros((self.key_count, 3), np.int64)
+        labels = allocate_zeros((self.key_count,), np.int64)
+        order = segments, groups, self.positions[segments]
+        limits = len(branches.positions), query.min_holder_count, branches.group_count == 1
+        kernels.label_holders(self._log_arrays, order, limits, states, labels)
+        return segments, labels
 
     def count_min_holders(self, table: CellTable, has_retries: bool) -> Array:
         """Return this partition's answer to a `MinHoldersQuery` about `table`."""
@@ -247,7 +271,7 @@ class SelectedScores:
             log_arrays = self._replace_reexecutions(log_arrays, is_metric, rule)
         columns = means, holders, is_known
         kernels.build_cells(log_arrays, order, cells, columns, scratch)
-        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
+        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order, self.log)
         return self._discard_retries(metric, table, rule) if isinstance(rule, RetryRule) else table
 
     def count_differing_scores(self, query: DifferingScoresQuery) -> Array:

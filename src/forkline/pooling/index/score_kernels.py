@@ -26,7 +26,6 @@ from forkline.pooling.index.score_index import (
 )
 from forkline.pooling.kinds import SHARED_SEED
 from forkline.pooling.scores import score_queries as queries
-from forkline.records.record_layout import KIND_MASKS
 from forkline.records.record_limits import MAX_REPEATS
 
 # Columns of `holders`: the groups and the workers that hold a test.
@@ -36,11 +35,9 @@ _ROUNDED_BITS = 16
 # Means that differ by less than this fraction of their magnitude differ by rounding only.
 EQUALITY_TOLERANCE = 1e-12
 _GOLDEN_RATIO = np.uint64(0x9E3779B97F4A7C15)  # for Fibonacci hashing
-_LABEL_HASH_BITS = 36
 _PREFETCH_DISTANCE = 3  # in segments
 _MAX_PREFETCHED_COUNT = 256
 _CELL_PREFETCH_DISTANCE = np.uint64(48)
-_SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 # A record with this many IDs of a kind, and one for every other test, lists them by test.
 _MIN_PER_TEST_ID_COUNT = 4
 
@@ -354,19 +351,30 @@ def count_passes(log: Any, segments: Any, dense: Any, counts: Any) -> None:
 
 
 @compile_kernel
-def count_attempts(log: Any, order: Any, scratch: Any, last_workers: Any, attempts: Any) -> None:
-    """Count each test's scores and passes. Re-executions of a test are left out."""
+def count_attempts(log: Any, order: Any, hashes: Any, scratch: Any, attempts: Any) -> None:
+    """Count each test's scores and passes, in one record of each worker.
+
+    A hash of the test and of the record's scores, both in `hashes`, chooses among re-executions.
+    """
     segments, _, workers = order
+    key_words, fingerprints = hashes
+    buffer, states = scratch  # the last worker, and the hash, scores and passes of its choice
     for index in range(len(segments)):
-        segment, means = log[0][segments[index]], _load_means(log, segments[index], scratch)
+        segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
         repeats_start, worker = segment[REPEATS_START], workers[index] + 1
+        record_hash = multiply_fold(fingerprints[index] ^ SHARED_SEED[0], SHARED_SEED[1])
         for i in range(len(means)):
             key = get_key(log[1], segment, i)
-            if last_workers[key] != worker:
-                last_workers[key] = worker
+            state = states[key]
+            priority = np.int32(multiply_fold(record_hash ^ key_words[key, 0], SHARED_SEED[2]))
+            if state[0] != worker:
+                state[0], state[1], state[2], state[3] = worker, priority, 0, 0
+            if priority >= state[1]:
                 count = min(log[4][repeats_start + i], log[5]) if repeats_start >= 0 else 1
-                attempts[key, 0] += count
-                attempts[key, 1] += int(means[i] * count + 0.5)
+                pass_count = int(means[i] * count + 0.5)
+                attempts[key, 0] += count - state[2]
+                attempts[key, 1] += pass_count - state[3]
+                state[1], state[2], state[3] = priority, count, pass_count
 
 
 @compile_kernel
@@ -744,44 +752,43 @@ def _gather_shared_tests(keys: Any, means: Any, holders: Any, dense: Any) -> int
 
 
 @compile_kernel
-def label_context(log: Any, order: Any, worker_count: Any, states: Any, labels: Any) -> None:
-    """Label each ID by its set of workers, or with 0 if it is in one branch or in all workers."""
-    segments, groups, workers = order
+def label_holders(log: Any, order: Any, limits: Any, states: Any, labels: Any) -> None:
+    """Write each ID's label, as `HolderSetsQuery` defines it, or 0."""
+    segments, groups, positions = order
+    record_count, min_holder_count, has_one_branch = limits
+    hash_bits = queries.LABEL_HASH_BITS
     for index in range(len(segments)):
-        worker, group = workers[index] + 1, groups[index] + 1
-        worker_hash = multiply_fold(np.uint64(worker) ^ SHARED_SEED[0], SHARED_SEED[1])
-        worker_hash = multiply_fold(worker_hash, SHARED_SEED[2])
+        record, group = positions[index] + 1, groups[index] + 1
+        record_hash = multiply_fold(np.uint64(record) ^ SHARED_SEED[0], SHARED_SEED[1])
+        record_hash = multiply_fold(record_hash, SHARED_SEED[2])
         segment = log[0][segments[index]]
         for i in range(segment[KEY_COUNT]):
             key = get_key(log[1], segment, i)
-            state = states[key]  # last worker, first group, worker count, hash
-            if state[0] != worker:
-                state[0], state[1] = worker, state[1] or group
-                state[2] += 1
-                state[3] += np.int64(worker_hash)
-                is_crossed = state[1] != group and state[2] < worker_count
-                label = state[2] << _LABEL_HASH_BITS | state[3] & ((1 << _LABEL_HASH_BITS) - 1)
-                labels[key] = label if is_crossed else 0
+            state = states[key]  # first group, holder count, hash
+            state[0] = state[0] or group
+            state[1] += 1
+            state[2] += np.int64(record_hash)
+            minority_count = min(state[1], record_count - state[1])
+            is_shared = (has_one_branch or state[0] != group) and state[1] >= min_holder_count
+            label = minority_count << hash_bits | state[2] & ((1 << hash_bits) - 1)
+            labels[key] = label if is_shared and minority_count else 0
 
 
 @compile_kernel
 def rank_context(
-    log: Any, segments: Any, positions: Any, labels: Any, query: Any, answer: Any
+    log: Any, segments: Any, positions: Any, labels: Any, test_counts: Any, answer: Any
 ) -> None:
     """Write the answer to `ContextQuery`."""
-    test_counts, max_test_worker_count = query
     width = queries.CONTEXT_GROUPS_PER_RECORD
     for index in range(len(segments)):
         segment, row = log[0][segments[index]], answer[positions[index]]
-        id_count, min_worker_count, share = segment[TOTAL_COUNT], 0, queries.FULL_CONTEXT_SHARE
-        if id_count >= max(_MIN_PER_TEST_ID_COUNT, test_counts[positions[index]] // 2):
-            # Workers share the input of a test because they share the test.
-            min_worker_count = max_test_worker_count + 1
-            if not (CONTEXT - segment[SUBJECT]) & _SETTING_KINDS:
-                share = -(-share * _MIN_PER_TEST_ID_COUNT // id_count)
+        id_count, share = segment[TOTAL_COUNT], queries.FULL_CONTEXT_SHARE
+        is_by_test = id_count >= max(_MIN_PER_TEST_ID_COUNT, test_counts[positions[index]] // 2)
+        if is_by_test and not (CONTEXT - segment[SUBJECT]) & queries.SETTING_KINDS:
+            share = -(-share * _MIN_PER_TEST_ID_COUNT // id_count)
         for key_index in range(segment[KEY_COUNT]):
             label = labels[get_key(log[1], segment, key_index)]
-            if label == 0 or label < row[width - 1] or label >> _LABEL_HASH_BITS < min_worker_count:
+            if label == 0 or label < row[width - 1]:
                 continue
             column = 0
             while row[column] > label:

@@ -84,6 +84,8 @@ class ScoreSnapshot:
                     return self._sum_slices(query.sample, query.scale)
                 case queries.ChangedTestsQuery():
                     return self._find_changed_tests(query.sample, query.limit)
+                case queries.HolderSetsQuery():
+                    return self.selection.count_holder_sets(query)
                 case queries.ContextQuery():
                     return self.selection.rank_context(query)
         raise TypeError(f"query must be a query about scores, got {type(query).__name__}")

@@ -1,34 +1,30 @@
 """Chooses the factors: the divisions of the records into groups that may each have an effect.
 
 The branches are the first factor, and weight the estimate. The others only widen the interval:
-a fork beside which the trunk continued, and the prompts and other IDs that some workers share.
+further forks, and the prompts and other IDs that some records share (`context_factors.py`).
 """
 
 import hashlib
 from dataclasses import dataclass, replace
 from functools import cached_property
-from typing import Any, Literal
+from typing import Literal
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
-from forkline.pooling.scores.score_queries import (
-    CONTEXT_GROUPS_PER_RECORD,
-    FULL_CONTEXT_SHARE,
-    AttemptRule,
-    ContextQuery,
-    Grouping,
-    Sample,
-    TotalsQuery,
-)
+from forkline.pooling.scores.score_queries import AttemptRule, Grouping
 
-FactorKind = Literal["branches", "shards", "fork", "context"]
+# "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
+# for each distinct lineage, and adds no term; see `fork_sizes.py`.
+FactorKind = Literal["branches", "workers", "fork", "context", "lineages"]
 
-_MAX_CONTEXT_FACTOR_COUNT = 4
+# Workers with this many scores show an effect, however large the one worker beside them is.
+_REPLICATE_SCORE_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -47,8 +43,12 @@ class RecordSet:
         return self.columns.metrics.test_counts[self.positions]
 
     @property
+    def fingerprints(self) -> Floats:
+        return self.columns.metrics.fingerprints[self.positions]
+
+    @property
     def tree_factors(self) -> list["Factor"]:
-        """The branches, and then the forks between strays and the trunk."""
+        """The branches, and then the other forks that add a term."""
         return [replace(factor, records=self) for factor in self._detached_tree_factors]
 
     @cached_property
@@ -58,11 +58,10 @@ class RecordSet:
 
     @cached_property
     def clone_branch_counts(self) -> Integers:
-        """How many branches have each record's evidence and scores, or 0 if no other record has."""
-        sets = self.columns.evidence_set_indexes[self.positions]
+        """How many branches have each record's tests and scores, or 0 if no other record has."""
+        sets = self.columns.test_set_indexes[self.positions]
         rows, result = np.flatnonzero(np.bincount(sets)[sets] > 1), np.zeros_like(self.positions)
-        fingerprints = self.columns.metrics.fingerprints[self.positions[rows]]
-        keys = sets[rows] * len(sets) + np.unique(fingerprints, return_inverse=True)[1]
+        keys = sets[rows] * len(sets) + np.unique(self.fingerprints[rows], return_inverse=True)[1]
         _, classes, counts = np.unique(keys, return_inverse=True, return_counts=True)
         pairs = np.unique(classes * len(sets) + self.tree_factors[0].record_groups[rows])
         result[rows] = (np.bincount(pairs // len(sets)) * (counts > 1))[classes]
@@ -70,7 +69,8 @@ class RecordSet:
 
     def build_factor(self, kind: FactorKind, labels: Integers, relevance: float = 1.0) -> "Factor":
         """Group the records that have equal `labels`, which are small and not negative."""
-        is_used, workers = np.bincount(labels) > 0, self.columns.worker_indexes[self.positions]
+        # A worker is a path, because worker IDs may be unique only within a fork.
+        is_used, workers = np.bincount(labels) > 0, self.columns.node_indexes[self.positions]
         groups, count = (np.cumsum(is_used) - 1)[labels], int(np.count_nonzero(is_used))
         # Workers are nearly sorted already, and NumPy sorts narrow integers by radix.
         order = np.lexsort((workers, groups.astype(np.min_scalar_type(count))))
@@ -82,7 +82,7 @@ class RecordSet:
 
     def group_attempts(self, attempts: Integers, positions: Integers) -> Grouping:
         """Return one group of the records at `positions`, with `attempts` in place of workers."""
-        records = RecordSet(replace(self.columns, worker_indexes=attempts), positions, None)
+        records = RecordSet(replace(self.columns, node_indexes=attempts), positions, None)
         return records.build_factor("branches", np.zeros_like(positions)).grouping
 
 
@@ -93,97 +93,77 @@ class Factor:
     kind: FactorKind
     records: RecordSet
     grouping: Grouping
-    labels: Integers  # of each group: a node of the fork tree, or 0 for the records without an ID
+    labels: Integers  # of each group: a tree node, or 0 for the records in no fork or set
     record_groups: Integers
     relevance: float = 1.0  # multiplies the factor's margin
     is_flat: bool = False  # the groups are the workers of one snapshot, and not its forks
 
 
-def _rate_minority(labels: Integers, test_counts: Array) -> float:
+def rate_minority(labels: Integers, test_counts: Array) -> float:
+    """Return `compute_relevance` for the groups of records with equal `labels`."""
     sizes = np.bincount(labels, test_counts)
     return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
+def find_lineage_factors(records: RecordSet) -> list[Factor]:
+    """Return the factor of the lineages if sibling forks are uneven, and else none."""
+    parents = records.columns.node_parents
+    lineages = parents[records.columns.node_indexes[records.positions]]
+    sizes = np.bincount(lineages, records.test_counts).astype(np.float64)
+    nodes = np.flatnonzero(sizes)
+    fit = fit_siblings(parents, nodes, sizes[nodes], np.zeros(len(nodes)))
+    is_uneven = fit.correlations and records.branch_depth != 0
+    return [records.build_factor("lineages", lineages)] if is_uneven else []
+
+
 def _find_tree_factors(records: RecordSet) -> list[Factor]:
-    columns, branch_depth = records.columns, records.branch_depth
-    # Workers are numbered by first appearance. A re-executed one has the path of its first record.
-    is_first = np.diff(np.maximum.accumulate(columns.worker_indexes), prepend=-1) > 0
-    workers = columns.worker_indexes[records.positions]
-    is_used = np.bincount(workers, minlength=np.count_nonzero(is_first)) > 0
-    workers, nodes = (np.cumsum(is_used) - 1)[workers], columns.node_indexes[is_first][is_used]
-    parents = columns.node_parents
+    nodes, parents = records.columns.node_indexes[records.positions], records.columns.node_parents
+    branch_depth, test_counts = records.branch_depth, records.test_counts
     has_lineage = parents[nodes] > 0
-    kind: FactorKind = "shards" if branch_depth is None and not has_lineage.any() else "branches"
-    if not has_lineage.any() and branch_depth != 0:
-        return [replace(records.build_factor(kind, nodes[workers]), is_flat=True)]
-    roots = _find_roots(nodes, parents, branch_depth)
     is_parent = np.bincount(parents[1:], minlength=len(parents)) > 0
-    roots[~has_lineage & ~is_parent[nodes]] = 0
-    test_counts = np.bincount(workers, records.test_counts)
+    is_parent[0] = False
+    if branch_depth is None:
+        roots = _split_first_fork(nodes, parents)
+    else:
+        roots = find_branch_nodes(nodes, parents, branch_depth)
+    kind: FactorKind = "workers" if branch_depth is None and not has_lineage.any() else "branches"
+    if has_lineage.any():
+        roots[~has_lineage & ~is_parent[nodes]] = 0
     forks, relevance = [], 1.0
-    while branch_depth is None and (rating := _rate_minority(roots, test_counts)) < 1:
+    # The forks within a dominant subtree are branches too, so that small ones do not hide them.
+    while branch_depth is None and (rating := rate_minority(roots, test_counts)) < 1:
         trunk_end = np.argmax(np.bincount(roots, test_counts))
         is_trunk = roots == trunk_end
-        inner_roots = _find_roots(nodes[is_trunk], parents, None)
+        if len(np.unique(roots[roots > 0])) > 1:  # otherwise a few records only lack their lineage
+            ratio = min(1.0, int(test_counts[~is_trunk].sum()) / _REPLICATE_SCORE_COUNT)
+            rating = 1.0 if is_parent[roots].any() else max(rating, ratio * ratio * ratio)
+        inner_roots = _split_first_fork(nodes[is_trunk], parents)
         if inner_roots.min() == inner_roots.max():
             relevance = rating
             break
         if trunk_end in nodes and len(np.unique(roots)) > MIN_REPLICATE_COUNT:
-            break  # see _find_roots
+            break  # the descendants of one of several workers are that worker's branch
         if rating:
-            forks.append(records.build_factor("fork", roots[workers], rating))
-        roots[is_trunk], kind = inner_roots, kind if trunk_end else "shards"
-    is_flat = kind == "shards" or not is_parent[roots[roots > 0]].any()
-    branches = records.build_factor(kind, roots[workers], relevance)
-    return [replace(branches, is_flat=is_flat), *forks]
+            forks.append(records.build_factor("fork", roots, rating))
+        roots[is_trunk], kind = inner_roots, kind if trunk_end else "workers"
+    # Workers beside the forks may lack a fork's effect, and must not dilute its variance.
+    is_forked = is_parent[roots]
+    if not is_forked.all() and len(np.unique(roots[is_forked])) > 1:
+        forks.append(records.build_factor("fork", roots * is_forked))
+    branches = records.build_factor(kind, roots, relevance)
+    return [replace(branches, is_flat=kind == "workers" or not is_forked.any()), *forks]
 
 
-def _find_roots(nodes: Integers, parents: Integers, branch_depth: int | None) -> Integers:
-    """Return each worker's branch. Copies of one of several workers are that worker's branch."""
-    roots = find_branch_nodes(nodes, parents, branch_depth)
-    trunk_end = int(np.argmax(np.bincount(np.maximum(0, parents[roots]))))
-    if branch_depth is None and trunk_end in nodes:
-        is_sibling = (parents[roots] == parents[trunk_end]) & (roots != trunk_end)
-        if len(np.unique(roots[is_sibling])) >= MIN_REPLICATE_COUNT:
-            roots[parents[roots] == trunk_end] = trunk_end
-    return roots
-
-
-def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]]:
-    """Arrange the sets of workers that share an ID into factors, within which sets are disjoint."""
-    grouping, metrics = records.tree_factors[0].grouping, records.columns.metrics
-    if not metrics.max_context_size or grouping.group_count == 1:
-        return []
-    [totals] = yield [TotalsQuery(Sample(metric, grouping, {}, None))]
-    worker_count = int(np.count_nonzero(np.bincount(grouping.workers)))
-    [answer] = yield [
-        ContextQuery(grouping, worker_count, metrics.test_counts, totals.max_worker_count)
-    ]
-    labels, shares = np.split(answer[records.positions], [CONTEXT_GROUPS_PER_RECORD], axis=1)
-    rows, ranks = np.nonzero(shares >= FULL_CONTEXT_SHARE)
-    if not len(rows):
-        return []
-    order = np.argsort(-labels[rows, ranks], kind="stable")
-    starts = np.flatnonzero(np.diff(labels[rows, ranks][order], prepend=0, append=0))
-    factor_labels = np.zeros((_MAX_CONTEXT_FACTOR_COUNT, len(labels)), np.int64)
-    _assign_sets(rows[order], starts, factor_labels)
-    return [
-        records.build_factor("context", row, relevance)
-        for row in factor_labels
-        if (relevance := _rate_minority(row, records.test_counts))
-    ]
+def _split_first_fork(nodes: Integers, parents: Integers) -> Integers:
+    """Return each node's ancestor just below the last common one, or the node if it is that one."""
+    roots = np.empty_like(parents)
+    _find_subtree_roots(parents, np.bincount(nodes, minlength=len(parents)), roots)
+    return roots[nodes]
 
 
 @compile_kernel
-def _assign_sets(records: Array, starts: Array, factor_labels: Any) -> None:
-    """Put each set, the largest first, in the first factor that has none of its records."""
-    for index in range(len(starts) - 1):
-        members = records[starts[index] : starts[index + 1]]
-        for labels in factor_labels:
-            is_free = True
-            for record in members:
-                is_free &= labels[record] == 0
-            if is_free:
-                for record in members:
-                    labels[record] = index + 1
-                break
+def _find_subtree_roots(parents: Integers, counts: Integers, roots: Integers) -> None:
+    for node in range(len(parents) - 1, 0, -1):
+        counts[parents[node]] += counts[node]
+    for node in range(1, len(parents)):
+        roots[node] = node if counts[parents[node]] == counts[0] else roots[parents[node]]

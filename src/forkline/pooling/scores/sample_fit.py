@@ -14,7 +14,6 @@ import numpy as np
 
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
 from forkline.pooling.means.arithmetic import (
-    compute_chi_squared_ratio,
     compute_critical_value,
     normalize_weights,
     sum_by_group,
@@ -24,12 +23,15 @@ from forkline.pooling.means.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor
+from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
 _MIN_UNIT = 2.0**-1000  # its inverse must be finite
 # More groups than this that have one score on a test have reproduced it, and not copied it.
 _MAX_COPY_COUNT = 3
+# A false finding that sizes predict scores costs little width, but its warning stops a gate.
+_SIZE_WIDENING_CONFIDENCE, _SIZE_WARNING_CONFIDENCE = 0.9, 0.999
 
 
 @dataclass(frozen=True)
@@ -77,7 +79,7 @@ class FactorTerm:
     """What a factor adds to the squared margin."""
 
     effects: GroupEffects
-    squares: Floats  # by default, and if shards that disagree have effects of their own
+    square: float
     group_size: float = 1.0  # in tests, of a test's group; 1 if no group can hide a rare failure
 
     @property
@@ -100,6 +102,7 @@ class SampleFit:
     # The distances from `mean` to the lowest and the highest other estimate that must be covered.
     shift_below: float = 0.0
     shift_above: float = 0.0
+    has_informative_sizes: bool = False  # of forks, at some depth
 
     @property
     def mean(self) -> float:
@@ -116,17 +119,16 @@ class SampleFit:
     @property
     def evidence_square(self) -> float:
         """The square that is conditional on the observed branches."""
-        squares = (term.squares[0] for term in self.terms if term.factor.kind == "context")
+        squares = (term.square for term in self.terms if term.factor.kind == "context")
         return self.cluster_square + math.fsum(squares)
 
     @property
-    def total_squares(self) -> Floats:
-        """The whole square, in the two cases of `FactorTerm.squares`."""
-        return sum((term.squares for term in self.terms), np.full(2, self.cluster_square))
+    def total_square(self) -> float:
+        return sum((term.square for term in self.terms), self.cluster_square)
 
     def scale_terms(self, ratio: float) -> tuple[FactorTerm, ...]:
         """Return `terms` with their squares multiplied by `ratio`."""
-        return tuple(replace(term, squares=term.squares * ratio) for term in self.terms)
+        return tuple(replace(term, square=term.square * ratio) for term in self.terms)
 
     def convert_unit(self, unit: float) -> "SampleFit":
         """Return this fit in `unit`, a power of two that is no smaller, so nothing overflows."""
@@ -168,7 +170,11 @@ def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> Sample
     is_explained = any(sum_ordered(item.branches.exposures) < 1 + 1e-9 for item in fits)
     if fit.branches.factor.records.max_copy_counts is None or not is_explained:
         fits.append(fit)
-    return _reach_margins(fit, fits, [abs(item.mean - fit.mean) for item in fits])
+    return replace(
+        _reach_margins(fit, fits, [abs(item.mean - fit.mean) for item in fits]),
+        shift_below=max(item.shift_below for item in fits),
+        shift_above=max(item.shift_above for item in fits),
+    )
 
 
 def cover_alternatives(fit: SampleFit | None, *others: SampleFit | None) -> SampleFit | None:
@@ -188,12 +194,12 @@ def _reach_margins(fit: SampleFit, fits: list[SampleFit], distances: list[float]
     unit = max(compute_unit(0, max(distances)), fit.unit, *(item.unit for item in fits))
     fits = [item.convert_unit(unit) for item in fits]
     margins = [
-        np.sqrt(item.total_squares) + distance / unit
+        math.sqrt(item.total_square) + distance / unit
         for item, distance in zip(fits, distances, strict=True)
     ]
-    widest = fits[int(np.argmax(np.sum(margins, axis=1)))]
+    widest = fits[margins.index(margin := max(margins))]
     fit = replace(fit.convert_unit(unit), terms=widest.terms)
-    rest = np.maximum(0, np.square(np.max(margins, axis=0)) - fit.total_squares)
+    rest = max(0.0, margin * margin - fit.total_square)
     # The groups of any reading may hide a rare failure.
     others = (term for item in fits if item is not widest for term in item.scale_terms(0))
     return replace(fit, terms=(*fit.terms, FactorTerm(fit.branches, rest), *others))
@@ -258,10 +264,31 @@ def _fit_sums(
     record_weights /= np.bincount(record_groups, test_counts)[record_groups]
     for effects in others:
         exposures = sum_by_group(effects.factor.record_groups, record_weights)
-        if effects.factor.kind == "context":
+        if effects.factor.kind != "lineages":
             exposures[effects.factor.labels == 0] = 0
-        terms.append(_build_term(fit, effects, exposures))
-    return replace(fit, terms=_remove_overlaps(terms, record_weights))
+            terms.append(_build_term(fit, effects, exposures))
+    fit = replace(fit, terms=_remove_overlaps(terms, record_weights))
+    return _cover_equal_weights(fit, effects, exposures) if factors[-1].kind == "lineages" else fit
+
+
+def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats) -> SampleFit:
+    """If sizes may predict scores, cover the estimate with equal weights for sibling forks."""
+    factor, unit = lineages.factor, lineages.sums.unit
+    groups = np.flatnonzero(weights * lineages.exposures)
+    parents, deviations = factor.records.columns.node_parents, lineages.deviations[groups]
+    siblings = fit_siblings(parents, factor.labels[groups], weights[groups], deviations)
+    if not siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
+        return fit
+    shift, margin = siblings.shift * unit, math.sqrt(fit.total_square) * fit.unit
+    square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
+    excess = max(0.0, math.sqrt(square) * unit - margin)
+    is_certain = siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE)
+    return replace(
+        fit,
+        shift_below=max(0.0, excess - shift),
+        shift_above=max(0.0, excess + shift),
+        has_informative_sizes=is_certain and 4 * abs(shift) > margin,
+    )
 
 
 def _fit_tests(sums: SampleSums, confidence: float) -> SampleFit:
@@ -302,6 +329,8 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
     deviations, noise_variances = np.zeros((2, len(exposures)))
     effects = GroupEffects(factor, sums, exposures, deviations, noise_variances)
     active = np.flatnonzero((exposures > 0) & (private_counts < test_count))
+    if factor.kind == "fork" and np.count_nonzero(factor.labels[active]) > 1:
+        active = active[factor.labels[active] > 0]  # without the records outside the forks
     if len(active) < 2:
         return effects
     block_keys, blocks = moments.block_sums.keys, moments.block_sums.sums
@@ -332,7 +361,7 @@ def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> Fac
     if not factor.is_flat and np.count_nonzero(effects.exposures) > 1:
         weights = effects.weights if factor.kind == "branches" else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
-    term = FactorTerm(effects, np.zeros(2), group_size)
+    term = FactorTerm(effects, 0.0, group_size)
     if not effects.degrees_of_freedom:
         return term
     unit_ratio = sums.query.unit / fit.unit
@@ -344,18 +373,7 @@ def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> Fac
     # The effects of the other groups sum to minus a group's own, so their copies cancel a part.
     copied_share = (sum_ordered(effects.exposures) - 1) / (effects.replicate_count - 1)
     retained_share = 1 - min(0.5, copied_share)
-    square /= retained_share * retained_share
-    if factor.kind != "shards":
-        return replace(term, squares=np.full(2, square))
-    # With few workers a test at 5% misses effects that matter, so a gate uses a higher level.
-    run_count = 2 if sums.query.sample.other_grouping else 1
-    levels = 0.05, max(0.05, 1 / (run_count * (2 + effects.degrees_of_freedom)))
-    limits = [compute_chi_squared_ratio(1 - level, effects.degrees_of_freedom) for level in levels]
-    is_significant = effects.variance > np.array(limits) * effects.noise_variance
-    # Unequal tests cannot explain a disagreement on the same tests: fully from a half of them on.
-    private_count = sums.moments.group_sums[queries.PRIVATE_COUNT].sum()
-    repeated = min(1.0, 4 * np.square(1 - private_count / sums.totals.cell_counts.sum()))
-    return replace(term, squares=is_significant * np.array([repeated * repeated, 1]) * square)
+    return replace(term, square=square / (retained_share * retained_share))
 
 
 def _remove_overlaps(terms: list[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
@@ -363,10 +381,10 @@ def _remove_overlaps(terms: list[FactorTerm], record_weights: Floats) -> tuple[F
     order = sorted(range(len(terms)), key=lambda index: -len(terms[index].factor.labels))
     for finer, coarser in combinations(order, 2):
         first, second = terms[finer], terms[coarser]
-        if first.squares.any() and second.squares.any():
+        if first.square and second.square:
             groups = first.factor.record_groups, second.factor.record_groups
-            caused = first.squares * compute_overlap(*groups, record_weights)
-            terms[coarser] = replace(second, squares=np.maximum(0, second.squares - caused))
+            caused = first.square * compute_overlap(*groups, record_weights)
+            terms[coarser] = replace(second, square=max(0.0, second.square - caused))
     return tuple(terms)
 
 

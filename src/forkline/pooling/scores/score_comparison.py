@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import msgspec
-import numpy as np
 
 from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
@@ -68,9 +67,9 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
     else:
         all_tests = differences[a.run.metric]
     headline = differences.get(a.run.metric, all_tests)
-    worker_interval = scale.build_worker_interval(fit) if fit else None
-    if not fit and (a.result.worker_effects_interval or b.result.worker_effects_interval):
-        worker_interval = _subtract_results(a, b, 0.0, test_count, has_worker_effects=True).interval
+    has_worker_effects = bool(a.result.worker_effects_interval or b.result.worker_effects_interval)
+    if fit:
+        has_worker_effects = scale.is_widened_by_workers(fit)
     return Comparison(
         a=a.result,
         b=b.result,
@@ -80,7 +79,7 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         shared_evidence_count=common_count,
         correlation=correlation,
         test_counts=counts,
-        worker_effects_interval=worker_interval,
+        worker_effects_interval=headline.interval if has_worker_effects else None,
         all_tests=all_tests,
         metrics=dict(sorted(differences.items())),
         slice_count=slice_count,
@@ -135,7 +134,7 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
     )
     terms = [*a.terms, *b.convert_unit(unit).terms]
     fine, coarse = terms[0], terms[len(a.terms)]
-    if not (fine.squares.any() and coarse.squares.any()):
+    if not (fine.square and coarse.square):
         return replace(a, terms=tuple(terms))
     own, other = fine.factor.grouping, coarse.factor.grouping
     sample = replace(a.sums.query.sample, grouping=own, other_grouping=other)
@@ -147,20 +146,12 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
         )
         if own.group_count < other.group_count:
             fine, coarse, rows, columns = coarse, fine, columns, rows
-        overlap, squares = (
-            compute_overlap(rows, columns, shares),
-            np.array([fine.squares, coarse.squares]),
-        )
+        overlap, squares = compute_overlap(rows, columns, shares), [fine.square, coarse.square]
         if own.group_count == other.group_count:  # the order of the runs is moot
-            overlap, squares = (
-                min(overlap, compute_overlap(columns, rows, shares)),
-                np.sort(squares, 0),
-            )
+            overlap, squares = min(overlap, compute_overlap(columns, rows, shares)), sorted(squares)
         coverage = int(pairs.sums.sum()) / a.sums.test_count
         terms.append(
-            FactorTerm(
-                fine.effects, -np.minimum(squares[1], coverage * coverage * overlap * squares[0])
-            )
+            FactorTerm(fine.effects, -min(squares[1], coverage * coverage * overlap * squares[0]))
         )
     return replace(a, terms=tuple(terms))
 
@@ -182,7 +173,7 @@ def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> 
         math.sqrt(fit.test_variance * fit.sums.test_count) * (fit.unit / unit)
         for fit in (a, b, difference)
     )
-    error_a, error_b = (math.sqrt(fit.total_squares[0]) for fit in (a, b))
+    error_a, error_b = (math.sqrt(fit.total_square) for fit in (a, b))
     if not (deviation_a * deviation_b and error_a and error_b):
         return 0.0
     squares = deviation_a * deviation_a + deviation_b * deviation_b - deviation * deviation
@@ -193,16 +184,10 @@ def _estimate_correlation(a: SampleFit, b: SampleFit, difference: SampleFit) -> 
 
 
 def _subtract_results(
-    a: PooledRun,
-    b: PooledRun,
-    correlation: float,
-    test_count: int,
-    has_worker_effects: bool = False,
+    a: PooledRun, b: PooledRun, correlation: float, test_count: int
 ) -> ScoreDifference:
     """Return the difference over all tests of both runs."""
-    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = (
-        _get_margins(item, has_worker_effects) for item in (a, b)
-    )
+    (mean_a, below_a, above_a), (mean_b, below_b, above_b) = _get_margins(a), _get_margins(b)
     difference = mean_a - mean_b
     interval = Interval(
         lower=difference - combine_margins(below_a, above_b, correlation),
@@ -217,10 +202,8 @@ def _subtract_results(
     )
 
 
-def _get_margins(pooled: PooledRun, has_worker_effects: bool) -> tuple[float, float, float]:
+def _get_margins(pooled: PooledRun) -> tuple[float, float, float]:
     estimate, interval = pooled.result.estimate, pooled.result.interval
-    if has_worker_effects:
-        interval = pooled.result.worker_effects_interval or interval
     assert estimate is not None
     assert interval
     return estimate, estimate - interval.lower, interval.upper - estimate

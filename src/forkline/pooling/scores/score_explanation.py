@@ -57,9 +57,7 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
         recommendations=_list_recommendations(pooled, branch_count),
         shared_evidence_count=int(shared_evidence_count),
         deviating_branches=deviating,
-        max_branch_stddev=None
-        if _are_shards(pooled)
-        else _bound_branch_stddev(pooled.fit.branches),
+        max_branch_stddev=_bound_branch_stddev(pooled.fit.branches),
         shared_tests=shared,
         private_tests=private,
         slice_count=slice_count,
@@ -91,13 +89,6 @@ def select_slices(
     return len(rows), [replace(sample, slice_tags={tag: value}) for tag, value in names]
 
 
-def _are_shards(pooled: PooledRun) -> bool:
-    """Return whether the workers are parts of one evaluation that show no effects."""
-    branches = pooled.fit.branches
-    is_split = branches.factor.kind == "shards" and not branches.sums.totals.shared_count
-    return is_split and not pooled.result.worker_effects_interval
-
-
 def _bound_branch_stddev(branches: GroupEffects) -> float | None:
     if not branches.degrees_of_freedom:
         return None
@@ -114,18 +105,8 @@ def _find_largest(values: Floats, count: int) -> Integers:
 
 def _list_branches(pooled: PooledRun) -> tuple[int, list[Branch], list[Branch]]:
     """Return the number of branches, the heaviest, and those that deviate most."""
-    run, fit, effects, result = pooled.run, pooled.fit, pooled.fit.branches, pooled.result
-    assert result.evidence_interval
+    run, fit, effects = pooled.run, pooled.fit, pooled.fit.branches
     factor, scale = effects.factor, run.get_scale(run.metric)
-    if _are_shards(pooled):
-        branch = Branch(
-            path=[],
-            record_count=result.record_count,
-            estimate=scale.clip(fit.mean),
-            interval=result.evidence_interval,
-            weight=1.0,
-        )
-        return 1, [branch], []
     # A branch with a few equal scores measures no noise, so the variance of the tests is added.
     cell_counts, unit = np.maximum(1, effects.sums.totals.cell_counts), effects.sums.query.unit
     test_errors = np.sqrt(fit.test_variance * fit.sums.test_count / cell_counts) * fit.unit
@@ -205,9 +186,11 @@ def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommen
         (
             "add_workers" if is_flat else "add_branches",
             shares.fork_effects,
-            "Run more workers, to average and measure their disagreement."
+            "Run more workers, to average and measure their disagreement. If they are shards of one"
+            " evaluation, with no effects of their own, declare branch_depth=0."
             if is_flat
-            else f"Fork more top-level branches of similar size: there are {branch_count}.",
+            else f"Fork more top-level branches of similar size: there are {branch_count}. If the"
+            " replicates are at another depth of the lineage, declare branch_depth.",
         ),
     ]
     return [

@@ -13,10 +13,14 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Integers, MergedQuery, register_query_type
+from forkline.records.record_layout import KIND_MASKS
 
 MAX_SLICED_TAG_COUNT = 64  # the first by name
 MAX_SLICES_PER_TAG = 256  # a tag with more values names tests and does not slice them
-CONTEXT_GROUPS_PER_RECORD = 4
+CONTEXT_GROUPS_PER_RECORD = 8  # of each kind
+SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
+LABEL_HASH_BITS = 36
+MAX_HOLDER_SET_COUNT = 2**16
 FULL_CONTEXT_SHARE = 2**20
 # The exponent of the least significant bit of a float64 whose exponent field is 0.
 _EXPONENT_BIAS = 1075
@@ -382,17 +386,35 @@ class ChangedTestsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
-class ContextQuery(MergedQuery):
-    """The largest sets of workers with which each record shares an ID that is not a test.
+class HolderSetsQuery(MergedQuery):
+    """The number of IDs of one kind by the label of their holders, for the largest labels.
 
-    A row of the answer has CONTEXT_GROUPS_PER_RECORD labels in descending order, or zeros, and then
-    the share of each. A label is the number of workers followed by a hash of their set.
+    A label is the number of holders or of other records, whichever is less, followed by a hash of
+    the holders. IDs of all records have none, nor have those within one of several branches.
     """
 
+    metric: str
     branches: Grouping
-    worker_count: int
+    kind: int  # a kind mask; TEST_CASE_MASK selects the tests of `metric`
+    min_holder_count: int
+
+    def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
+        merged = KeyedSums.merge(answers)
+        return KeyedSums(merged.keys[-MAX_HOLDER_SET_COUNT:], merged.sums[-MAX_HOLDER_SET_COUNT:])
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ContextQuery(MergedQuery):
+    """The largest of `labels` that each record's IDs have in `sets`.
+
+    A row of the answer has CONTEXT_GROUPS_PER_RECORD labels in descending order, or zeros, and then
+    the share of each.
+    """
+
+    sets: HolderSetsQuery
+    labels: Integers
     test_counts: Integers  # of each record
-    max_test_worker_count: int
 
     def merge_answers(self, answers: Sequence[Integers]) -> Integers:
         if len(answers) == 1:

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
@@ -54,27 +54,26 @@ class ScoreScale:
             estimate=self.clip(fit.mean), interval=interval, test_count=fit.sums.test_count
         )
 
-    def build_worker_interval(self, fit: SampleFit) -> Interval | None:
-        """Return the interval if shards that disagree have effects, or None if it is no wider."""
-        square, worker_square = fit.total_squares
-        return self.build_intervals(fit, True)[-1] if worker_square > square else None
+    def is_widened_by_workers(self, fit: SampleFit) -> bool:
+        """Return whether workers without a lineage make the interval over a quarter wider."""
+        terms = tuple(term for term in fit.terms if term.factor.kind != "workers")
+        if len(terms) == len(fit.terms):
+            return False
+        terms = tuple(term for term in terms if term.square >= 0)
+        whole, rest = (self.build_intervals(item)[-1] for item in (fit, replace(fit, terms=terms)))
+        return whole.upper - whole.lower > 1.25 * (rest.upper - rest.lower)
 
-    def build_intervals(self, fit: SampleFit, has_worker_effects: bool = False) -> list[Interval]:
+    def build_intervals(self, fit: SampleFit) -> list[Interval]:
         """Return the floor, the evidence interval and the whole interval. Each holds the last."""
         mean = self.clip(fit.mean)
         # A width below the spacing of floating-point numbers is rounded outward.
         lower, upper = (self.clip(math.nextafter(mean, end)) for end in (-math.inf, math.inf))
         context_terms = [term for term in fit.terms if term.factor.kind == "context"]
-        intervals = []
+        intervals, all_shifts = [], {0.0, -fit.shift_below, fit.shift_above}
         for square, cluster_size, terms, shifts in (
             (fit.floor_square, 1.0, (), {0.0}),
             (fit.evidence_square, fit.mean_cluster_size, context_terms, {0.0}),
-            (
-                float(fit.total_squares[int(has_worker_effects)]),
-                fit.mean_cluster_size,
-                fit.terms,
-                {0.0, -fit.shift_below, fit.shift_above},
-            ),
+            (fit.total_square, fit.mean_cluster_size, fit.terms, all_shifts),
         ):
             for center in (self.clip(mean + shift) for shift in shifts):
                 below, above = self._compute_margins(fit, center, square, cluster_size, terms)

@@ -14,8 +14,9 @@ from forkline.pooling.means.arithmetic import compute_critical_value
 from forkline.pooling.means.statistics import build_empty_result
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.copy_readings import find_readings
-from forkline.pooling.scores.factors import Factor, RecordSet, find_context_factors
+from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors
 from forkline.pooling.scores.retry_detection import list_attempt_rules
 from forkline.pooling.scores.sample_fit import (
     GroupEffects,
@@ -137,7 +138,7 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
         [conflict_count] = yield [queries.TagConflictsQuery(used_tags)]
     pass_rates = yield from _list_repeated_pass_rates(run, fit)
     floor, evidence, interval = scale.build_intervals(fit)
-    worker_interval = scale.build_worker_interval(fit)
+    worker_interval = interval if scale.is_widened_by_workers(fit) else None
     totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)
     standard_error = _compute_floor_error(fit, floor)
     reuse = totals.worker_test_count / totals.test_count
@@ -185,7 +186,8 @@ def _find_factors(
     for rule in (yield from list_attempt_rules(run, metric, totals)):
         whole = replace(run, attempt_rule=rule) if rule else run
         for item in (yield from find_readings(whole, metric)) if totals.shared_count else [whole]:
-            rows.append(item.tree_factors + (yield from find_context_factors(item, metric)))
+            context_factors = yield from find_context_factors(item, metric)
+            rows.append(item.tree_factors + context_factors + find_lineage_factors(item))
     return rows
 
 
@@ -215,7 +217,7 @@ def _compute_variance_shares(fit: SampleFit, *intervals: Interval) -> VarianceSh
 def name_fork_cause(fit: SampleFit) -> LimitingFactor:
     """Name the reason for the share of fork effects."""
     branches = fit.branches
-    has_top_fork = any(term.squares[0] and term.factor.kind == "fork" for term in fit.terms)
+    has_top_fork = any(term.square and term.factor.kind == "fork" for term in fit.terms)
     if has_top_fork or 0 < branches.degrees_of_freedom < _MIN_BRANCH_DEGREES_OF_FREEDOM:
         return "few_branches"
     return "worker_disagreement" if branches.factor.is_flat else "fork_effects"
@@ -245,7 +247,7 @@ def _list_warnings(
         "shared_private_difference": _do_shared_tests_differ(fit),
         "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
         "possible_worker_effects": worker_interval is not None,
-        "informative_branch_size": _does_size_predict_score(fit),
+        "informative_branch_size": fit.has_informative_sizes or _does_size_predict_score(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
         or any(factors[0].records.attempt_rule for factors in run.factors[run.metric]),
     }
@@ -255,7 +257,7 @@ def _list_warnings(
 def _does_size_predict_score(fit: SampleFit) -> bool:
     branches, groups = fit.branches, np.flatnonzero(fit.branches.exposures)
     sizes = branches.sums.totals.cell_counts[groups].astype(np.float64)
-    margin = math.sqrt(fit.total_squares[0]) * (fit.unit / branches.sums.query.unit)
+    margin = math.sqrt(fit.total_square) * (fit.unit / branches.sums.query.unit)
     is_tree = branches.factor.kind == "branches"
     return is_tree and is_size_informative(sizes, branches.deviations[groups], margin)
 
@@ -323,4 +325,5 @@ def _transfer_terms(source: SampleFit, target: SampleFit) -> SampleFit:
     unit = max(source.unit, target.unit)
     source, target = source.convert_unit(unit), target.convert_unit(unit)
     ratio = target.test_variance / source.test_variance if source.test_variance else 1.0
-    return replace(target, terms=source.scale_terms(ratio))
+    below, above = (math.sqrt(ratio) * shift for shift in (source.shift_below, source.shift_above))
+    return replace(target, terms=source.scale_terms(ratio), shift_below=below, shift_above=above)

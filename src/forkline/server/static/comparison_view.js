@@ -64,7 +64,7 @@ function listComparisonWarnings(runs, comparison) {
       hasUnsharedTests(comparison) &&
       `${basis} Tests only in A: ${formatCount(counts.only_a)}. Only in B: ${formatCount(counts.only_b)}.`,
     comparison.worker_effects_interval &&
-      `Workers without a lineage disagree more than their tests explain. With worker effects the interval is ${formatInterval(comparison.worker_effects_interval)}, and gates use that one.`,
+      `With an effect of each worker without a lineage, the interval is ${formatInterval(comparison.worker_effects_interval)}. If they are only shards, declare branch_depth=0.`,
   ].filter(Boolean);
 }
 

@@ -14,7 +14,7 @@ const WARNINGS = new Map(
     ambiguous_metric:
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
     possible_worker_effects:
-      "Workers without a lineage disagree more than their tests explain. Unless they are shards of unequal difficulty, use the interval with worker effects. Declare which with branch_depth.",
+      "Workers without a lineage may have effects of their own, which widen the interval. If they are only shards of one evaluation, declare branch_depth=0.",
     unequal_repeats:
       "Tests have unequal numbers of repeats, as when failures are retried. Only first attempts count. If the records do not show which those are, the interval covers either case.",
     informative_branch_size:
