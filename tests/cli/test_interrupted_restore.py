@@ -1,12 +1,14 @@
 """A restore that exits with 0 has the manifest's state, and one that fails can be repeated."""
 
 import contextlib
+import json
 
 import pytest
 
 import forkline
 from forkline.backup import backup_restorer, backup_writer, restore_backup, write_backup
 from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
+from forkline.schema import RunRestoration
 from tests.cluster.helpers import (
     export_raw,
     generate_records,
@@ -175,6 +177,26 @@ def test_creation_can_be_repeated_after_a_label_edit_and_a_restore(open_client, 
     assert run.labels == {"model": "m", "owner": "evals"}
 
 
+def test_run_that_was_sealed_after_the_loss_of_all_records_is_restored(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    source.create_run("a")
+    result = json.loads(source.export_result("a")) | {"state": "sealed", "lost_disks": ["lost"]}
+    source.restore_run(
+        "a",
+        RunRestoration(created_at=1, sealed_at=2, lost_disks=["lost"], result=json.dumps(result)),
+    )
+    assert not write_backup(source, tmp_path).failures
+    assert restore_backup(target, tmp_path).run_counts == {"sealed": 1}
+    assert target.export_result("a") == source.export_result("a")
+
+
+def test_backup_syncs_the_parents_of_new_directories(open_client, tmp_path, monkeypatch):
+    synced_paths = []
+    monkeypatch.setattr(backup_writer, "_sync_path", synced_paths.append)
+    write_backup(open_client(), tmp_path / "new/backup")
+    assert {tmp_path, tmp_path / "new", tmp_path / "new/backup"} <= set(synced_paths)
+
+
 def test_backup_that_overlaps_another_is_refused(open_client, tmp_path, monkeypatch):
     source, save_runs = open_client(), backup_writer._save_runs
 
@@ -214,11 +236,12 @@ def test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks(
 ):
     source = open_client()
     changes, export = {"deleted": source.delete_run, "sealed": source.seal}, source.export_ndjson
-    for run_id in [*changes, "unreadable"]:
+    unreadable_ids = {f"unreadable-{index}" for index in range(21)}
+    for run_id in [*changes, *unreadable_ids]:
         create_run(source, run_id, is_sealed=False)
 
     def export_until_change(run_id, **options):
-        if run_id == "unreadable":
+        if run_id in unreadable_ids:
             raise forkline.ForklineError("internal error")
         yield from export(run_id, **options)
         if change := changes.pop(run_id, None):
@@ -228,4 +251,4 @@ def test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks(
     monkeypatch.setattr(source, "export_ndjson", export_until_change)
     summary = write_backup(source, tmp_path)
     assert summary.run_counts == {"sealed": 1, "deleted": 1}
-    assert list(summary.failures) == ["unreadable"]
+    assert summary.failures.keys() == unreadable_ids
