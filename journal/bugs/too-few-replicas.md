@@ -16,6 +16,7 @@ streams moved only off leaving nodes, and the status looked at neither. The mark
 member. Maintenance evacuates or closes such a stream, the archive manager copies it, and each replica reports it. A holder goes on
 reporting until every new replica has the archive, since a new replica may not know of it yet. A replica's report counts only if it
 has compared its runs under the membership that the status sees. The reports derive from the metadata, so a restart finds them again.
+A replica also reports an open stream until it has compared it with a peer after a start, and while it lacks batches that it has missed.
 
 A damaged archive gets an empty marker file. A marked file is checked again at each start and scrub: a restart used to be the remedy for
 a mark that a transient read error had set, and a lasting mark alone would have removed it.

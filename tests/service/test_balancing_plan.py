@@ -1,10 +1,12 @@
 """The balancer's choices, for given rates."""
 
+import itertools
 import random
 from collections import Counter
 
 import pytest
 
+from forkline.service.scaling import balancing_plan
 from forkline.service.scaling.balancing_plan import (
     MAX_OPEN_STREAM_COUNT,
     BusyRun,
@@ -97,3 +99,19 @@ def test_new_runs_replace_the_ending_runs_in_their_order_until_their_reservation
     reserved.reserve_load("second", groups[1], 0)
     assert predict_loads(0) == pytest.approx([run.rate + 50_000 / 12 for run in runs])
     assert predict_loads(FORECAST_SECONDS) == pytest.approx([7000, 8000, 3000])
+
+
+def test_plan_ends_although_rounding_favors_each_of_several_equal_routes(monkeypatch):
+    evaluate_route, call_counts = balancing_plan._evaluate_route, itertools.count()
+
+    def count_evaluation(*arguments):
+        assert next(call_counts) < 1000, "the plan does not end"
+        return evaluate_route(*arguments)
+
+    monkeypatch.setattr(balancing_plan, "_evaluate_route", count_evaluation)
+    groups = [tuple(f"n{i}" for i in range(6) if i != omitted) for omitted in (5, 0, 1, 2, 3, 4)]
+    route = groups[1], groups[3], groups[0]
+    run = BusyRun("run", 9.893719806763285, groups[1], route, route, favored_group=groups[1])
+    weights = {f"n{i}": 1.1051709180756477 if i in (3, 4) else 0.951229424500714 for i in range(6)}
+    plan_routes(groups, Counter(), [run], 1, 8, weights)
+    assert next(call_counts) > 0

@@ -17,6 +17,7 @@ COPY_SHARE = 0.05  # the extra cost of reducing a record that another group stor
 MAX_IMBALANCE = 1.15
 # A change must lower the highest load that it touches by this fraction, which exceeds the noise.
 MIN_GAIN = 0.08
+COST_TOLERANCE = 1e-9  # relative; rounding makes an exchange of equal loads look like a gain
 MAX_OPEN_STREAM_COUNT = 16  # of a run; each is in its metadata, and in every read
 
 
@@ -141,7 +142,7 @@ def _evaluate_route(
         name: loads[name] + value for name, value in differences.items() if abs(value) > 1e-6
     }
     cost = sum(weights[name] ** 3 * (load**4 - loads[name] ** 4) for name, load in changed.items())
-    if cost >= 0:
+    if cost >= -COST_TOLERANCE * sum(weights[name] ** 3 * loads[name] ** 4 for name in changed):
         return None
     highest_load = max(weights[name] * load for name, load in changed.items())
     return _Change(run, route, differences, highest_load, max(len(route) - len(previous), 0), cost)
