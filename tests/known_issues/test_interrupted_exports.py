@@ -1,4 +1,4 @@
-"""An export outlives the move of its records, a slow reader and a proxy's read timeout."""
+"""An export outlives a slow reader and a proxy's read timeout."""
 
 import asyncio
 import select
@@ -6,49 +6,12 @@ import subprocess
 import sys
 import threading
 
-import pytest
-
 from forkline import Client
 from tests.cluster.helpers import create_sealed_run, generate_records
 from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 from tests.server.harness import encode_get, run_server
-from tests.simulator.reducers import split_records
-from tests.simulator.test_recovery_faults import (
-    RUN_ID,
-    call_ingress,
-    create_run,
-    seal_run,
-    submit_records,
-)
-from tests.simulator.unchecked_steps import move_run, simulate
 
 EXPORT_PATH = b"/v1/runs/r1/records"
-
-
-@xfail_with_trigger("an export is reopened with the open stream, whose batches an archive replaced")
-@pytest.mark.parametrize("close_stream", [seal_run, move_run])
-def test_export_continues_after_its_records_were_archived(close_stream, has_trigger):
-    async def steps(cluster):
-        async def read_remaining_pages(_):
-            return b"".join([page async for page in pages])
-
-        first, record_count = cluster.machines[0], 1000
-        await create_run(first)
-        await submit_records(first, range(record_count))
-        selections = await call_ingress(first, lambda i: i.runs.select_export(RUN_ID, False))
-        pages = first.ingress.runs.export_records(selections)
-        body = await call_ingress(first, lambda _: anext(pages))
-        if has_trigger:
-            await close_stream(first)
-        await asyncio.sleep(10)
-        for machine in cluster.machines:  # a simulated archiver holds all records in memory
-            machine.kill_reducer()
-            machine.start()
-        with expect_no_error():
-            body += await call_ingress(first, read_remaining_pages)
-        assert len(split_records(body)) == len(set(split_records(body))) == record_count
-
-    simulate(steps, node_count=4)
 
 
 @xfail_with_trigger("a response gets no credit for what its reader takes from the socket buffers")

@@ -8,7 +8,7 @@ from typing import Any
 
 from forkline.concurrency import retry_while_unavailable
 from forkline.context import NodeContext
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, UnavailableError
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.reducer_messages import (
     BuildArchive,
@@ -27,7 +27,13 @@ from forkline.reduce.reducer_messages import (
     ReadRoster,
     VerifyArchive,
 )
-from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
+from forkline.replication.reducers import (
+    Progress,
+    RecordCounts,
+    ResultState,
+    Selection,
+    SelectionRefresher,
+)
 from forkline.rpc.transport import ARCHIVER_ROLE, Endpoint, PeerRequest, R
 from forkline.schema import PoolingOptions
 
@@ -116,12 +122,27 @@ class ReducerClient:
     async def find_missing(self, selection: Selection, record_ids: list[bytes]) -> list[bytes]:
         return await self._call_root(selection, FindMissing(selection, record_ids), list[bytes])
 
-    async def export_records(self, selection: Selection) -> AsyncIterator[bytes]:
+    async def export_records(
+        self, selection: Selection, refresh: SelectionRefresher | None = None
+    ) -> AsyncIterator[bytes]:
+        exported_ids = bytearray()
+        while True:
+            try:
+                async for page in self._export_remaining(selection, exported_ids):
+                    yield page
+                return
+            except UnavailableError:
+                if refresh is None or (current := await refresh(selection)) == selection:
+                    raise
+                selection = current
+
+    async def _export_remaining(
+        self, selection: Selection, exported_ids: bytearray
+    ) -> AsyncIterator[bytes]:
         """Replicas store records in different orders, so a failover resumes by record ID."""
         local_node = self._context.settings.name
         nodes = sorted(selection.stream.replicas, key=lambda name: name != local_node)
         endpoints = await self._dispatcher.list_endpoints(nodes, lambda _: ARCHIVER_ROLE)
-        exported_ids = bytearray()
         failure_count = 0  # since the last page
         while True:
             request = OpenExport(selection, bytes(exported_ids))

@@ -1,7 +1,7 @@
 """What the protocol needs from the reducers. `forkline.reduce.client` implements it."""
 
 import hashlib
-from collections.abc import AsyncIterator, Hashable
+from collections.abc import AsyncIterator, Awaitable, Callable, Hashable
 from typing import Literal, Protocol
 
 import msgspec
@@ -52,6 +52,10 @@ class Selection(msgspec.Struct, frozen=True):
             return self.stream.stream_id, None
         encoded_batches = msgspec.msgpack.encode(sorted(self.batches.items()))
         return self.stream.stream_id, hashlib.sha256(encoded_batches).digest()
+
+
+# Returns a selection that contains the given one, and that the nodes can serve now.
+SelectionRefresher = Callable[[Selection], Awaitable[Selection]]
 
 
 def get_roster(run: Run) -> Stream | None:
@@ -138,8 +142,13 @@ class Reducers(Protocol):
     async def find_missing(self, selection: Selection, record_ids: list[bytes]) -> list[bytes]:
         """Return those of `record_ids` that are not in the final `selection`."""
 
-    def export_records(self, selection: Selection) -> AsyncIterator[bytes]:
-        """Yield the distinct records as NDJSON."""
+    def export_records(
+        self, selection: Selection, refresh: SelectionRefresher | None = None
+    ) -> AsyncIterator[bytes]:
+        """Yield the distinct records as NDJSON.
+
+        If no node can serve the selection, the export continues with the one from `refresh`.
+        """
 
     async def build_archive(self, selection: Selection, path: str, description: bytes) -> str:
         """Write and fsync an archive on this node, read it back, and return its digest."""

@@ -222,10 +222,23 @@ class RunService:
         return await self._retry_attempt(lambda: self._select_export(run_id, late))
 
     async def export_records(self, selections: list[Selection]) -> AsyncGenerator[bytes, None]:
-        """Yield the records of `selections` as NDJSON: the same lines in every call."""
+        """Yield the records of `selections` as NDJSON.
+
+        Every call yields the same lines, unless a stream is archived meanwhile with more records.
+        """
         for selection in selections:
-            async for page in self._reducers.export_records(selection):
+            async for page in self._reducers.export_records(selection, self._refresh_selection):
                 yield page
+
+    async def _refresh_selection(self, selection: Selection) -> Selection:
+        """Replace the parts that have become final. Their archives may have moved too."""
+        run = await self._retry_attempt(partial(self._lifecycle.read_run, selection.run_id))
+        first, *others = (
+            select_final(run, stream) if stream.is_final else part
+            for part in selection.parts
+            for stream in [run.get_stream(part.stream.stream_id)]
+        )
+        return msgspec.structs.replace(first, others=tuple(others))
 
     async def set_pinned(
         self, run_id: str, is_pinned: bool, request: ChangeRequest = REQUEST_WITHOUT_ID
