@@ -147,6 +147,18 @@ def test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses(monkeyp
     run_steps(steps)
 
 
+def test_damaged_copy_of_an_active_run_without_a_checksum_stops_no_start():
+    async def steps(cluster):
+        await populate_as_release_0_3_0(cluster)
+        for machine in cluster.machines:
+            machine.kill_node()
+        flip_bit_after(cluster, "forkline/active/open", b"pin_version")
+        await start_machines(cluster.machines)
+        assert (await seal_run(cluster.machines[0], "open")).record_count == 2
+
+    run_steps(steps)
+
+
 def test_damaged_layout_without_a_checksum_replaces_no_copy():
     async def steps(cluster):
         document = await populate_cluster(cluster)

@@ -148,6 +148,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     created_at: float
     streams: tuple[Stream, ...]
     is_deleted: bool = False
+    has_expired: bool = False  # retention deleted it, and not a client
     sealed_at: float | None = None
     record_count: int | None = None
     result: bytes | None = None  # the sealed reply, byte for byte

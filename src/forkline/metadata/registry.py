@@ -341,6 +341,8 @@ class Registry:
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""
         entries, revision = await self.store.list_prefix(ACTIVE_PREFIX)
+        # A copy without a checksum is ignored, since witnesses compare only the entry under runs/.
+        entries = [e._replace(value=b"") if e.value.startswith(b"\x01") else e for e in entries]
         large_ids = [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries if not entry.value]
         large_runs = await self.find_runs(large_ids) if large_ids else []
         revisions = {ACTIVE_PREFIX + run.run_id: run.revision for run in large_runs}

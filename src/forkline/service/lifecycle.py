@@ -19,6 +19,7 @@ from forkline.errors import (
     RunIncompleteError,
     UnavailableError,
 )
+from forkline.metadata.history import advance_edit_version
 from forkline.metadata.model import Node, Run, Stream, format_stream_id
 from forkline.replication.lost_streams import finish_roster
 from forkline.replication.quorum import DamagedMajorityError, Quorums
@@ -201,7 +202,10 @@ class Lifecycle:
     async def set_pinned(self, run_id: str, is_pinned: bool, guard: RunRequestGuard) -> None:
         def change_pin(run: Run) -> Run:
             require_restored(run)
-            return replace(run, pin_version=run.pin_version + (run.is_pinned != is_pinned))
+            version = advance_edit_version(
+                run.pin_version, self._registry.generation, has_changed=run.is_pinned != is_pinned
+            )
+            return replace(run, pin_version=version)
 
         require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
 
@@ -215,10 +219,13 @@ class Lifecycle:
             labels = {
                 name: value for name, value in (run.labels | changes).items() if value is not None
             }
-            if labels == run.labels:
+            version = advance_edit_version(
+                run.label_version, self._registry.generation, has_changed=labels != run.labels
+            )
+            if version == run.label_version:
                 return run
             convert_document({"labels": labels}, RunConfig)
-            return replace(run, edited_labels=labels, label_version=run.label_version + 1)
+            return replace(run, edited_labels=labels, label_version=version)
 
         return require_live(await self.runs.modify_run(run_id, guard.wrap_change(apply_changes)))
 
@@ -243,7 +250,9 @@ class Lifecycle:
                 is_restoring=False,
                 streams=streams,
             )
-            return replace(run, is_deleted=True, is_unconfirmed=True)
+            return replace(
+                run, is_deleted=True, has_expired=pin_version is not None, is_unconfirmed=True
+            )
 
         change = guard.wrap_change(erase_run) if guard else erase_run
         run = await self.runs.modify_run(run_id, change)

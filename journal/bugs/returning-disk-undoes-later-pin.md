@@ -1,0 +1,18 @@
+# A returning disk undid a later pin
+
+**Found by** an independent tester (a model), on 0.3.0.
+
+**How it showed.** A run was pinned and unpinned while one node was down. That node recovered the metadata with
+`--allow-missing-nodes`, and the run was pinned. An old disk then returned, the pin vanished, and retention deleted the run. The
+tester suspected the same of labels, and a test confirmed it.
+
+**Cause.** The merge took the higher of two edit counts, although they came from two histories: the old 2 (unpinned) beat the new 1.
+
+**Fix.** A request raises the count to at least the store's generation times 2^32, so an edit after a recovery outranks every
+edit that the recovery lost. It does so even if it changes nothing, since pinning a pinned run is a promise too. Counts in one
+generation are from one history. A returning disk also never removes a pin: a client may rely on one that it has only read, or
+that 0.3.0 stored.
+
+**Cost.** An unpin that only given-up disks knew must be repeated.
+
+**Test.** `test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk` in `tests/simulator/test_returning_disks.py`.

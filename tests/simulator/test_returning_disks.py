@@ -1,0 +1,184 @@
+"""A disk that returns after its node was removed or given up deletes and undoes nothing."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.metadata.model import Run, decode_value
+from forkline.metadata.registry import RUNS_PREFIX
+from tests.simulator.reducers import create_record
+from tests.simulator.store_faults import restart_to_recover
+from tests.simulator.test_recovery_faults import (
+    EMPTY_STORE,
+    RUN_ID,
+    accept_loss,
+    call_ingress,
+    create_run,
+    delete_files,
+    get_problems,
+    list_paths,
+    recover_from_third_node,
+    remove_node,
+    run_steps,
+    seal_run,
+    start_machines,
+    store_records_without_third_node,
+    submit_records,
+)
+
+
+def get_stored_run(cluster):
+    return decode_value(cluster.metadata.entries[RUNS_PREFIX + RUN_ID].value, Run)
+
+
+def has_record(machine, number, directory):
+    files = machine.file_system.files.items()
+    record = create_record(RUN_ID, number)
+    return any(path.startswith(directory) and record in file.durable for path, file in files)
+
+
+async def archive_run(cluster):
+    await create_run(cluster.machines[0])
+    await submit_records(cluster.machines[0], range(5))
+    await seal_run(cluster.machines[0])
+    await asyncio.sleep(4)
+
+
+async def return_volume(machine, volume):
+    machine.lose_power()
+    machine.file_system.mount_volume(volume)
+    await start_machines([machine])
+
+
+async def assert_archive_is_replicated(cluster):
+    await asyncio.sleep(8)
+    assert sum(has_record(m, 4, "archives/") for m in cluster.nodes.values()) == 3
+    assert await get_problems(cluster.machines[0]) == []
+
+
+@pytest.mark.parametrize("fault", [None, "empty", "corrupt", "down"])
+def test_removed_node_deletes_its_archive_only_after_the_replicas_have_verified_theirs(fault):
+    async def steps(cluster):
+        await archive_run(cluster)
+        first = cluster.machines[0]
+        delete_files(first, "log/")  # freed segments
+        first.clock_offset_seconds = -3600  # it takes no share of the archives when it rejoins
+        await start_machines([cluster.add_node()])
+        await remove_node(cluster.machines[1], first.node_name)
+        await asyncio.sleep(4)
+        assert not get_stored_run(cluster).has_replica(first.node_name)
+        for machine in cluster.machines[1:]:
+            volume = delete_files(machine, ("archives/", "log/") if fault == "empty" else "log/")
+            if fault == "corrupt":
+                [path], record = list_paths(machine, ".archive"), create_record(RUN_ID, 4)
+                volume.files[path] = volume.files[path].replace(record, bytes(len(record)))
+                machine.file_system.mount_volume(volume)
+        if fault == "down":
+            await start_machines(cluster.machines[:3])
+            assert has_record(first, 4, "archives/")
+        await start_machines(cluster.machines)
+        await assert_archive_is_replicated(cluster)
+
+    run_steps(steps)
+
+
+def test_archive_that_moved_unseen_by_a_forced_recovery_is_served_again():
+    async def steps(cluster):
+        await archive_run(cluster)
+        first, second, third = cluster.machines
+        fourth = cluster.add_node()
+        fourth.clock_offset_seconds = -3600  # it takes no share of the archives
+        await start_machines([fourth])
+        third.kill_node()
+        await remove_node(first, third.node_name)
+        await asyncio.sleep(4)
+        assert has_record(fourth, 4, "archives/")
+        fourth.kill_node()
+        for machine in first, second:
+            delete_files(machine, "")
+        delete_files(third, ("archives/", "log/"))
+        cluster.replace_store(EMPTY_STORE)
+        third.settings = replace(third.settings, allow_missing_nodes=True)
+        restart_to_recover(third)
+        await start_machines([first, second, third])
+        assert not get_stored_run(cluster).has_replica(fourth.node_name)
+        await start_machines(cluster.machines)
+        await assert_archive_is_replicated(cluster)
+
+    run_steps(steps)
+
+
+@pytest.mark.parametrize("lost_prefixes", [(), "witness"])
+def test_disk_with_records_that_a_later_seal_lacks_refuses_to_start(lost_prefixes):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        await recover_from_third_node(cluster)
+        delete_files(first, lost_prefixes)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        await accept_loss(third)
+        assert (await seal_run(third)).record_count == 1
+        await return_volume(first, volume)
+        assert "another state of 1 runs (x)" in str(first.exit_error)
+        assert first.get_status() is None
+        assert has_record(first, 9, "log/")
+
+    run_steps(steps)
+
+
+def test_disk_that_returns_after_an_accepted_loss_saves_the_records_that_the_seal_lacks():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        await accept_loss(third)
+        assert (await seal_run(third)).record_count == 1
+        await return_volume(first, volume)
+        await asyncio.sleep(4)
+        assert not list_paths(first, ".segment")
+        assert all(has_record(first, number, "salvaged/") for number in range(10))
+        assert not has_record(second, 0, "salvaged/")
+        assert await get_problems(third) == []
+
+    run_steps(steps)
+
+
+async def apply_edits(machine, values):
+    """Each of `values` becomes the run's pin and a label."""
+    for value in values:
+        await call_ingress(machine, lambda i, v=value: i.runs.set_pinned(RUN_ID, v))
+        await call_ingress(machine, lambda i, v=value: i.runs.edit_labels(RUN_ID, {"a": str(v)}))
+
+
+@pytest.mark.parametrize(
+    ("shared_edits", "lost_edits", "later_edits", "expected"),
+    [
+        ([], [True, False], [True], (True, "True")),
+        ([True], [False, True], [False], (False, "False")),
+        ([False], [True], [False], (False, "False")),  # the later edit changes nothing
+        ([], [True], [], (True, "True")),
+        ([True], [False], [], (True, "False")),  # the cluster has reported the pin since
+    ],
+)
+def test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk(
+    shared_edits, lost_edits, later_edits, expected
+):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await archive_run(cluster)
+        await apply_edits(first, shared_edits)
+        await asyncio.sleep(1)
+        third.kill_node()
+        await apply_edits(first, lost_edits)
+        await recover_from_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        await apply_edits(third, later_edits)
+        await return_volume(first, volume)
+        info = await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
+        assert (info.is_pinned, info.labels["a"]) == expected
+
+    run_steps(steps)
