@@ -13,6 +13,7 @@ from typing import TypeVar
 import msgspec
 
 from forkline.errors import InvalidRequestError, LimitExceededError
+from forkline.records.validation import validate_tag_value
 from forkline.schema import (
     MAX_ROSTER_LENGTH,
     MethodOptions,
@@ -26,6 +27,7 @@ DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
 
 MAX_DOCUMENT_VALUES = MAX_ROSTER_LENGTH + 1000
 _MAX_FIELD_DEPTH = 2  # a bound in `score_range` by metric
+_NAMING_FIELDS = ("metric", "cluster_by", "score_range", "where")
 _TIME_FIELDS = ("created_after", "created_before")
 _ERROR_LOCATION = re.compile(r"(?P<reason>.*) - at (?:`key` in )?`\$\.(?P<field>\w+)\S*`")
 
@@ -91,7 +93,29 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
         raise InvalidRequestError(
             f"invalid {field}={reprlib.repr(fields[field])}: {match['reason']}", field=field
         ) from None
-    return document
+    return _normalize_names(document)
+
+
+def _normalize_names(document: DocumentT) -> DocumentT:
+    """Convert the metrics and tags in the options of the method as those in records are."""
+    if not isinstance(document, MethodOptions):
+        return document
+    names = [name for name in _NAMING_FIELDS if getattr(document, name, None)]
+    values = {name: _normalize_value(name, getattr(document, name)) for name in names}
+    return msgspec.structs.replace(document, **values)
+
+
+def _normalize_value(field: str, value: object) -> object:
+    if isinstance(value, dict):
+        items = {_normalize_value(field, k): _normalize_value(field, v) for k, v in value.items()}
+        if len(items) < len(value):
+            message = f"invalid {field}={reprlib.repr(value)}: two keys have one Unicode form NFC"
+            raise InvalidRequestError(message, field=field)
+        return items
+    try:
+        return validate_tag_value(field, value) if isinstance(value, str) else value
+    except LimitExceededError as error:
+        raise InvalidRequestError(str(error), field=field) from None
 
 
 def build_pooling_options(**fields: object) -> PoolingOptions:
@@ -110,11 +134,15 @@ def resolve_pooling_options(
 ) -> PoolingOptions:
     """Return `overrides`, with the value that `runs` declare for each option that is None in it.
 
+    Each of two `runs` keeps its own `branch_depth`.
+
     Raises:
         InvalidRequestError: An override is invalid, or the runs differ in an option without one.
     """
-    fields = dict(overrides)
-    for name in MethodOptions.__struct_fields__:
+    fields, names = dict(overrides), list(MethodOptions.__struct_fields__)
+    if len(runs) > 1 and fields.get("branch_depth") is None:
+        names.remove("branch_depth")
+    for name in names:
         values = [value for run in runs if (value := getattr(run, name)) is not None]
         if fields.get(name) is not None or not values:
             continue
@@ -125,6 +153,13 @@ def resolve_pooling_options(
                 field=name,
             )
         fields[name] = values[0]
+    if "branch_depth" not in names:
+        options = build_pooling_options(**fields)
+        sides = tuple(
+            MethodOptions(branch_depth=run.branch_depth, fixed_kinds=options.fixed_kinds)
+            for run in runs
+        )
+        return msgspec.structs.replace(options, sides=sides)
     return build_pooling_options(**fields)
 
 

@@ -21,6 +21,8 @@ GAP_LABEL = "incomplete_import"  # marks a run that holds a partial log; its val
 NDJSON_TYPE = "application/x-ndjson"
 REQUEST_ID_HEADER = "Forkline-Request-Id"
 CLUSTER_ID_HEADER = "Forkline-Cluster-Id"
+# These options describe the workers of one run, so they never apply to the run it is compared with.
+SIDE_OPTION_NAMES = ("branch_depth", "fixed_kinds")
 
 _Name = Annotated[str, Meta(min_length=1, max_length=1024)]
 _Labels = Annotated[
@@ -78,6 +80,15 @@ class PoolingOptions(MethodOptions, frozen=True, kw_only=True):
     # The page of a comparison's `a_higher_tests` and `b_higher_tests`.
     changed_test_offset: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
     changed_test_limit: Annotated[int, Meta(ge=1, le=1000)] = 20
+    # If set, each side of a comparison takes its SIDE_OPTION_NAMES from its own element.
+    sides: tuple[MethodOptions, ...] = ()
+
+    def select_side(self, side: int) -> "PoolingOptions":
+        """Return the options of run A of a comparison for `side` 0, and of run B for 1."""
+        own = self.sides[side] if self.sides else self
+        return msgspec.structs.replace(
+            self, sides=(), **{name: getattr(own, name) for name in SIDE_OPTION_NAMES}
+        )
 
 
 class RunOptions(MethodOptions, frozen=True, kw_only=True):

@@ -48,7 +48,10 @@ def compare_stored(
 ) -> Comparison:
     """Compare stored records or record buffers that Forkline has already validated."""
     runs = [list(buffers_a), list(buffers_b)]
-    sides = [LocalReduction(buffers, options, partition_count) for buffers in runs]
+    sides = [
+        LocalReduction(buffers, options.select_side(side), partition_count)
+        for side, buffers in enumerate(runs)
+    ]
     a, b, union = sides[0].columns, sides[1].columns, None
     if needs_union(a, b):
         sides.append(LocalReduction(runs[0] + runs[1], options, partition_count))

@@ -16,8 +16,10 @@ from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.pooling.scores.missing_scores import measure_missing_scores
 from forkline.pooling.scores.score_comparison import compare_scores
 from forkline.pooling.scores.score_explanation import explain_scores
+from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import PooledRun, pool_scores
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
 from forkline.results import (
     METHOD_VERSION,
@@ -119,7 +121,7 @@ def compute_comparison(
             check_metric(result, f"side {'AB'[side]} of the comparison: ")
     if not needs_union(a, b):
         pooled = yield from gather_rounds(
-            route_queries(side, _pool_by_test(run, options, metric))
+            route_queries(side, _pool_by_test(run, options.select_side(side), metric))
             for side, run in enumerate((a, b))
         )
         return (yield from compare_scores(*pooled))
@@ -208,6 +210,7 @@ def _get_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> 
             f"{columns.metrics.unscored_record_count} records without scores",
             field="where",
         )
+    _check_score_range(columns, options)
     column = columns.metrics.by_name.get(metric)
     if column is None or (options.metric is None and not column.has_unequal_repeats):
         return columns
@@ -220,6 +223,22 @@ def _get_means(columns: RecordColumns, options: PoolingOptions, metric: str) -> 
     precisions[column.positions] = column.compute_precisions(highest - lowest, first_only)
     sample_counts[column.positions] = column.test_counts
     return replace(columns, estimates=estimates, precisions=precisions, sample_counts=sample_counts)
+
+
+def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
+    """Raise `InvalidRequestError` unless `score_range` holds every score and every mean."""
+    if not options.score_range:
+        return
+    for metric, column in columns.metrics.by_name.items():
+        choose_scale(metric, column, options)
+    bounds = get_estimate_range(options.score_range, options.metric)
+    means = columns.estimates[columns.metrics.test_counts == 0]
+    if bounds and ((means < bounds[0]) | (means > bounds[1])).any():
+        raise InvalidRequestError(
+            f"score_range must hold the records' estimates, from {means.min()} to {means.max()}, "
+            f"got {list(bounds)}",
+            field="score_range",
+        )
 
 
 def _label_means(

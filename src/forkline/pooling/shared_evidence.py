@@ -40,7 +40,8 @@ def merge_shared_evidence(
 ) -> list[SharedEvidence]:
     """Return the most shared of all partitions' `candidates`, with the text of each ID.
 
-    The index keeps only keys, so this reads `buffers` until it has seen a holder of every key.
+    The index keeps only keys, so the text is that of the holder in `buffers` with the lowest
+    record ID.
     """
     ranked = sorted(candidates, key=lambda item: (-item.record_count, item.id))
     del ranked[MAX_SHARED_EVIDENCE_COUNT:]
@@ -49,15 +50,20 @@ def merge_shared_evidence(
 
 
 def _find_texts(keys: set[bytes], buffers: Iterable[Buffer]) -> dict[bytes, str]:
-    texts: dict[bytes, str] = {}
+    holders: dict[bytes, bytes] = {}  # a stored record starts with its ID
     for stored in (stored for buffer in buffers for stored in split_records(buffer)):
-        if any(key in stored for key in keys):
-            sections = split_sections(stored)
-            for position, text in enumerate(decode_ids(sections)):
-                key = sections.keys[position * KEY_SIZE : (position + 1) * KEY_SIZE]
-                if key in keys:
-                    texts[key] = text
-                    keys.remove(key)
-            if not keys:
-                break
-    return texts
+        for key in keys:
+            if stored <= holders.get(key, stored) and _find_key_index(key, stored) is not None:
+                holders[key] = stored
+    return {
+        key: decode_ids(split_sections(stored))[_find_key_index(key, stored) or 0]
+        for key, stored in holders.items()
+    }
+
+
+def _find_key_index(key: bytes, stored: bytes) -> int | None:
+    if key not in stored:
+        return None
+    keys = np.frombuffer(split_sections(stored).keys, f"V{KEY_SIZE}")
+    indexes = np.flatnonzero(keys == np.void(key))
+    return int(indexes[0]) if len(indexes) else None

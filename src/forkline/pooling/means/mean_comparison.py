@@ -18,18 +18,22 @@ from forkline.pooling.queries import (
 )
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import ComparedTestCounts, Comparison
-from forkline.schema import MethodOptions
+from forkline.schema import PoolingOptions
 
 _UNION_SIDE = 2
 
 
 def compute_mean_comparison(
-    columns_a: RecordColumns, columns_b: RecordColumns, union: RecordColumns, options: MethodOptions
+    columns_a: RecordColumns,
+    columns_b: RecordColumns,
+    union: RecordColumns,
+    options: PoolingOptions,
 ) -> Rounds[Comparison]:
     """Compare two non-empty runs. Every query is a `SideQuery`, and side 2 is their `union`."""
     runs = columns_a, columns_b
     (fit_a, result_a), (fit_b, result_b) = yield from gather_rounds(
-        route_queries(side, pool_means(columns, options)) for side, columns in enumerate(runs)
+        route_queries(side, pool_means(columns, options.select_side(side)))
+        for side, columns in enumerate(runs)
     )
     counts_a, counts_b, union_counts = yield from gather_rounds(
         route_queries(side, _count_ids(columns)) for side, columns in enumerate((*runs, union))

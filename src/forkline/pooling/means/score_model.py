@@ -26,6 +26,7 @@ class NamedModel:
 
     model: ScoreModel
     bounds: tuple[float, ...] | None
+    is_binomial: bool = False  # every score is at a bound, and the precisions follow from the rates
 
     @property
     def width(self) -> float:
@@ -48,15 +49,16 @@ class ScoreVariances:
 def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None) -> NamedModel:
     """Return `bounded` for declared `bounds`, `pass_fail` for pass rates, and else `unbounded`."""
     if bounds is not None:
-        return NamedModel("bounded", bounds)
-    if _are_pass_rates(columns):
-        return NamedModel("pass_fail", (0.0, 1.0))
+        return NamedModel("bounded", bounds, _are_pass_rates(columns, *bounds))
+    if _are_pass_rates(columns, 0.0, 1.0):
+        return NamedModel("pass_fail", (0.0, 1.0), is_binomial=True)
     return NamedModel("unbounded", None)
 
 
-def _are_pass_rates(columns: RecordColumns) -> bool:
+def _are_pass_rates(columns: RecordColumns, lowest: float, highest: float) -> bool:
     """Return whether the estimates are pass counts over sample counts, with binomial precisions."""
-    rates, precisions = columns.estimates, columns.precisions
+    width = highest - lowest
+    rates, precisions = (columns.estimates - lowest) / width, columns.precisions * width * width
     if rates.min() < 0 or rates.max() > 1:
         return False
     counts = columns.sample_counts.astype(np.float64)
@@ -93,7 +95,7 @@ def estimate_score_variances(
     lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
     observed = reported
-    if scale.bounds:
+    if scale.bounds and scale.is_binomial:  # The limit then removes only a formula's smoothing.
         lowest, highest = scale.bounds
         limits = np.maximum(0.0, (estimates - lowest) * (highest - estimates))
         limits *= counts / np.maximum(counts - 1, 1)
