@@ -122,12 +122,12 @@ def test_logs_are_paired_by_test(run_command, get_source):
     assert mixed["difference"] == pytest.approx(0.06)
 
 
-def test_runs_are_compared_without_downloading_them(run_on_cluster, run_id, monkeypatch):
+def test_runs_are_pooled_and_compared_by_their_cluster(run_on_cluster, run_id, monkeypatch):
     names = [write_table(f"{score}.csv", dict.fromkeys("abcdef", score)) for score in (1, 0)]
     run_ids = [f"{run_id}-{side}" for side in "ab"]
     for name, side_id in zip(names, run_ids, strict=True):
         run_on_cluster("runs", "submit", side_id, name, "--create", "--seal")
-    monkeypatch.setattr(forkline.Client, "export_ndjson", pytest.fail)
+    monkeypatch.setattr("forkline.cli.sources.RunSource.iterate_records", pytest.fail)
     options = ["--confidence", 0.8, "--json"]
     comparisons = [
         run_on_cluster("compare", *pair, *options).parse_json() for pair in (run_ids, names)

@@ -74,7 +74,8 @@ def test_options_name_the_columns(open_table):
         tag_columns=["lang"],
     )
     assert (files.get_pooling_arguments(), files.gaps) == ({"metric": "ok"}, [])
-    assert list_records(files) == [
+    fields = [record.to_dict() | {"metadata": None} for record in list_records(files)]
+    assert list(map(Record.from_dict, fields)) == [
         Record(
             "h1",
             lineage=["s", "f1"],

@@ -283,12 +283,19 @@ class ImportSelection:
         typer.Option("--no-summary-rows", help="Tables: a row that resembles a total is a test."),
     ] = False
 
-    def build_options(self, arguments: dict[str, Any], allow_incomplete: bool) -> "ImportOptions":
-        """Return the options of an import whose records will be pooled with `arguments`."""
+    def build_options(
+        self,
+        given_arguments: dict[str, Any],
+        allow_incomplete: bool,
+        run_arguments: dict[str, Any] | None = None,
+    ) -> "ImportOptions":
+        """Return the options of an import, from the method's options: the caller's and a run's."""
         from forkline.importers import ImportOptions
 
         fields = dataclasses.asdict(self)
         fields["score_values"] = self._parse_score_values()
+        arguments = (run_arguments or {}) | given_arguments
+        fields["is_run_metric"] = "metric" not in given_arguments
         fields |= {name: arguments.get(name) for name in ("metric", "cluster_by", "where")}
         given = {name: value for name, value in fields.items() if value is not None}
         return ImportOptions(**given, allow_incomplete=allow_incomplete)

@@ -15,6 +15,7 @@ import msgspec
 from forkline.cli.gate_rule import check_gaps
 from forkline.cli.options import ConnectionOptions, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
+from forkline.cli.run_imports import read_run_imports
 from forkline.cli.text import print_diagnostic
 from forkline.client import Client
 from forkline.documents import build_pooling_options
@@ -30,9 +31,11 @@ from forkline.errors import (
 )
 from forkline.importers import FileSet, ImportOptions
 from forkline.importers.consistency import check_consistency
+from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
 from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
+from forkline.importers.score_definition import DefinedScores
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
@@ -57,8 +60,6 @@ FILE_SUFFIXES = (
     ".gz",
     ".archive",
 )
-# Labels that `runs submit --create` gives a run.
-MODEL_LABEL = "imported_model"
 
 
 def is_file_argument(argument: str) -> bool:
@@ -146,6 +147,14 @@ class FileSource:
         check_gaps(self.gaps, allow_incomplete)
         for gap in self.gaps:
             self._print_diagnostic_once(gap)
+
+    def read_defined_scores(
+        self, metric: str | None, allow_incomplete: bool
+    ) -> list[DefinedScores]:
+        """Return what the scores mean. That of record files is known once they have been read."""
+        imports = self.files.imported_records
+        check_gaps(imports.list_gaps(None), allow_incomplete)
+        return self.files.list_defined_scores() + imports.list_scores(metric or DEFAULT_METRIC)
 
     def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
         """Return a sentence on the options of an exported run that were not `given` or `used`.
@@ -265,6 +274,17 @@ class RunSource:
                 f"run {self.name} has late records; `forkline runs amend` can add them"
             )
 
+    def read_defined_scores(
+        self, metric: str | None, allow_incomplete: bool
+    ) -> list[DefinedScores]:
+        """Return what the imported scores mean. Refuse gaps that only their records show."""
+        if not (self.result.metrics or self.result.unscored_record_count):
+            return []  # No record has scores.
+        imports, expected_count = read_run_imports(self.client, self.run), self.run.expected_workers
+        surplus_count = self.result.worker_count - expected_count if expected_count else None
+        check_gaps(imports.list_gaps(surplus_count), allow_incomplete)
+        return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
+
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
         from forkline.records.ingest import parse_body
@@ -369,23 +389,41 @@ def _list_logs(sources: Sequence[Source]) -> list[ImportedLog]:
 
 def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
     """Give the logs' selected metric the name under which the other side has its own."""
-    names = {log.metric for log in _list_logs(sources)}
+    logs = _list_logs(sources)
+    names, source_names = {log.metric for log in logs}, {log.source_metric for log in logs}
     results = [source.result for source in sources if isinstance(source, RunSource)]
     run_names = {
-        item.metric for item in results if item.metric and given_metric not in item.metrics
-    }
-    if names and len(names | run_names) > 1:
-        if len((names | run_names) - {DEFAULT_METRIC}) > 1 and given_metric is None:
-            raise InvalidRequestError(
-                f"the inputs have the metrics {format_names(sorted(names | run_names))}; choose "
-                f"with --metric, or pass --metric {DEFAULT_METRIC} if these are one metric"
-            )
-        print_diagnostic(
-            f"the metrics {format_names(sorted(names | run_names))} are compared as one"
+        next(
+            name
+            for name in (*sorted(source_names), *sorted(names), item.metric)
+            if name == item.metric or name in item.metrics
         )
-        for source in sources:
-            if isinstance(source, FileSource):
-                source.files.alias_metric(min(run_names, default=DEFAULT_METRIC))
+        for item in results
+        if item.metric and given_metric not in item.metrics
+    }
+    if not names or len(names | run_names) == 1:
+        return
+    all_names = sorted((source_names if run_names else names) | run_names)
+    if len({*all_names} - {DEFAULT_METRIC}) > 1 and given_metric != DEFAULT_METRIC:
+        raise InvalidRequestError(
+            f"the inputs have the metrics {format_names(all_names)}; choose one that both have "
+            f"with --metric, or pass --metric {DEFAULT_METRIC} if these are one metric"
+        )
+    if len(all_names) > 1:
+        print_diagnostic(f"the metrics {format_names(all_names)} are compared as one")
+    for source in sources:
+        if isinstance(source, FileSource):
+            source.files.alias_metric(min(run_names, default=DEFAULT_METRIC))
+
+
+def _check_definitions(sources: Sequence[Source], options: ImportOptions) -> None:
+    """Refuse a source that mixes measurements, or two sources that measure different things."""
+    metric = min((log.metric for log in _list_logs(sources)), default=options.metric)
+    sides = [source.read_defined_scores(metric, options.allow_incomplete) for source in sources]
+    for parts in sides:
+        check_pooled_scores(parts, options)
+    if len(sides) > 1:
+        check_compared_scores(list(chain.from_iterable(sides)), options)
 
 
 def _find_run(client: Client, name: str) -> RunInfo | None:
@@ -420,7 +458,8 @@ def open_sources(
     """Yield a source for each of `sides`: one run ID, or files.
 
     The cluster is contacted only if a name may be a run ID. Logs are read with the metric and
-    clusters of a run on the other side.
+    clusters of a run on the other side. Leaving the block checks what the records that it has read
+    say about their scores, so print a decision only after it.
     """
     with contextlib.ExitStack() as stack:
         runs: dict[int, RunSource] = {}
@@ -431,7 +470,7 @@ def open_sources(
                 if run := _find_run(client, name):
                     runs[index] = RunSource(client, run)
         run_arguments = resolve_arguments(arguments, list(runs.values()))
-        options = selection.build_options(run_arguments, allow_incomplete)
+        options = selection.build_options(arguments, allow_incomplete, run_arguments)
         files = {
             index: stack.enter_context(FileSource(names, options, allow_unused_options=True))
             for index, names in enumerate(sides)
@@ -442,3 +481,4 @@ def open_sources(
         check_consistency(_list_logs(sources), options)
         _align_metrics(sources, arguments.get("metric"))
         yield sources
+        _check_definitions(sources, options)

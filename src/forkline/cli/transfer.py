@@ -36,6 +36,7 @@ from forkline.records.record_layout import DEFAULT_METRIC
 if TYPE_CHECKING:
     from forkline.cli.sources import FileSource
     from forkline.client import Client
+    from forkline.importers import ImportOptions
     from forkline.schema import RunInfo
 
 MAX_EXPORT_ATTEMPTS = 3
@@ -54,6 +55,10 @@ def submit_files(
         bool, typer.Option("--create", help="Create the run for these files unless it exists.")
     ] = False,
     seal: Annotated[bool, typer.Option("--seal", help="Then seal it.")] = False,
+    worker_id: Annotated[
+        str | None,
+        typer.Option(help="The worker of the logs and tables. A rerun of a job uses the same ID."),
+    ] = None,
     allow_incomplete: AllowIncompleteFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
@@ -67,9 +72,10 @@ def submit_files(
     with connection.open_client() as client, contextlib.ExitStack() as stack:
         run = _find_target_run(client, run_id, create)
         run_arguments = get_run_arguments(run) if run else {}
-        options = selection.build_options(run_arguments | given, allow_incomplete)
+        options = selection.build_options(given, allow_incomplete, run_arguments)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
+        _name_worker(source, worker_id, run)
         if run is not None or not create:
             _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
@@ -81,6 +87,8 @@ def submit_files(
             print_diagnostic(f"{omission} to a gate on run {run_id}", "warning")
         if run is None and create:
             _create_run(client, run_id, arguments)
+        if run is not None and source.files.logs:
+            _check_against_records(client, run, source, options)
         _label_run(client, run_id, source, run)
         with show_progress("Submitting", record_count) as set_progress:
             record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
@@ -101,14 +109,41 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
     return None
 
 
+def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
+    """Give `worker_id` to the logs and tables, whose own IDs differ in each execution."""
+    logs = [log for log in source.files.logs if not log.has_worker_column]
+    if worker_id is not None:
+        if not logs:
+            raise InvalidRequestError(
+                f"--worker-id {worker_id!r} applies to none of the inputs; they name their workers"
+            )
+        for log in logs:
+            log.worker_id, log.has_worker_column = worker_id, True
+    elif logs and run and run.expected_workers:
+        print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
+
+
+def _check_against_records(
+    client: "Client", run: "RunInfo", source: "FileSource", options: "ImportOptions"
+) -> None:
+    """Refuse logs that contradict the run's first records. A gate checks all of its records."""
+    from forkline.cli.run_imports import read_run_imports
+    from forkline.importers.definition_checks import check_pooled_scores
+
+    parts = source.files.list_defined_scores()
+    imports = read_run_imports(client, run, is_probe=True)
+    check_pooled_scores([*imports.list_scores(parts[0].metric), *parts], options)
+
+
 def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
     """Record the files' model and gaps in the run's labels, for later submissions and gates."""
-    from forkline.cli.sources import MODEL_LABEL
+    from forkline.cli.run_imports import IMPORT_LABEL, MODEL_LABEL
     from forkline.schema import GAP_LABEL
 
     logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
     labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
+    labels |= {IMPORT_LABEL: logs[0].kind} if logs else {}
     labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
     labels = {name: value for name, value in labels.items() if not (run and name in run.labels)}
     try:
@@ -141,7 +176,7 @@ def _adapt_to_run(
     allow_mixed_models: bool,
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
-    from forkline.cli.sources import MODEL_LABEL
+    from forkline.cli.run_imports import MODEL_LABEL
     from forkline.run_gaps import get_run_arguments
 
     logs, required = source.files.logs, dict(arguments)

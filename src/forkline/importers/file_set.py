@@ -9,8 +9,11 @@ from itertools import chain
 from pathlib import Path
 from typing import Any, Self
 
+import msgspec
+
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
-from forkline.importers.consistency import check_consistency, check_replicates
+from forkline.importers.consistency import check_consistency, list_tables
+from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.directories import expand_directory
 from forkline.importers.file_reader import (
     ArchiveRecords,
@@ -28,6 +31,14 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
+from forkline.importers.score_definition import (
+    IMPORT_FIELD,
+    DefinedScores,
+    ImportedRecords,
+    define_log_scores,
+    describe_import,
+)
+from forkline.importers.table_repeats import check_repeats
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.ingest import encode_mapping
@@ -71,6 +82,8 @@ class FileSet:
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
+        # Of the record files; known once `iterate_records` has ended.
+        self.imported_records = ImportedRecords(format_names(self.paths))
         with contextlib.ExitStack() as self._stack:
             for path, label in zip(self.paths, _build_file_labels(self.paths), strict=True):
                 self._add_file(path, label)
@@ -134,9 +147,19 @@ class FileSet:
             arguments["score_range"] = ranges
         return arguments
 
+    def list_defined_scores(self) -> list[DefinedScores]:
+        """Return what the selected metric of each log means."""
+        return [define_log_scores(log, self._options) for log in self.logs]
+
     def alias_metric(self, name: str) -> None:
         """Store the selected metric of every log under `name` too, and select that name."""
         for log in self.logs:
+            if name != log.metric and name in log.scores:
+                raise ConflictError(
+                    f"{log.file_name}: the metric {log.source_metric!r} cannot stand for {name!r}, "
+                    f"which the file also has; use a run with --metric {log.source_metric}"
+                )
+            log.source_metrics = log.source_metrics | {name: log.source_metric}
             log.scores[name] = log.scores.get(log.metric, {})
             is_unit = log.metric in log.unit_metrics
             log.unit_metrics = log.unit_metrics - {name} | ({name} if is_unit else set())
@@ -153,15 +176,18 @@ class FileSet:
         encode = encode_mapping if score_count >= _MIN_COMPILED_SCORE_COUNT else encode_fields
         for log in self.logs:
             if test_ids := list(dict.fromkeys(chain.from_iterable(log.scores.values()))):
+                description = msgspec.to_builtins(describe_import(log, self._options))
                 with name_file_in_errors(log.file_name):
-                    yield from _encode_log(log, test_ids, encode)
+                    yield from _encode_log(log, test_ids, description, encode)
         for path, records in self._record_files:
             opened = contextlib.nullcontext(records) if records else open_file(path, self._options)
             with opened as content, name_file_in_errors(get_file_name(path)):
                 if isinstance(content, list):
                     raise InvalidRecordError("the file changed while it was read")
                 if (first_record := next(content, None)) is not None:
-                    yield from chain([first_record], content)
+                    for stored in chain([first_record], content):
+                        self.imported_records.add_stored_record(stored)
+                        yield stored
                 elif len(self.paths) > 1:
                     self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
@@ -222,14 +248,8 @@ class FileSet:
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
-        models = {log.model: log.file_name for log in self.logs if log.model}
-        if len(models) > 1 and not self._options.allow_mixed_models:
-            listed = format_names([f"{model!r} in {name}" for model, name in models.items()])
-            raise ConflictError(
-                f"the scores are of different models: {listed}. Use `forkline compare`, select the "
-                "rows of a table with --where, or pass --allow-mixed-models to pool them"
-            )
-        check_replicates(self.logs, self._options)
+        check_pooled_scores(self.list_defined_scores(), self._options)
+        check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
@@ -284,7 +304,9 @@ def _build_file_labels(paths: list[str | Path]) -> list[str]:
     ]
 
 
-def _build_fields(log: ImportedLog, test_ids: list[str]) -> dict[str, Any]:
+def _build_fields(
+    log: ImportedLog, test_ids: list[str], description: dict[str, Any]
+) -> dict[str, Any]:
     metrics = sorted(log.scores, key=lambda name: name != log.metric)
     scores: dict[str, dict[str, Any]] = {}
     for name in metrics[: record_limits.MAX_METRICS_PER_RECORD]:
@@ -294,14 +316,17 @@ def _build_fields(log: ImportedLog, test_ids: list[str]) -> dict[str, Any]:
     return {
         "worker_id": log.worker_id,
         "lineage": list(log.lineage),
-        "metadata": log.metadata or None,
+        "metadata": log.metadata | {IMPORT_FIELD: description},
         "scores": scores,
         "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
     }
 
 
 def _encode_log(
-    log: ImportedLog, test_ids: list[str], encode: Callable[[dict[str, Any]], bytes]
+    log: ImportedLog,
+    test_ids: list[str],
+    description: dict[str, Any],
+    encode: Callable[[dict[str, Any]], bytes],
 ) -> list[bytes]:
     """Return the record of `test_ids`, or several if one would be past a limit."""
     # A test that has only omitted metrics does not count toward the limit.
@@ -310,12 +335,14 @@ def _encode_log(
         or len(log.scores) > record_limits.MAX_METRICS_PER_RECORD
     ):
         try:
-            return [encode(_build_fields(log, test_ids))]
+            return [encode(_build_fields(log, test_ids, description))]
         except LimitExceededError:
             if len(test_ids) == 1:
                 raise
     middle = len(test_ids) // 2
-    return _encode_log(log, test_ids[:middle], encode) + _encode_log(log, test_ids[middle:], encode)
+    description = {"test_count": len(test_ids)} | description
+    halves = test_ids[:middle], test_ids[middle:]
+    return [record for half in halves for record in _encode_log(log, half, description, encode)]
 
 
 def read_records(

@@ -57,6 +57,12 @@ class ImportOptions:
     no_summary_rows: bool = False  # a row that resembles a total is a test
     cluster_by: str | None = None  # a tag that the records must keep
     where: Mapping[str, str] = field(default_factory=dict)  # tags to keep; selects a table's rows
+    is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
+
+    @property
+    def declares_one_metric(self) -> bool:
+        """Whether the caller has said that the selected metrics are one, whatever their names."""
+        return self.metric == DEFAULT_METRIC and not self.is_run_metric
 
     def get_requested_metric(self, names: Collection[str]) -> str | None:
         """Return `metric`. `DEFAULT_METRIC` stands for any metric, unless one has that name."""

@@ -44,8 +44,14 @@ class ImportedLog:
     # What else defines the system under test. Logs that share a test must agree on it.
     settings: dict[str, object] = field(default_factory=dict)
     task: str | None = None
-    has_worker_column: bool = False  # of a table
-    score_column: str | None = None  # of a table: the name of `metric` in the file
+    is_task_certain: bool = True  # False if `task` is only a part of a file's name
+    has_worker_column: bool = False  # or the caller has named the worker
+    replicate_key: object = None  # what tells runs of the same tests apart, such as their seeds
+    source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
+    offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table
+    omitted_tags: Collection[str] = ()  # fields of the tests that are not in `tags`
+    scorer_options: dict[str, object] = field(default_factory=dict)  # by metric
+    epoch_count: int | None = None  # if the expected score under `reducer` depends on it
     rows: "TableRows | None" = None  # of the whole table
     reducer: str | None = None  # or the harness's filter: it defines the score of a test
     cluster_by: str | None = None
@@ -61,6 +67,11 @@ class ImportedLog:
     groups: Sequence["ReportedGroup"] = ()
     error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
     file_name: str = ""
+
+    @property
+    def source_metric(self) -> str:
+        """The name of `metric` in the file."""
+        return self.source_metrics.get(self.metric, self.metric)
 
 
 @dataclass(frozen=True)
@@ -102,7 +113,7 @@ class ReportedGroup:
 
 def hash_content(content: object) -> str:
     """Return the SHA-256 of a JSON value, whatever the order of its keys."""
-    return hashlib.sha256(json.dumps(content, sort_keys=True).encode()).hexdigest()
+    return hashlib.sha256(json.dumps(content, sort_keys=True, default=str).encode()).hexdigest()
 
 
 def describe_samples(sample_names: Collection[object], total_count: int, predicate: str) -> str:

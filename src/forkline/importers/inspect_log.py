@@ -3,7 +3,7 @@
 import json
 import re
 from collections import Counter
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from datetime import datetime
 from pathlib import Path
 from typing import IO, Literal
@@ -31,6 +31,7 @@ _RUNTIME_SETTING = re.compile(
     r"(.*_)?(seed|shuffle|shard|shards|epochs|trial|repeat|device|timeout|retries|connections"
     r"|cache|batch|api_key|base_url)(_.*)?|limit|(hf_|auth_)?token"
 )
+_REPLICATE_SETTING = re.compile(r"(.*_)?(seed|trial|repeat)(_.*)?")
 
 
 def _read_log(source: Path | IO[bytes], log_format: Literal["eval", "json"]) -> EvalLog:
@@ -88,13 +89,16 @@ def _identify_samples(
     return identities
 
 
-def _get_settings(log: EvalLog) -> dict[str, object]:
-    """Return the agent and the settings that may change the model's answers."""
+def _get_settings(log: EvalLog, is_included: Callable[[str], object]) -> dict[str, object]:
+    """Return the agent and its settings whose name `is_included` accepts."""
     specification = log.eval
     groups: dict[str, dict[str, object]] = {
         "model_args": specification.model_args,
         "task_args": specification.task_args,
-        "config": log.plan.config.model_dump(exclude_none=True),
+        "config": specification.model_generate_config.model_dump(exclude_none=True)
+        | log.plan.config.model_dump(exclude_none=True)
+        | {name: value for name, value in specification.config if "_limit" in name},
+        "task": {"version": specification.task_version},
         "model_roles": {
             role: [model.model for model in (item if isinstance(item, list) else [item])]
             for role, item in (specification.model_roles or {}).items()
@@ -105,7 +109,7 @@ def _get_settings(log: EvalLog) -> dict[str, object]:
         f"{group}.{name}": value
         for group, values in groups.items()
         for name, value in values.items()
-        if not _RUNTIME_SETTING.fullmatch(name)
+        if is_included(name)
     }
 
 
@@ -145,22 +149,33 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
     log_scores = LogScores(log, options, is_truncated=len(log.samples) < planned_count)
     selected = log_scores.selected
     log_scores.check_declared_reducer()
-    for source in log_scores.sources:
+    imported.cluster_by = log_scores.find_cluster_key(selected)
+    for source in sorted(log_scores.sources, key=lambda item: item != selected):
         try:
             scores = log_scores.compute_scores(source)
+            # A run has the gaps and the clusters of the selected metric, whichever one is gated.
+            if epochs := log_scores.find_partly_reduced_samples(source, scores):
+                predicate = f"have no score, and reducer {log_scores.reducer!r} leaves them out"
+                gap = describe_samples(epochs, planned_count, predicate)
+                if source == selected:
+                    imported.gaps.append(gap)
+                elif not imported.gaps:
+                    raise RunIncompleteError(f"{gap}; select it with --metric")
+            key = log_scores.find_cluster_key(source)
+            if key not in (None, imported.cluster_by) and not options.cluster_by:
+                raise InvalidRecordError(f"it has clusters; select it, or pass --cluster-by {key}")
         except (InvalidRecordError, RunIncompleteError) as error:
             if source == selected:
                 raise
             imported.diagnostics.append(f"metric {source.metric!r} is not imported: {error}")
             continue
         imported.scores[source.metric] = {test_ids[name]: item for name, item in scores.items()}
-        if source == selected and (epochs := log_scores.find_partly_reduced_samples(scores)):
-            predicate = f"have no score, and reducer {log_scores.reducer!r} leaves them out"
-            imported.gaps.append(describe_samples(epochs, planned_count, predicate))
+        imported.scorer_options[source.metric] = log_scores.get_scorer_options(source)
         if log_scores.has_unit_range(source):
             imported.unit_metrics.add(source.metric)
     imported.metric, imported.reducer = selected.metric, log_scores.reducer
-    imported.cluster_by = log_scores.find_cluster_key()
+    imported.offered_metrics = [source.metric for source in log_scores.sources]
+    imported.epoch_count = log_scores.get_epoch_count()
     imported.diagnostics += log_scores.describe_irregular_samples()
     left_out = log_scores.find_missing_samples()
     imported.diagnostics += [
@@ -180,8 +195,8 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
     )
     for name, sample in samples.items():
         imported.test_names[test_ids[name]] = names[name]
-        if (key := _build_sample_key(log, sample)) is not None:
-            imported.test_ids_by_key[key] = test_ids[name]
+        if (sample_key := _build_sample_key(log, sample)) is not None:
+            imported.test_ids_by_key[sample_key] = test_ids[name]
 
 
 def import_log(
@@ -197,7 +212,8 @@ def import_log(
         metric="",
         scores={},
         model=log.eval.model,
-        settings=_get_settings(log),
+        settings=_get_settings(log, lambda name: not _RUNTIME_SETTING.fullmatch(name)),
+        replicate_key=_get_settings(log, _REPLICATE_SETTING.fullmatch),
         task=log.eval.task,
         attempt=Attempt(
             task_id,

@@ -20,6 +20,7 @@ from forkline.importers.imported_log import (
     describe_samples,
     has_own_scale,
     is_same_score,
+    is_skipped,
     list_present_scores,
 )
 
@@ -27,6 +28,7 @@ _GRADES = {CORRECT: 1.0, PARTIAL: 0.5, INCORRECT: 0.0, NOANSWER: 0.0}
 # Metrics that describe the spread of a score, not its level.
 _SPREAD_METRIC = re.compile(r"(.*[/_])?(stderr|std|var|ci|ci_wilson)\d*")
 _PASS_REDUCER = re.compile(r"(pass_at|pass_k|at_least)_\d+")
+_UNBIASED_REDUCER = re.compile(r"mean|(pass_at|pass_k)_\d+")
 _ORDER_REDUCERS = frozenset(("mean", "median", "mode", "majority", "max", "min"))
 
 
@@ -46,15 +48,6 @@ class ScoreSource:
 
 def _get_score(sample: EvalSample, scorer: str) -> Score | None:
     return (sample.scores or {}).get(scorer)
-
-
-def _is_missing(sample: EvalSample, source: ScoreSource) -> bool:
-    """Return whether `sample` errored, was invalidated or was not scored."""
-    score = _get_score(sample, source.scorer)
-    if score is None or sample.invalidation is not None:
-        return True
-    # A NaN under one key of an object marks a metric that does not apply.
-    return isinstance(score.value, float) and math.isnan(score.value) and score.reason != "excluded"
 
 
 def _find_sources(samples: list[EvalSample]) -> list[ScoreSource]:
@@ -109,7 +102,7 @@ class LogScores:
         """Return the scores by sample ID, after checking them against the reported score."""
         epochs: RepeatsByTest = defaultdict(list)
         for sample in self._samples:
-            if _is_missing(sample, source):
+            if self._is_missing(sample, source):
                 epochs[str(sample.id)].append(None)
             else:
                 epochs[str(sample.id)] += self._convert_value(self._get_value(sample, source))
@@ -154,15 +147,29 @@ class LogScores:
             for number in self._convert_value(value)
         )
 
-    def find_cluster_key(self) -> str | None:
+    def get_epoch_count(self) -> int | None:
+        """Return the number of epochs, unless the expected score is the same for any number."""
+        is_unbiased = _UNBIASED_REDUCER.fullmatch(self.reducer)
+        return None if is_unbiased else self._log.eval.config.epochs or 1
+
+    def get_scorer_options(self, source: ScoreSource) -> list[object]:
+        """Return the arguments of the scorer of `source`, and its grader model."""
+        roles = self._log.eval.model_dump(include={"model_roles"})["model_roles"] or {}
+        graders = grader if isinstance(grader := roles.get("grader", []), list) else [grader]
+        scorers = [item for item in self._log.eval.scorers or () if item.name == source.scorer]
+        options = [item.params for item in self._results if item.scorer == source.scorer]
+        options += [item.options or {} for item in scorers]
+        return [next(iter(options), {}), [item["model"] for item in graders]]
+
+    def find_cluster_key(self, source: ScoreSource) -> str | None:
         """Return the metadata key by which the task clusters its standard error, if it does."""
         parameters = [
             metric.params
             for result in self._results
-            if result.scorer == self.selected.scorer
-            and (self.selected.key is None or result.name in (result.scorer, self.selected.key))
+            if result.scorer == source.scorer
+            and (source.key is None or result.name in (result.scorer, source.key))
             for metric in result.metrics.values()
-            if metric.params.get("key") in (None, self.selected.key)
+            if metric.params.get("key") in (None, source.key)
         ]
         if not parameters:  # A failed log has only the definitions.
             definitions = self._log.eval.model_dump(include={"scorers", "metrics"})
@@ -176,18 +183,18 @@ class LogScores:
         """Return the sample epochs that lack the selected score, by a description of the cause."""
         names_by_cause: dict[str, list[str]] = defaultdict(list)
         for sample in self._samples:
-            if _is_missing(sample, self.selected):
+            if self._is_missing(sample, self.selected):
                 cause = "errored" if sample.error else "have no score"
                 cause = "were invalidated" if sample.invalidation else cause
                 names_by_cause[f"{cause} and count as missing"].append(_format_sample(sample))
         return names_by_cause
 
-    def find_partly_reduced_samples(self, scores: RepeatsByTest) -> list[str]:
-        """Return the missing epochs that no null in the selected `scores` stands for."""
+    def find_partly_reduced_samples(self, source: ScoreSource, scores: RepeatsByTest) -> list[str]:
+        """Return the missing epochs that no null in the `scores` of `source` stands for."""
         return [
             _format_sample(sample)
             for sample in self._samples
-            if _is_missing(sample, self.selected) and None not in scores.get(str(sample.id), ())
+            if self._is_missing(sample, source) and None not in scores.get(str(sample.id), ())
         ]
 
     def describe_irregular_samples(self) -> list[str]:
@@ -203,6 +210,23 @@ class LogScores:
                 names_by_cause[cause].append(_format_sample(sample))
         total_count = len(self._samples)
         return [describe_samples(item, total_count, key) for key, item in names_by_cause.items()]
+
+    def is_excluded(self, sample: EvalSample, source: ScoreSource) -> bool:
+        """Return whether the log or the caller declares that `source` does not apply."""
+        score = _get_score(sample, source.scorer)
+        if score is None or sample.invalidation is not None:
+            return False
+        value, score_values = source.get_value(score), self._options.score_values
+        items = value if isinstance(value, list) and value else [value]
+        is_declared = all(is_skipped(item, score_values) for item in items)
+        return is_declared or (score.reason == "excluded" and not self._convert_value(value))
+
+    def _is_missing(self, sample: EvalSample, source: ScoreSource) -> bool:
+        """Return whether `sample` errored, was invalidated or has no number for `source`."""
+        has_number = self._convert_value(self._get_value(sample, source))
+        return sample.invalidation is not None or not (
+            has_number or self.is_excluded(sample, source)
+        )
 
     def _select_source(self) -> ScoreSource:
         options, headline, sources = self._options, self._log.eval.headline_metric, self.sources

@@ -292,6 +292,9 @@ def import_samples(
         model=results.get_model(),
         settings=results.get_settings(),
         task=results.task,
+        is_task_certain=results.is_task_certain,
+        replicate_key=results.get_seeds(),
+        offered_metrics=metrics,
         reducer=filter_name,
         groups=results.list_groups(metric, filter_name),
     )

@@ -94,6 +94,10 @@ class TaskResults:
         settings["chat_template"] = document.chat_template_sha
         return settings if self.file_name else {}
 
+    def get_seeds(self) -> dict[str, object]:
+        """Return the seeds of the run."""
+        return {name: value for name, value in self._document.config.items() if "seed" in name}
+
     def list_filters(self) -> list[str]:
         """Return the task's filters in the order in which the harness wrote their samples."""
         keys = self._document.results.get(self.task or "", {})

@@ -105,6 +105,10 @@ class _TableImport:
         rows, tags = self._describe_rows(keys), self._select_tags()
         rows.content = [(key, dict(scores)) for key, scores in workers.items()]
         score_name = self._header.normalized_names[self._columns.scores[0]]
+        offered_metrics = set(filter(None, self._row_metrics)) or self._header.normalized_names
+        replicate_key = hash_content(
+            [sorted(set(map(str, self._read_texts(index)))) for index in self._columns.attempts]
+        )
         logs = [
             ImportedLog(
                 # Named by content, so that a copy of the file counts once.
@@ -116,7 +120,9 @@ class _TableImport:
                 lineage=lineage,
                 model=model,
                 has_worker_column=worker_id is not None,
-                score_column=score_name if self._columns.metric is None else None,
+                replicate_key=replicate_key,
+                source_metrics={metric: score_name} if self._columns.metric is None else {},
+                offered_metrics=offered_metrics,
                 rows=rows,
             )
             for (worker_id, lineage, model, _), scores in workers.items()

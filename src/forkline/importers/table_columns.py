@@ -138,7 +138,14 @@ def _find_score_columns(
         return indexes or header.find_columns([DEFAULT_METRIC])
     known = [index for index in header.find_columns(_SCORE_NAMES) if index not in named]
     selected = None if has_metric or options.metric is None else header.find_column(options.metric)
+    if indexes and selected not in indexes and options.metric == DEFAULT_METRIC:
+        selected = None  # It is the name under which the first --score-column is stored.
     if selected is not None:
+        if indexes and selected != indexes[0] and options.is_run_metric:
+            raise InvalidRecordError(
+                f"--score-column selects {options.score_columns[0]!r}, but the run has the metric "
+                f"{options.metric!r}; choose with --metric"
+            )
         return list(dict.fromkeys([selected, *(indexes or sorted(known))]))
     if not indexes:
         fallbacks = header.find_columns(_FALLBACK_SCORE_NAMES)

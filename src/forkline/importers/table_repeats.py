@@ -13,6 +13,11 @@ from forkline.importers.import_options import format_names, format_options
 from forkline.importers.table_columns import FILE_COLUMN
 
 _NUMBERED_ID = re.compile(r"(\D*)\d+")
+# Columns that say which set of tests a number belongs to. Any other may describe a run.
+_TEST_SET_NAME = re.compile(
+    r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
+    r"|language|env|environment|task|subtask)(_(name|id))?"
+)
 
 
 @dataclass(eq=False)
@@ -140,6 +145,21 @@ def check_repeats(tables: Sequence[TableRows]) -> None:
             _check_numbering(tables)
     if len(inexact_tables := [table for table in tables if not table.is_export]) > 1:
         _check_spellings(inexact_tables)
+
+
+def check_numbered_tests(tables: Sequence[TableRows]) -> None:
+    """Raise `ConflictError` if two tables give one number to tests of different sets."""
+    numbered = [table for table in tables if len(tables) > 1 and table.counter_prefix is not None]
+    names = {name for table in numbered if not table.is_export for name in table.columns}
+    for name in sorted(filter(_TEST_SET_NAME.fullmatch, names)):
+        for first, first_index, table, index in _iterate_differences(numbered, name):
+            raise ConflictError(
+                f"test {table.test_ids[index]!r:.100} has the {name} "
+                f"{first.columns[name][first_index]!r:.100} in {first.file_name} and "
+                f"{table.columns[name][index]!r:.100} in {table.file_name}. If these are two "
+                f"tests, pass {format_options('--test-column', [name, *table.test_names])}; if "
+                f"they are one, pass {format_options('--repeat-column', [name])}"
+            )
 
 
 def check_aliases(tables: Sequence[TableRows]) -> None:

@@ -1,0 +1,138 @@
+"""The checks that scores mean the same, whether they are in logs, tables or a run's records."""
+
+from collections.abc import Iterator, Sequence
+
+from forkline.errors import ConflictError
+from forkline.importers.import_options import ImportOptions, format_names, format_options
+from forkline.importers.score_definition import DefinedScores
+from forkline.records.record_layout import DEFAULT_METRIC
+
+
+def _iterate_related_pairs(
+    parts: Sequence[DefinedScores],
+) -> Iterator[tuple[DefinedScores, DefinedScores, bool]]:
+    """Pair each part with the first holders of its tests (True), and of its task (False)."""
+    first_by_test: dict[str, DefinedScores] = {}
+    first_by_task: dict[tuple[str, str | None], DefinedScores] = {}
+    for part in parts if len(parts) > 1 else ():
+        task = part.definition.kind, part.definition.task
+        related = {first_by_task.setdefault(task, part): False}
+        related |= {first_by_test.setdefault(test_id, part): True for test_id in part.test_ids}
+        yield from ((first, part, flag) for first, flag in related.items() if first is not part)
+
+
+def _check_reducers(first: DefinedScores, second: DefinedScores) -> None:
+    a, b = first.definition, second.definition
+    if a.reducer and b.reducer and a.reducer != b.reducer:
+        raise ConflictError(
+            f"{first.name} scores a sample by {a.reducer!r} and {second.name} by "
+            f"{b.reducer!r}; choose one with --reducer or --filter"
+        )
+    if a.epoch_count and b.epoch_count and a.epoch_count != b.epoch_count:
+        raise ConflictError(
+            f"{first.name} scores a sample by {a.reducer!r} of {a.epoch_count} epochs and "
+            f"{second.name} of {b.epoch_count}; run as many epochs, or pass --reducer mean"
+        )
+    for label in sorted(a.score_values.keys() & b.score_values.keys()):
+        if a.score_values[label] != b.score_values[label]:
+            raise ConflictError(
+                f"{first.name} scores {label!r} as {a.score_values[label]} and {second.name} as "
+                f"{b.score_values[label]}; pass the same --score-value"
+            )
+
+
+def _check_metrics(
+    first: DefinedScores, second: DefinedScores, has_shared_tests: bool, is_pooled: bool
+) -> None:
+    a, b = first.definition, second.definition
+    if (name_a := first.source_metric) is None or (name_b := second.source_metric) is None:
+        return
+    subject = f"{first.name} and {second.name}"
+    remedy = f"pass --metric {DEFAULT_METRIC} if these are one metric"
+    is_other_choice = name_a in b.offered_metrics or name_b in a.offered_metrics
+    # In a comparison, a metric without a name of its own stands for that of the other side.
+    are_named = is_pooled or DEFAULT_METRIC not in (name_a, name_b)
+    if name_a != name_b and (is_other_choice or (has_shared_tests and are_named)):
+        raise ConflictError(f"{subject} have the metrics {name_a!r} and {name_b!r}; {remedy}")
+    if len({a.scorer_options.get(name_a), b.scorer_options.get(name_b)} - {None}) > 1:
+        raise ConflictError(f"{subject} differ in the scorer's options for {name_a!r}; {remedy}")
+
+
+def _check_same_system(first: DefinedScores, second: DefinedScores, options: ImportOptions) -> None:
+    """Raise `ConflictError` unless two holders of one test have the same task and settings."""
+    a, b = first.definition, second.definition
+    subject = f"{first.name} and {second.name} hold the same tests"
+    names = sorted({name for name, _ in a.settings.items() ^ b.settings.items()})
+    if names and a.settings and b.settings and not options.allow_mixed_models:
+        raise ConflictError(
+            f"{subject}, but differ in {format_names(names)}. Use `forkline compare`, or pass "
+            "--allow-mixed-models to pool them"
+        )
+    is_declared = options.test_id or a.test_id or b.test_id
+    are_known = all(item.task and item.is_task_certain for item in (a, b))
+    if are_known and a.task != b.task and not is_declared:
+        raise ConflictError(
+            f"{subject}, in the tasks {a.task!r} and {b.task!r}. Pass --test-id name if each task "
+            "has its own tests, or --test-id content if the tasks repeat one measurement"
+        )
+
+
+def _check_test_identities(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` if one sample may have several test IDs."""
+    first_by_task: dict[str, DefinedScores] = {}
+    first_by_key: dict[str, tuple[DefinedScores, str]] = {}
+    for part in parts:
+        if task := (b := part.definition).task:
+            first = first_by_task.setdefault(task.rpartition("/")[2].casefold(), part)
+            a, subject = first.definition, f"{first.name} and {part.name} identify the samples"
+            if (a.test_id == "name") != (b.test_id == "name"):
+                raise ConflictError(
+                    f"{subject} of task {task!r} by name and by content; use one --test-id for both"
+                )
+            if a.kind != b.kind and "content" not in (options.test_id, a.test_id, b.test_id):
+                raise ConflictError(
+                    f"{subject} of task {task!r} as different tools do, so a sample of both would "
+                    "count twice; pass --test-id content if they have no sample in common"
+                )
+        for key, digest in part.sample_digests if options.test_id is None else ():
+            first, first_digest = first_by_key.setdefault(key, (part, digest))
+            if digest != first_digest:
+                names = format_names(dict.fromkeys((first.name, part.name)))
+                raise ConflictError(
+                    f"a sample has different content in the logs of {names}. Import each log with "
+                    "--test-id name if it is one test, or with --test-id content if they are two"
+                )
+
+
+def _check_pairs(parts: Sequence[DefinedScores], options: ImportOptions, is_pooled: bool) -> None:
+    for first, second, has_shared_tests in _iterate_related_pairs(parts):
+        _check_reducers(first, second)
+        if not options.declares_one_metric:
+            _check_metrics(first, second, has_shared_tests, is_pooled)
+        if has_shared_tests and is_pooled:
+            _check_same_system(first, second, options)
+    _check_test_identities(parts, options)
+
+
+def check_compared_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` unless the `parts` of two sides define tests and scores alike."""
+    _check_pairs(parts, options, is_pooled=False)
+
+
+def check_pooled_scores(parts: Sequence[DefinedScores], options: ImportOptions) -> None:
+    """Raise `ConflictError` unless `parts` measure one system in one way."""
+    models = {part.definition.model: part.name for part in parts if part.definition.model}
+    if len(models) > 1 and not options.allow_mixed_models:
+        listed = format_names([f"{model!r} in {name}" for model, name in models.items()])
+        raise ConflictError(
+            f"the scores are of different models: {listed}. Use `forkline compare`, select the "
+            "rows of a table with --where, or pass --allow-mixed-models to pool them"
+        )
+    _check_pairs(parts, options, is_pooled=True)
+    required_tags = {*options.where, options.cluster_by}
+    for part in parts:
+        if names := [name for name in part.definition.omitted_tags if name in required_tags]:
+            raise ConflictError(
+                f"{part.name} was imported without its field {format_names(names)}; gate the "
+                f"files, or submit them to a new run with {format_options('--tag-column', names)}"
+            )

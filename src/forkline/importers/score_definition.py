@@ -1,0 +1,210 @@
+"""What imported scores mean. Each imported record holds that in its metadata, for later commands.
+
+A label of the run would not do: a submit token cannot write one, and an export does not hold it.
+"""
+
+import heapq
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping
+from dataclasses import dataclass
+from itertools import islice
+from typing import Any, Literal
+
+import msgspec
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import ImportOptions, InputKind, format_names
+from forkline.importers.imported_log import MAX_AUTOMATIC_TAG_LENGTH, ImportedLog, hash_content
+from forkline.records import Record
+from forkline.records.record_layout import DEFAULT_METRIC
+
+IMPORT_FIELD = "imported_from"  # a key of a record's metadata
+_LEGACY_FIELD = "left_out_count"  # in the metadata of a log that release 0.3.0 or earlier imported
+_ENCODED_FIELDS = [f'"{name}"'.encode() for name in (IMPORT_FIELD, _LEGACY_FIELD)]
+# These limits keep a record's metadata within its own.
+_MAX_NAME_COUNT = 100
+_MAX_SAMPLE_DIGEST_COUNT = 64
+
+
+class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What was measured, and how. An empty field is unknown, or was declared not to matter."""
+
+    kind: InputKind
+    task: str | None = None
+    is_task_certain: bool = True
+    model: str | None = None
+    settings: dict[str, str] = {}  # hashes, because a model's arguments may hold a secret
+    reducer: str | None = None
+    epoch_count: int | None = None
+    scorer_options: dict[str, str] = {}  # hashes, by the metric's name in the file
+    score_values: dict[str, float | None] = {}
+    # The name in the file of each metric that is stored under another. None matches any name.
+    source_metrics: dict[str, str | None] = {}
+    offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
+    omitted_tags: list[str] = []  # fields that the file has, and its records do not
+    test_id: Literal["content", "name"] | None = None
+
+
+class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The value of `IMPORT_FIELD`."""
+
+    version: Literal[1]
+    definition: ScoreDefinition
+    # The hash of a sample's test ID, by the hash of its key. The lowest keys are a sample that
+    # overlapping files have in common.
+    sample_digests: dict[str, str] = {}
+    shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
+    test_count: int | None = None  # of a worker that has several records
+
+
+@dataclass(eq=False)
+class DefinedScores:
+    """The tests of a log, or of records, that have one definition."""
+
+    name: str  # for messages
+    definition: ScoreDefinition
+    test_ids: Collection[str]
+    sample_digests: Collection[tuple[str, str]]
+    metric: str  # the stored name of the one that is pooled
+
+    @property
+    def source_metric(self) -> str | None:
+        """The name of `metric` in the file, or None if it matches any."""
+        return self.definition.source_metrics.get(self.metric, self.metric)
+
+
+def _hash_values(values: Mapping[str, object]) -> dict[str, str]:
+    pairs = ((name, value) for name, value in values.items() if value is not None)
+    return {name[:200]: hash_content(value)[:8] for name, value in islice(pairs, _MAX_NAME_COUNT)}
+
+
+def _limit_names(names: Iterable[str]) -> list[str]:
+    return sorted(name for name in names if 0 < len(name) <= MAX_AUTOMATIC_TAG_LENGTH)[
+        :_MAX_NAME_COUNT
+    ]
+
+
+def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescription:
+    """Return what the records of `log` say about their scores."""
+    source_metrics: dict[str, str | None] = dict(log.source_metrics)
+    if options.declares_one_metric:
+        source_metrics |= dict.fromkeys((log.metric, DEFAULT_METRIC))
+    definition = ScoreDefinition(
+        kind=log.kind,
+        task=log.task,
+        is_task_certain=log.is_task_certain,
+        model=None if options.allow_mixed_models else log.model and log.model[:1024],
+        settings={} if options.allow_mixed_models else _hash_values(log.settings),
+        reducer=log.reducer,
+        epoch_count=log.epoch_count,
+        scorer_options=_hash_values(log.scorer_options),
+        score_values=dict(islice(options.score_values.items(), _MAX_NAME_COUNT)),
+        source_metrics=source_metrics,
+        offered_metrics=_limit_names(log.offered_metrics),
+        omitted_tags=_limit_names(log.omitted_tags),
+        test_id=options.test_id,
+    )
+    digests = (
+        (hash_content(key)[:16], hash_content(test_id)[:8])
+        for key, test_id in log.test_ids_by_key.items()
+        if options.test_id is None
+    )
+    shard = [sorted(log.scores.get(log.metric, ())), log.lineage, log.replicate_key]
+    return ImportDescription(
+        version=1,
+        definition=definition,
+        sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
+        shard_hash=None if log.has_worker_column else hash_content(shard)[:16],
+    )
+
+
+def define_log_scores(log: ImportedLog, options: ImportOptions) -> DefinedScores:
+    """Return the selected metric of `log`, as its records would define it."""
+    description = describe_import(log, options)
+    test_ids, digests = log.scores.get(log.metric, ()), description.sample_digests.items()
+    return DefinedScores(log.file_name, description.definition, test_ids, digests, log.metric)
+
+
+def may_be_imported(record: bytes) -> bool:
+    """Return False if a record, stored or as JSON, is certainly not from a log or table."""
+    return any(name in record for name in _ENCODED_FIELDS)
+
+
+def _read_description(metadata: Mapping[str, Any]) -> ImportDescription | None:
+    fields = metadata.get(IMPORT_FIELD)
+    if fields is None and _LEGACY_FIELD in metadata and metadata.keys() & {"reducer", "filter"}:
+        definition = {
+            "kind": "Inspect AI log" if "scorer" in metadata else "harness samples file",
+            "is_task_certain": False,
+            "model": metadata.get("model"),
+            "source_metrics": {DEFAULT_METRIC: None},
+            "reducer": metadata.get("reducer") or metadata.get("filter"),
+        }
+        # As its own task, so that only records with the same tests are compared.
+        fields = {"version": 1, "definition": definition | {"task": definition["reducer"]}}
+    if not (isinstance(fields, dict) and "definition" in fields):
+        return None
+    try:
+        return msgspec.convert(fields, ImportDescription)
+    except msgspec.ValidationError as error:
+        raise InvalidRecordError(f"metadata[{IMPORT_FIELD!r}] is invalid: {error}") from None
+
+
+class ImportedRecords:
+    """Collects the descriptions in the records of a run or of record files."""
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        # By encoded definition: the definition, its first worker, its tests and their digests.
+        self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
+        self._workers_by_shard: dict[str, set[str]] = defaultdict(set)
+        self._split_workers: dict[tuple[str, int], set[str]] = defaultdict(set)
+
+    def __bool__(self) -> bool:
+        return bool(self._groups)
+
+    def add_record(
+        self, worker_id: str, test_ids: Collection[str], metadata: Mapping[str, Any]
+    ) -> None:
+        """Add a record, unless it was not imported."""
+        if (description := _read_description(metadata)) is None:
+            return
+        definition = description.definition
+        _, _, all_test_ids, digests = self._groups.setdefault(
+            msgspec.json.encode(definition), (definition, worker_id, set(), set())
+        )
+        all_test_ids.update(test_ids)
+        digests.update(description.sample_digests.items())
+        if description.shard_hash:
+            self._workers_by_shard[description.shard_hash].add(worker_id)
+        if description.test_count:
+            self._split_workers[worker_id, description.test_count].update(test_ids)
+
+    def add_stored_record(self, stored: bytes) -> None:
+        """Add a record in its stored form, unless it was not imported."""
+        if may_be_imported(stored):
+            record = Record.from_stored(stored)
+            self.add_record(record.worker_id, record.scores or (), record.metadata or {})
+
+    def list_scores(self, metric: str) -> list[DefinedScores]:
+        """Return the scores of each definition, where `metric` is the one that is pooled."""
+        return [
+            DefinedScores(f"{self._name} (worker {worker_id})", definition, tests, digests, metric)
+            for definition, worker_id, tests, digests in self._groups.values()
+        ]
+
+    def list_gaps(self, surplus_worker_count: int | None) -> list[str]:
+        """Return what the records lack. The argument is None without `expected_workers`."""
+        gaps = [
+            f"{self._name} has {len(test_ids):,} of the {count:,} tests of worker {worker_id!r}"
+            for (worker_id, count), test_ids in self._split_workers.items()
+            if len(test_ids) < count
+        ]
+        reruns = [sorted(item) for item in self._workers_by_shard.values() if len(item) > 1]
+        rerun_count = sum(len(item) - 1 for item in reruns)
+        if surplus_worker_count is not None and rerun_count > max(0, surplus_worker_count):
+            gaps.append(
+                f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
+                "tests, and without `runs submit --worker-id` they may be reruns of one job"
+            )
+        return gaps

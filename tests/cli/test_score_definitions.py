@@ -1,0 +1,251 @@
+"""A run records what its scores mean, and every later command checks that or refuses."""
+
+import math
+from pathlib import Path
+from types import SimpleNamespace
+
+import pandas as pd
+import pytest
+from inspect_ai import Epochs
+from inspect_ai.model import GenerateConfig, get_model
+from inspect_ai.scorer import match, mean, scorer, stderr
+
+from forkline import Client
+from forkline.cli import spool
+from forkline.cli.run_imports import PROBED_RECORD_COUNT, read_run_imports
+from forkline.importers import FileSet
+from forkline.records import Record, record_limits
+from tests.importers.harness_files import write_harness_output
+from tests.importers.inspect_logs import make_sample, make_samples, read_score, write_log
+
+__all__ = ["write_log"]
+
+
+@scorer(metrics={"*": [mean()]})
+def scripted_object():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+@scorer(metrics={"solved": [mean()], "safety": [mean(), stderr(cluster="repo")]})
+def clustered_object():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+def write_table(name, indexes=range(20), **columns):
+    frame = pd.DataFrame({"test_id": [f"{index}-case" for index in indexes], **columns})
+    frame.to_csv(name, index=False)
+    return name
+
+
+@pytest.fixture
+def submit_unchecked(cluster, run_id):
+    """A function that submits files as a submit token does, which cannot read or label the run."""
+
+    def submit(*paths, convert_records=list):
+        with Client(cluster.urls) as client, FileSet(paths) as files:
+            records = convert_records(map(Record.from_stored, files.iterate_records()))
+            client.submit_many(run_id, records)
+
+    return submit
+
+
+def test_score_column_is_read_beside_a_run(run_on_cluster, run_id):
+    run, option = run_on_cluster, ("--score-column", "resolved")
+    first, second = (
+        write_table(f"{start}.csv", range(start, start + 20), score=0.9, resolved=0)
+        for start in (0, 20)
+    )
+    for _ in range(2):
+        run("runs", "submit", run_id, first, *option, "--create")
+    assert "'resolved' and 'score'" in run("runs", "submit", run_id, second, exit_code=4).stderr
+    assert run("runs", "seal", run_id, "--json").parse_json()["estimate"] == 0
+    assert run("compare", first, run_id, *option, "--json").parse_json()["difference"] == 0
+    run("compare", first, run_id, exit_code=4)
+
+
+def test_named_metrics_are_one_only_if_declared(run_on_cluster, run_id, write_records):
+    scores = {f"{index}-case": {"resolved": 0} for index in range(20)}
+    baseline = write_records([{"worker_id": "w", "scores": scores}])
+    run_on_cluster("runs", "submit", run_id, baseline, "--metric=resolved", "--create", "--seal")
+    command = "compare", write_table("a.csv", resolved=0, safety=1), run_id
+    for option in ("--metric=safety", "--score-column=safety"):
+        assert "--metric" in run_on_cluster(*command, option, exit_code=2).stderr
+    outcome = run_on_cluster(*command, "--score-column=safety", "--metric=score", "--json")
+    assert outcome.parse_json()["difference"] == 1
+
+
+def test_selected_metric_is_compared_with_the_same_of_a_run(run_on_cluster, run_id, write_log):
+    samples = make_samples(*[[{"solved": 0, "safety": 1}]] * 2)
+    log = write_log(samples, scorer=scripted_object()).location
+    run_on_cluster("runs", "create", run_id)
+    run_on_cluster("runs", "submit", run_id, log, "--score-key=solved", "--seal")
+    outcome = run_on_cluster("compare", log, run_id, "--score-key=safety", "--json")
+    assert outcome.parse_json()["difference"] == 0
+
+
+def test_metric_named_score_is_not_overwritten(run_on_cluster, run_id, write_log):
+    log = write_log(make_samples([{"score": 1, "refusal": 0}]), scorer=scripted_object()).location
+    run_on_cluster("runs", "create", run_id)
+    outcome = run_on_cluster("runs", "submit", run_id, log, "--score-key=refusal", exit_code=4)
+    assert "--metric refusal" in outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "message"),
+    [
+        ("epochs", [Epochs(2, "mean"), Epochs(2, "max")], "--reducer"),
+        ("epochs", [Epochs(2, "max"), Epochs(3, "max")], "epochs"),
+        ("scorer", [match(location="any"), match(location="exact")], "scorer's options"),
+    ],
+)
+def test_scores_with_different_definitions_are_refused(
+    run_on_cluster, run_id, write_log, name, values, message
+):
+    run = run_on_cluster
+    first, second = (write_log(make_samples([0, 1, 0]), **{name: item}).location for item in values)
+    run("runs", "submit", run_id, first, "--create")
+    assert message in run("runs", "submit", run_id, second, exit_code=4).stderr
+    metric = run("runs", "seal", run_id, "--json").parse_json()["metric"]
+    run("runs", "export", run_id, "-o", "export.jsonl")
+    for baseline in (first, run_id, "export.jsonl"):
+        run("compare", first, baseline, "--metric", metric)
+        assert message in run("compare", second, baseline, "--metric", metric, exit_code=4).stderr
+
+
+def test_reducer_of_a_run_that_an_earlier_release_imported_is_checked(
+    run_on_cluster, run_id, write_log, submit_unchecked
+):
+    first, second = (
+        write_log(make_samples([0, 1]), epochs=Epochs(2, name)).location for name in ("mean", "max")
+    )
+    metadata = {"model": "mockllm/model", "scorer": "scripted", "reducer": "mean"}
+    fields = {"metadata": metadata | {"left_out_count": 0}}
+    run_on_cluster("runs", "create", run_id)
+    submit_unchecked(first, convert_records=lambda items: [next(items).to_dict() | fields])
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("compare", first, run_id)
+    assert "--reducer" in run_on_cluster("compare", second, run_id, exit_code=4).stderr
+
+
+def test_gate_refuses_models_that_no_submission_compared(run_on_cluster, run_id, submit_unchecked):
+    run_on_cluster("runs", "create", run_id)
+    for start, model in ((0, "weak"), (20, "strong")):
+        submit_unchecked(write_table("a.csv", range(start, start + 20), model=model, score=1))
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
+    for name in (run_id, "export.jsonl"):
+        gate = "check", name, "--at-least", 0
+        assert "different models" in run_on_cluster(*gate, exit_code=4).stderr
+        run_on_cluster(*gate, "--allow-mixed-models")
+
+
+def test_logs_of_different_systems_are_not_replicates(run_command, write_log):
+    first = write_log(make_samples([1], [0])).location
+    model = get_model("mockllm/model", config=GenerateConfig(reasoning_effort="low"))
+    for options, message in [
+        ({"model": model}, "reasoning_effort"),
+        ({"token_limit": 100}, "token_limit"),
+        ({"version": 2}, "task.version"),
+        ({"name": "other"}, "--test-id name"),
+    ]:
+        second = write_log(make_samples([1], [0]), **options).location
+        assert message in run_command("pool", first, second, exit_code=4).stderr
+
+
+def test_harness_tasks_on_the_same_documents_are_not_replicates(run_command):
+    write_harness_output(Path("output"), {"mc1": [0, 0], "mc2": [1, 1]}, has_shared_documents=True)
+    command = "pool", "output", "--where", "task=mc2", "--json"
+    assert "--test-id name" in run_command(*command, exit_code=4).stderr
+    assert run_command(*command, "--test-id", "name").parse_json()["estimate"] == 1
+
+
+def test_logs_of_one_task_by_two_tools_are_refused(run_command, write_log):
+    (samples,) = write_harness_output(Path("output"), {"quiz": [0, 1]})
+    command = "pool", samples, write_log(make_samples([0], [1]), name="quiz").location
+    assert "different tools" in run_command(*command, exit_code=4).stderr
+    run_command(*command, "--test-id", "content")
+
+
+def test_sample_keeps_its_test_id_across_submissions(run_on_cluster, run_id, write_log):
+    first, second = (write_log([make_sample([1], text, "a")]).location for text in "xy")
+    submit = "runs", "submit", run_id
+    run_on_cluster(*submit, first, "--create")
+    assert "different content" in run_on_cluster(*submit, second, exit_code=4).stderr
+    assert "by name" in run_on_cluster(*submit, first, "--test-id=name", exit_code=4).stderr
+
+
+def test_different_tests_with_one_number_are_not_paired(run_command, write_log):
+    logs = []
+    for name in ("algebra", "history"):
+        pd.DataFrame({"id": [0, 1], "subject": name, "score": 1}).to_csv(f"{name}.csv", index=False)
+        logs.append(write_log([make_sample([1], repo=f"{name}{i}") for i in range(2)]).location)
+    for sides in (logs, ("algebra.csv", "history.csv")):
+        assert "--test-" in run_command("compare", *sides, exit_code=4).stderr
+    run_command("compare", "algebra.csv", "history.csv", "--repeat-column", "subject")
+
+
+@pytest.mark.parametrize("options", [(), ("--worker-id", "shard-1")])
+def test_rerun_does_not_stand_for_a_missing_worker(run_on_cluster, run_id, options):
+    run_on_cluster("runs", "create", run_id, "--expected-workers", 2, "--branch-depth", 0)
+    for last_score in (0, 1):
+        table = write_table("a.csv", score=[1] * 19 + [last_score])
+        run_on_cluster("runs", "submit", run_id, table, *options)
+    result = run_on_cluster("runs", "seal", run_id, "--allow-incomplete", "--json").parse_json()
+    assert result["is_incomplete"] == bool(options)
+    run_on_cluster("check", run_id, "--at-least", 0.6, exit_code=3 if options else 4)
+
+
+def test_numbered_trials_are_different_workers(run_on_cluster, run_id):
+    run_on_cluster("runs", "create", run_id, "--expected-workers", 2)
+    for trial in range(2):
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", trial=trial, score=trial))
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("check", run_id, "--at-least", 0)
+
+
+def test_run_without_imports_is_not_downloaded():
+    def export_ndjson(run_id, raw):
+        yield b'{"worker_id": "w", "scores": {"t": 1}}\n' * PROBED_RECORD_COUNT
+        pytest.fail("a second chunk was requested")
+
+    client, run = (
+        SimpleNamespace(export_ndjson=export_ndjson),
+        SimpleNamespace(run_id="r", labels={}),
+    )
+    assert not read_run_imports(client, run)
+
+
+def test_parts_of_one_table_are_sent_in_one_request(monkeypatch):
+    monkeypatch.setattr(spool, "MAX_BATCH_BYTES", 10)
+    records = [Record(worker_id, scores={str(i): 1}) for i, worker_id in enumerate("aaab")]
+    with spool.spool_records(record.to_stored() for record in records) as (_, batches):
+        assert [batch.record_count for batch in batches] == [3, 1]
+
+
+def test_gate_refuses_a_part_of_one_table(run_on_cluster, run_id, submit_unchecked, monkeypatch):
+    monkeypatch.setattr(record_limits, "MAX_IDS_PER_RECORD", 10)
+    run_on_cluster("runs", "create", run_id, "--expected-workers", 1)
+    submit_unchecked(write_table("a.csv", score=1), convert_records=lambda items: [next(items)])
+    run_on_cluster("runs", "seal", run_id)
+    outcome = run_on_cluster("check", run_id, "--at-least", 0, exit_code=4)
+    assert "10 of the 20 tests" in outcome.stderr
+
+
+@pytest.mark.parametrize(
+    ("second_value", "create_scorer"), [(math.nan, scripted_object), (1, clustered_object)]
+)
+def test_other_metric_is_not_stored_without_its_gap_or_clusters(
+    run_on_cluster, run_id, write_log, second_value, create_scorer
+):
+    values = [{"solved": 1, "safety": 1}, {"solved": 1, "safety": second_value}]
+    samples = [make_sample(values, str(index), repo=index // 2) for index in range(4)]
+    log = write_log(samples, scorer=create_scorer(), epochs=Epochs(2, "max")).location
+    outcome = run_on_cluster("runs", "submit", run_id, log, "--metric=solved", "--create", "--seal")
+    assert "'safety' is not imported" in outcome.stderr
+    run_on_cluster("check", run_id, "--metric=safety", "--at-least", 0, exit_code=2)

@@ -1,0 +1,30 @@
+"""Output directories in the layout of lm-evaluation-harness, for any tasks and groups."""
+
+import json
+
+DATE = "2026-01-02T03-04-05.678901"
+NO_METRICS = "no metrics"  # as the value of a document
+
+
+def write_harness_output(
+    directory, values_by_task, reported_scores=None, groups=None, has_shared_documents=False
+):
+    """Write each task's values of `acc` and the results file. Return the samples files."""
+    directory.mkdir(exist_ok=True)
+    paths = [directory / f"samples_{task}_{DATE}.jsonl" for task in values_by_task]
+    for path, (task, values) in zip(paths, values_by_task.items(), strict=True):
+        prefix = "" if has_shared_documents else task
+        rows = [
+            {"doc_id": index, "doc": {"question": f"{prefix} {index}"}, "resps": [task]}
+            | ({"metrics": []} if value == NO_METRICS else {"metrics": ["acc"], "acc": value})
+            for index, value in enumerate(values)
+        ]
+        path.write_text("".join(json.dumps(row | {"filter": "none"}) + "\n" for row in rows))
+    scores = {name: {"acc,none": score} for name, score in (reported_scores or {}).items()}
+    document = {
+        "results": {task: {} for task in values_by_task} | scores,
+        "group_subtasks": groups or {},
+        "n-samples": {task: {"effective": len(item)} for task, item in values_by_task.items()},
+    }
+    (directory / f"results_{DATE}.json").write_text(json.dumps(document))
+    return paths
