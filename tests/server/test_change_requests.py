@@ -12,16 +12,23 @@ from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
 from forkline.server.routes import ROUTES
 from tests.server.harness import TIMEOUT_SECONDS, encode_get, encode_submission, make_record
 
-CHANGE_ROUTES = [
-    route
-    for route in ROUTES
-    if route.method != "GET" and route.name not in ("submit_records", "create_run", "start_scrub")
-]
+COMMUTING_NAMES = (
+    "submit_records",
+    "create_run",
+    "start_scrub",
+    "restore_records",
+    "begin_restore",
+)
+CHANGE_ROUTES = [r for r in ROUTES if r.method != "GET" and r.name not in COMMUTING_NAMES]
 SERVICE_METHODS = (
-    *("edit_labels", "delete_run", "set_pinned", "restore_run"),
+    *("edit_labels", "delete_run", "set_pinned", "restore_run", "finish_restore"),
     *("seal", "set_draining", "remove_node", "accept_losses"),
 )
-BODIES = {"restore_run": b'{"created_at": 1}', "accept_losses": b'{"all_runs": true}'}
+BODIES = {
+    "finish_restore": b'{"labels": {}, "is_pinned": false}',
+    "restore_run": b'{"created_at": 1}',
+    "accept_losses": b'{"all_runs": true}',
+}
 
 
 @pytest.mark.parametrize("is_closed", [False, True])
