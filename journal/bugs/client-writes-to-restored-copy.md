@@ -12,7 +12,7 @@ ID of its first successful call, accepts an advertised URL only with that ID, an
 421. A comparison at adoption alone would miss an address that changes hands later, and a list of URLs that mixes two clusters.
 
 **Cost.** 55 bytes in each request and reply. Behind a proxy that removes the header, the client uses only the URLs that it was given.
-A client whose cluster is replaced must be closed or created again. Of URLs that lead to two clusters, it uses the cluster that
-answers first.
+A client whose cluster is replaced must be closed or created again. A new client has no ID yet:
+see [new-client-with-two-clusters.md](new-client-with-two-clusters.md).
 
 **Tests.** `tests/client/test_cluster_identity.py`, and the fast path's in `tests/server/test_change_requests.py`.

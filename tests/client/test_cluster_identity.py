@@ -9,12 +9,14 @@ import pytest
 import forkline
 from forkline import AsyncClient, Client
 from forkline.client.client_options import ClientOptions
+from forkline.client.connection_pool import ConnectionPool
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest
 from forkline.schema import CLUSTER_ID_HEADER, RunInfo
+from forkline.url_digests import compute_url_digest
 from tests.client.scripted_node import encode_reply, reply_with, reply_with_problem
 from tests.client.test_retries import ACKNOWLEDGEMENT, NO_HEDGING, RECORD, serve_run
-from tests.cluster.helpers import generate_records
+from tests.cluster.helpers import generate_records, wait_until
 
 
 def format_header(cluster_id):
@@ -76,11 +78,40 @@ def test_concurrent_first_calls_are_acknowledged_by_one_cluster(start_node):
     assert sorted(node.count_submissions() for node in nodes) == [1, 2]
 
 
+def build_alias(url):
+    return url.replace("127.0.0.1", "localhost")
+
+
+def test_new_client_probes_only_urls_that_the_cluster_does_not_advertise(
+    cluster, run_id, paused_url, monkeypatch
+):
+    async def find_other_cluster(pool, url_digests, cluster_id):
+        probed_digests.update(url_digests)
+        return await find_unpatched(pool, url_digests, cluster_id)
+
+    def list_probed_urls(urls):
+        probed_digests.clear()
+        with Client(urls, timeout_seconds=120) as client:
+            client.create_run(run_id)
+        return [url for url in urls if compute_url_digest(url) in probed_digests]
+
+    probed_digests, find_unpatched = set(), ConnectionPool._find_other_cluster
+    monkeypatch.setattr(ConnectionPool, "_find_other_cluster", find_other_cluster)
+    # An ingress that started before its peers learns of them at its first refusal.
+    wait_until(lambda: not any(list_probed_urls(cluster.urls) for _ in range(20)))
+    wait_until(lambda: list_probed_urls([*cluster.urls, paused_url]) == [paused_url])
+    assert list_probed_urls([*map(build_alias, cluster.urls)]) == []
+
+
 def test_urls_of_two_clusters_do_not_split_a_run(start_cluster, run_id):
     urls = [start_cluster(1).urls[0] for _ in range(2)]
     for url in urls:
         httpx.put(f"{url}/v1/runs/{run_id}", timeout=120).raise_for_status()
-    with Client(urls, **NO_HEDGING) as client:
+    for _ in range(10):
+        client = Client(urls, **NO_HEDGING)
+        with client, pytest.raises(forkline.ConflictError, match="different clusters"):
+            client.submit(run_id, RECORD)
+    with Client(map(build_alias, urls), **NO_HEDGING) as client:
         for record in generate_records(10):
             client.submit(run_id, record)
     results = [httpx.get(f"{url}/v1/runs/{run_id}/result", timeout=120).json() for url in urls]

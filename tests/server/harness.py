@@ -203,7 +203,9 @@ class ServerThread:
             lambda _, context: self.loop_errors.append(context)
         )
         metrics = Metrics([route.name for route in ROUTES], *counters)
-        application = Application(settings, self.services, self.services, metrics, b"cluster")
+        application = Application(
+            settings, self.services, self.services, metrics, b"cluster", lambda digests: []
+        )
         self._count_converted_requests(application)
         self.http = HttpServer(application, limits, metrics, self._listener, tls_context)
         self._stop = asyncio.Event()

@@ -4,7 +4,7 @@ import asyncio
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
@@ -15,20 +15,23 @@ from forkline.client.client_options import ClientOptions, normalize_url, select_
 from forkline.client.exchange import (
     ApiRequest,
     AttemptFailure,
+    RetryScope,
     classify_connect_error,
     classify_exchange_error,
     classify_other_cluster,
     classify_reply,
 )
 from forkline.client.http_connection import NodeConnection
-from forkline.errors import ForklineError, InvalidRequestError
+from forkline.errors import ForklineError, InvalidRequestError, WrongClusterError
 from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
+from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_SECONDS = 5.0
 # Longer than a node's default request deadline, so its 503 normally arrives first.
 READ_TIMEOUT_SECONDS = 15.0
+UNKNOWN_URL_TIMEOUT_SECONDS = 1.0  # of a probe, beyond `failover_seconds`
 MAX_IDLE_SECONDS = 60.0  # A node closes a connection that is idle for 75 s.
 _CLUSTER_ID_NAME = CLUSTER_ID_HEADER.lower().encode()
 
@@ -69,14 +72,13 @@ class _NodeRoute:
             self._target_prefix = url
             self._headers += self.proxy.authorization_header
 
-    def encode_head(self, request: ApiRequest, cluster_id: str) -> bytes:
-        cluster = f"{CLUSTER_ID_HEADER}: {cluster_id}\r\n" if cluster_id else ""
+    def encode_head(self, request: ApiRequest, cluster_header: str) -> bytes:
         content_type = f"Content-Type: {request.content_type}\r\n" if request.body else ""
         length = "" if request.method == "GET" else f"Content-Length: {len(request.body)}\r\n"
         request_id = f"{REQUEST_ID_HEADER}: {request.request_id}\r\n" if request.request_id else ""
         return (
             f"{request.method} {self._target_prefix}{request.path} HTTP/1.1\r\n"
-            f"{self._headers}{cluster}{request_id}{content_type}{length}\r\n"
+            f"{self._headers}{cluster_header}{request_id}{content_type}{length}\r\n"
         ).encode("ascii")
 
     def take_idle_connection(self) -> NodeConnection | None:
@@ -94,11 +96,13 @@ class ConnectionPool:
     The caller bounds the requests in flight. At most `max_concurrency` further connections idle.
 
     The first 2xx reply, other than to a probe, sets `cluster_id`. Later requests name it, so a node
-    of another cluster refuses them, and the reply of such a node never counts.
+    of another cluster refuses them, and the reply of such a node never counts. Earlier requests
+    name `urls`. A node that knows only some of them refuses until the client has probed the others.
     """
 
-    def __init__(self, options: ClientOptions) -> None:
+    def __init__(self, options: ClientOptions, urls: Sequence[str] = ()) -> None:
         self.cluster_id = ""
+        self._unchecked_urls = urls if len(urls) > 1 else ()
         self._options = options
         self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
@@ -130,9 +134,35 @@ class ConnectionPool:
     ) -> ApiReply | AttemptFailure:
         """Send `request` to the node at `url` once. `on_send` precedes its first byte."""
         outcome = await self._send_once(url, request, on_send)
+        details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
+        if digests := details.get("unknown_url_digests"):
+            if other_url := await self._find_other_cluster(digests, details["cluster_id"]):
+                message = (
+                    f"{url} and {other_url} belong to different clusters; "
+                    "give the client the URLs of one cluster"
+                )
+                return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
+            self._unchecked_urls = ()
+            outcome = await self._send_once(url, request)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome
+
+    async def _find_other_cluster(self, url_digests: list[str], cluster_id: str) -> str | None:
+        """Return a URL of `url_digests` that answers with another ID than `cluster_id`, if any."""
+        options = self._options
+        seconds = min(
+            UNKNOWN_URL_TIMEOUT_SECONDS + options.failover_seconds, options.timeout_seconds / 2
+        )
+        urls = [url for url in self._unchecked_urls if compute_url_digest(url) in url_digests]
+        replies = await asyncio.gather(*(self.probe(url, "/healthz", seconds) for url in urls))
+        return next((r.url for r in replies if r and r.cluster_id not in ("", cluster_id)), None)
+
+    def _format_cluster_header(self) -> str:
+        if self.cluster_id:
+            return f"{CLUSTER_ID_HEADER}: {self.cluster_id}\r\n"
+        digests = ",".join(sorted(map(compute_url_digest, self._unchecked_urls)))
+        return digests and f"{URL_DIGESTS_HEADER}: {digests}\r\n"
 
     async def _send_once(
         self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
@@ -162,7 +192,9 @@ class ConnectionPool:
         self, connection: NodeConnection, url: str, route: _NodeRoute, request: ApiRequest
     ) -> ApiReply | AttemptFailure:
         seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
-        connection.send_request(route.encode_head(request, self.cluster_id), request.body)
+        connection.send_request(
+            route.encode_head(request, self._format_cluster_header()), request.body
+        )
         chunks = [await connection.read_chunk(seconds)]
         is_success = connection.status < 300
         is_streamed = is_success and request.is_streamed

@@ -55,7 +55,7 @@ class ClientSession:
 
     def __init__(self, urls: list[str], options: ClientOptions) -> None:
         self.options = options
-        self.pool = ConnectionPool(options)
+        self.pool = ConnectionPool(options, urls)
         self.nodes = NodeSelector(urls, self.pool)
         self.outages = OutageMonitor(options)
         self.small_body_hedges, self.large_body_hedges = HedgeBudget(), HedgeBudget()

@@ -121,7 +121,7 @@ class AttemptFailure:
         """
         if isinstance(self.error, errors.LimitExceededError):
             return "field" in self.error.details
-        if isinstance(self.error, errors.RunNotFoundError):
+        if isinstance(self.error, errors.RunNotFoundError | errors.WrongClusterError):
             return False
         return isinstance(self.error, _STABLE_REFUSALS)
 

@@ -36,6 +36,7 @@ from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings
 from forkline.tokens import derive_signing_key
+from forkline.url_digests import URL_DIGESTS_HEADER
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +45,7 @@ _SUBMIT_ROUTE_NAME = SUBMIT_ROUTE.name
 _RUN_ID = re.compile(RUN_ID_PATTERN)
 _HEAD_CACHE_SIZE = 8192
 _MAX_CACHED_HEAD_BYTES = 1024
+_URL_DIGESTS_NAME = URL_DIGESTS_HEADER.lower().encode()
 
 
 class Application:
@@ -56,7 +58,9 @@ class Application:
         cluster: ClusterService,
         metrics: Metrics,
         cluster_id: bytes,
+        list_unknown_digests: Callable[[list[str]], list[str]],
     ) -> None:
+        self._list_unknown_digests = list_unknown_digests
         # A hash, because the keys of the peer protocol derive from the ID itself.
         self._cluster_id = hashlib.sha256(b"forkline HTTP API" + cluster_id).hexdigest()[:32]
         self.common_headers = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n".encode()
@@ -78,14 +82,15 @@ class Application:
 
     def prepare_request(self, head: bytes) -> HttpRequest:
         """Return what follows from `head`. Raises `BadRequestError` if it is malformed."""
-        if len(head) > _MAX_CACHED_HEAD_BYTES:
-            return self._build_request(head)
-        request = self._get_cached_request(head)
-        if request.expiring_claims is not None:
-            try:
+        is_cached = len(head) <= _MAX_CACHED_HEAD_BYTES
+        request = self._get_cached_request(head) if is_cached else self._build_request(head)
+        try:
+            if request.expiring_claims is not None:
                 request.expiring_claims.check_expiry(time.time())
-            except UnauthenticatedError as error:
-                return msgspec.structs.replace(request, rejection=build_problem_response(error))
+            if request.url_digests:
+                self._check_url_digests(request.url_digests.split(","))
+        except (UnauthenticatedError, WrongClusterError) as error:
+            return msgspec.structs.replace(request, rejection=build_problem_response(error))
         return request
 
     def handle_request(
@@ -145,6 +150,15 @@ class Application:
             _log_operation(request, response)
         respond(response)
 
+    def _check_url_digests(self, digests: list[str]) -> None:
+        if unknown_digests := self._list_unknown_digests(digests):
+            raise WrongClusterError(
+                f"{len(unknown_digests)} of the URLs in {URL_DIGESTS_HEADER} are unknown to "
+                f"cluster {self._cluster_id}",
+                cluster_id=self._cluster_id,
+                unknown_url_digests=unknown_digests,
+            )
+
     def _build_request(self, head_bytes: bytes) -> HttpRequest:
         head = parse_head(head_bytes)
         route_name = UNMATCHED_ROUTE_NAME
@@ -194,6 +208,7 @@ class Application:
             # Probes and links append parameters of their own to public routes.
             query=parse_query(head.query, route.query_type) if route.permission else None,
             expiring_claims=claims if claims and claims.expires_at is not None else None,
+            url_digests=head.get_header(_URL_DIGESTS_NAME) if route.permission else "",
         )
 
 

@@ -5,6 +5,7 @@ import socket
 
 from forkline.context import NodeContext
 from forkline.reduce.client import ReducerClient
+from forkline.server.advertised_urls import AdvertisedUrls
 from forkline.server.application import Application
 from forkline.server.http.http_limits import derive_limits
 from forkline.server.http.http_server import HttpServer
@@ -30,7 +31,10 @@ async def run_ingress(
     settings = context.settings
     metrics = Metrics([route.name for route in ROUTES], metrics_fd, settings.ingress_count, slot)
     runs = RunService(context, ReducerClient(context))
-    application = Application(settings, runs, ClusterService(context), metrics, context.cluster_id)
+    cluster, urls = ClusterService(context), AdvertisedUrls(context.directory, settings.name)
+    application = Application(
+        settings, runs, cluster, metrics, context.cluster_id, urls.list_unknown_digests
+    )
     tls_context = create_server_context(settings.tls)
     if tls_context is not None:
         # Only the process that issued a ticket could resume its session, and most clients never do.

@@ -32,6 +32,7 @@ class HttpRequest(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     other_run_id: str = ""  # the second run of a comparison
     query: Any = None
     expiring_claims: Claims | None = None
+    url_digests: str = ""  # of the URLs of a client that has yet to learn its cluster's ID
     has_client_left: Callable[[], bool] = lambda: False  # set on a copy, for a guarded change
 
 

@@ -17,8 +17,9 @@ from forkline.server.http.http_limits import MAX_CHUNK_FRAMING_BYTES
 HEAD_END = b"\r\n\r\n"
 # The only headers of a submission that llhttp or this server acts on. The fast path relies on that.
 INTERPRETED_HEADERS = frozenset(
-    b"authorization connection content-encoding content-length expect forkline-cluster-id host "
-    b"origin proxy-connection sec-fetch-site transfer-encoding upgrade".split()
+    b"authorization connection content-encoding content-length expect forkline-cluster-id "
+    b"forkline-url-digests host origin proxy-connection sec-fetch-site transfer-encoding "
+    b"upgrade".split()
 )
 
 
