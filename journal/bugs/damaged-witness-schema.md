@@ -10,10 +10,8 @@ start. The file was never renamed and filled again.
 **Fix.** Both errors count as damage, here and in the SQLite store of a local cluster.
 
 Flipping 2,744 bits of a table of two rows, one at a time, then raised no other error and caused no hang. But 28 flips hid
-rows without any error. A recovery of the metadata concludes from a missing copy that a run does not exist, so a node now runs
-SQLite's `integrity_check` on its table before it joins one.
+rows without any error, which is [another bug](damaged-witness-file-hides-runs.md).
 
-**Cost.** Each node reads its whole table once more in a recovery. An ordinary start does not.
+**Cost.** None.
 
-**Tests.** `test_schema_that_is_not_utf_8_is_reported_as_damage` and `test_index_that_hides_a_row_fails_the_verification` in
-`tests/storage/test_sorted_table.py`.
+**Test.** `test_schema_that_is_not_utf_8_is_reported_as_damage` in `tests/storage/test_sorted_table.py`.

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import logging
 import random
 import socket
 import time
@@ -25,6 +26,8 @@ from forkline.settings import NodeSettings
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import read_cluster_id
 from forkline.tls import create_client_context, create_server_context
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -75,6 +78,12 @@ async def open_context(
         rng = random.SystemRandom()
         registry = Registry(store)
         directory = NodeDirectory(registry)
+        is_recovery = role == REPLICA_ROLE and settings.recover_metadata
+        if is_recovery and read_cluster_id(LocalDisk(settings.data_directory)) is None:
+            logger.warning(
+                "with --recover-metadata, an empty data directory waits for a node that has data; "
+                "omit the option to start a new cluster"
+            )
         cluster_id = await retry_until_available(
             functools.partial(_join_cluster, settings, role, registry, rng.randbytes(16))
         )

@@ -5,7 +5,7 @@ import pytest
 import forkline
 from forkline.errors import ConfigurationError
 from forkline.node.local_metadata import run_metadata
-from tests.cluster.helpers import create_sealed_run, generate_records, send_request
+from tests.cluster.helpers import create_sealed_run, generate_records, send_request, wait_until
 
 
 @pytest.mark.parametrize(
@@ -59,3 +59,13 @@ def test_recovery_repairs_the_value_on_whichever_etcd_member_has_the_damage(star
         for run_id, result in results.items():
             assert send_request(node, "PUT", f"/v1/runs/{run_id}/pin").status_code == 204
             assert send_request(node, "GET", f"/v1/runs/{run_id}/result").content == result
+
+
+def test_node_with_a_damaged_cluster_id_exits_and_names_the_file(start_cluster):
+    [node] = start_cluster(1).nodes
+    node.stop()
+    path = node.data_directory / "identity.json"
+    path.write_bytes(path.read_bytes().replace(b'"cluster_id":"', b'"cluster_id":"00'))
+    node.start()
+    wait_until(lambda: not node.is_running(), "the node has exited")
+    assert f"{path} has cluster_id 00" in node.log_path.read_text()

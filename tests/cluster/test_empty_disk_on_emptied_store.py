@@ -38,7 +38,7 @@ def test_empty_node_denies_no_run_and_joins_the_recovery(start_cluster, founder_
     if founder_state == "recovering":
         empty_store()
         founder.start(["--recover-metadata"])
-        wait_until(lambda: "restarting every process" in founder.log_path.read_text())
+        wait_until(lambda: "waits for a node that has data" in founder.log_path.read_text())
     for node in others:
         node.start(["--recover-metadata"])
     wait_until_ready(others)

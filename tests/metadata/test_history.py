@@ -6,6 +6,7 @@ from forkline.metadata import history
 from forkline.metadata.group_layout import HomeGroup, Layout
 from forkline.metadata.history import includes_run, merge_nodes
 from forkline.metadata.model import Node, Run, Stream
+from forkline.replication.witness.store_witness import _includes_write
 from forkline.schema import RunConfig
 
 STREAM = Stream(
@@ -89,3 +90,9 @@ def test_copy_on_an_old_disk_does_not_outvote_a_seal():
     pinned = replace(OPEN, version=OPEN.version + 1, pin_version=1)
     chosen = choose_run(pinned, {"a": FIRST, "b": pinned, "c": pinned}, {"c"})
     assert (chosen.result, chosen.is_pinned) == (FIRST.result, True)
+
+
+def test_values_of_0_1_0_are_ordered_by_their_revisions():
+    sealed, deleted = (replace(run, version=0) for run in (FIRST, DELETED))
+    assert not includes_run(deleted, sealed)
+    assert _includes_write(deleted.replace_stream("r#0", revision=1), sealed)

@@ -161,6 +161,9 @@ class SimulatedTable:
         self._entries = entries
         self._write_history.append(changes)
 
+    def verify_structure(self) -> None:
+        """The simulated table has no index."""
+
     def discard(self) -> None:
         raise AssertionError("the simulator does not corrupt the table")
 

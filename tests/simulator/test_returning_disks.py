@@ -13,12 +13,14 @@ from tests.simulator.test_recovery_faults import (
     EMPTY_STORE,
     RUN_ID,
     accept_loss,
+    archive_run_without_third_node,
     call_ingress,
     create_run,
     delete_files,
     get_problems,
     list_paths,
     recover_from_third_node,
+    recover_store,
     remove_node,
     run_steps,
     seal_run,
@@ -180,5 +182,75 @@ def test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk(
         await return_volume(first, volume)
         info = await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
         assert (info.is_pinned, info.labels["a"]) == expected
+
+    run_steps(steps)
+
+
+async def replace_given_up_disks(cluster):
+    """Returns the original volume of the first machine."""
+    await recover_from_third_node(cluster)
+    third = cluster.machines[2]
+    third.settings = replace(third.settings, allow_missing_nodes=False)
+    volume, _ = (delete_files(machine, "") for machine in cluster.machines[:2])
+    await start_machines(cluster.machines)
+    return volume
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("joins_recovery", [False, True])
+def test_old_seal_or_deletion_does_not_end_a_continued_run(is_deleted, joins_recovery):
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        if is_deleted:
+            await store_records_without_third_node(cluster)
+            await call_ingress(first, lambda i: i.runs.delete_run(RUN_ID))
+        else:
+            await archive_run_without_third_node(cluster)
+        volume = await replace_given_up_disks(cluster)
+        await accept_loss(third)
+        await submit_records(third, [20, 21])
+        await asyncio.sleep(1)
+        if joins_recovery:
+            first.lose_power()
+            first.file_system.mount_volume(volume)
+            await recover_store(cluster, EMPTY_STORE)
+        else:
+            await return_volume(first, volume)
+        assert "another state of 1 runs (x)" in str(first.exit_error)
+        delete_files(first, "")
+        await start_machines([first])
+        assert (await seal_run(third)).record_count == 3
+
+    run_steps(steps)
+
+
+def test_disk_keeps_the_archive_of_a_run_that_expired_without_its_pin():
+    async def steps(cluster):
+        first, _, third = cluster.machines
+        await archive_run(cluster)
+        third.kill_node()
+        await apply_edits(first, [True])
+        for machine in cluster.machines:
+            machine.settings = replace(machine.settings, retention_seconds=1)
+        volume = await replace_given_up_disks(cluster)
+        assert get_stored_run(cluster).is_deleted
+        await return_volume(first, volume)
+        assert has_record(first, 4, "archives/")
+        delete_files(first, "archives/")
+        await start_machines([first])
+        assert await get_problems(third) == []
+
+    run_steps(steps)
+
+
+def test_open_run_that_one_returning_disk_restores_lists_the_other_disks_as_lost():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        third.kill_node()
+        await create_run(first)
+        await submit_records(first, [0])
+        await recover_from_third_node(cluster)
+        await start_machines([first])
+        assert second.node_name in get_stored_run(cluster).primary_stream.accepted_losses
 
     run_steps(steps)

@@ -46,8 +46,17 @@ def test_index_that_hides_a_row_fails_the_verification(tmp_path):
         table.write({"runs/a": b"sealed result"})
     before_index_key, _, after_index_key = path.read_bytes().rpartition(b"runs/a")
     path.write_bytes(before_index_key + b"suns/a" + after_index_key)
-    with (
-        closing(SqliteTable(path, verifies_structure=True)) as table,
-        pytest.raises(CorruptDataError, match="index"),
-    ):
-        table.scan("runs/", "runs/z", 1)
+    with closing(SqliteTable(path)) as table, pytest.raises(CorruptDataError, match="index"):
+        table.verify_structure()
+
+
+def test_damage_beside_the_database_file_undoes_no_commit(tmp_path):
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"run": b"open"})
+        table.write({"run": b"sealed result"})
+        for path in list(tmp_path.iterdir()):  # as a crash leaves them
+            content = path.read_bytes()
+            content = content if path.name == "table" else content.replace(b"sealed", b"realed")
+            path.with_name(f"crashed-{path.name}").write_bytes(content)
+    with closing(SqliteTable(tmp_path / "crashed-table")) as table:
+        assert table.scan("", "z", 1) == {"run": b"sealed result"}

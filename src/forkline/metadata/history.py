@@ -63,7 +63,8 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
     """Whether `later` can be `earlier`, or follow it in the same history."""
     if later is None or later.version < earlier.version:
         return False
-    if later.version == earlier.version:  # one history has one value for each version
+    # One history has one value for each version, but 0.1.0 gave every value version 0.
+    if later.version == earlier.version and (later.version or later.revision <= earlier.revision):
         return later == earlier or _clear_revisions(later) == _clear_revisions(earlier)
     return (
         later.pin_version >= earlier.pin_version
@@ -141,7 +142,7 @@ def choose_run(
         version=max(run.version for run in candidates),
         pin_version=candidates[0].pin_version,
     )
-    return stored if includes_run(stored, chosen) else chosen
+    return stored if stored and stored.version and includes_run(stored, chosen) else chosen
 
 
 def _includes_all(run: Run, others: list[Run]) -> bool:

@@ -450,6 +450,8 @@ class Reconciler:
         while self._requested_sweeps:
             sweep = self._requested_sweeps[0]
             await self._replica.context.directory.refresh()
+            if sweep == "scrub":
+                await self._witness.verify_table()
             runs = (
                 self._iterate_copies()
                 if sweep == "local"

@@ -38,20 +38,18 @@ class SortedTable(Protocol):
     def write(self, changes: Mapping[str, bytes | None]) -> None:
         """Apply `changes` atomically, and fsync them. A value of None deletes its key."""
 
+    def verify_structure(self) -> None:
+        """Read the whole table. A damaged index hides rows from `scan` without an error."""
+
     def discard(self) -> None:
         """Make the table empty, whatever state it is in."""
 
 
 class SqliteTable:
-    """Opens its file at the first use.
+    """Opens its file at the first use, in a time that does not depend on the file's size."""
 
-    Args:
-        verifies_structure: Read the whole file then. A damaged index hides rows without an error.
-    """
-
-    def __init__(self, path: Path, *, verifies_structure: bool = False) -> None:
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._verifies_structure = verifies_structure
         self._connection: sqlite3.Connection | None = None
         self._lock = threading.Lock()
 
@@ -73,6 +71,12 @@ class SqliteTable:
                 connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
             )
             _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
+
+    def verify_structure(self) -> None:
+        with self._use_connection() as connection:
+            [(verdict,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
+        if verdict != "ok":
+            raise CorruptDataError(f"{self._path}: {verdict}")
 
     def discard(self) -> None:
         self.close()
@@ -102,15 +106,12 @@ class SqliteTable:
         self._path.touch(mode=0o600)
         connection = sqlite3.connect(self._path, check_same_thread=False)
         try:
-            # An exclusive lock needs no shared-memory file, so the table opens on a full disk.
+            # With an exclusive lock, the WAL of an earlier release needs no shared-memory file.
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            connection.execute("PRAGMA journal_mode = WAL")
+            # SQLite takes a damaged frame of a WAL for its end, and drops all later commits.
+            connection.execute("PRAGMA journal_mode = PERSIST")
             connection.execute("PRAGMA synchronous = FULL")
             connection.execute(_CREATE)
-            if self._verifies_structure:
-                (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-                if verdict != "ok":
-                    raise sqlite3.DatabaseError(verdict)
         except SQLITE_ERRORS:
             connection.close()
             raise
@@ -128,7 +129,7 @@ def _execute_in_pages(
 
 def rename_damaged_database(database_path: Path) -> None:
     """Keep the files under other names, since they may hold the last copy of a result."""
-    for suffix in ("-shm", "-wal", ""):
+    for suffix in ("-journal", "-wal", ""):
         if (path := Path(f"{database_path}{suffix}")).exists():
             path.replace(f"{database_path}.damaged{suffix}")
 

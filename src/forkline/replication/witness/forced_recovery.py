@@ -25,14 +25,32 @@ def mark_lost_disks(run: Run, missing_names: Set[str]) -> Run:
     return run if marked == run else replace(marked, version=run.version + 1)
 
 
+def mark_other_disks(run: Run, node_name: str) -> Run:
+    """Like `mark_lost_disks`, for record streams that reach the store through one node's disk."""
+    marked = mark_lost_disks(run, {name for s in run.streams for name in s.replicas} - {node_name})
+    pairs = zip(marked.streams, run.streams, strict=True)
+    streams = tuple(new if new.kind == "records" else old for new, old in pairs)
+    return replace(marked, streams=streams)
+
+
 def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | None:
     """Return `stored` with the facts of a disk that the recovery went on without.
 
     Returns None if the two contradict each other: the ID was created again, or a stream that `own`
     shows closed was closed differently, or was continued on other disks, or one of them was
-    sealed without a record stream of the other. `was_replaced` tells whether the disk's node has
-    been removed or has run on another disk since.
+    sealed without a record stream of the other, or `own` is the tombstone of a run that was
+    continued or pinned. `was_replaced` tells whether the disk's node has been removed or has run on
+    another disk since.
     """
+    if own.is_deleted and (
+        (stored.is_pinned and stored.pin_version > own.pin_version)
+        or len(stored.streams) > len(own.streams)
+        or any(
+            _is_continued(*pair, was_replaced)
+            for pair in zip(own.streams, stored.streams, strict=False)
+        )
+    ):
+        return None
     streams = []
     for own_stream, stored_stream in zip_longest(own.streams, stored.streams):
         if own_stream and stored_stream:
@@ -66,15 +84,18 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
     return merged if has_facts(merged, facts) else None
 
 
+def _is_continued(own: Stream, stored: Stream, was_replaced: bool) -> bool:
+    """Whether `stored` may have acknowledged records since the disk with `own` was given up."""
+    losses = stored.accepted_losses
+    if any(epoch > own.accepted_losses.get(name, 0) for name, epoch in losses.items()):
+        return True
+    # Without a majority among the lost disks, a stream goes on once they are replaced.
+    return was_replaced and not stored.is_final and len(losses) < stored.majority
+
+
 def _merge_streams(own: Stream, stored: Stream, was_replaced: bool) -> Stream | None:
     if own.is_final and not stored.is_final:
-        is_continued = any(
-            epoch > own.accepted_losses.get(name, 0)
-            for name, epoch in stored.accepted_losses.items()
-        )
-        # Without a majority among the lost disks, a stream goes on once they are replaced.
-        is_continued |= was_replaced and len(stored.accepted_losses) < stored.majority
-        return None if is_continued else own
+        return None if _is_continued(own, stored, was_replaced) else own
     if (own.state, stored.state) == ("fenced", "open"):
         return replace(
             stored, state="fenced", is_evacuated=own.is_evacuated, is_routed=own.is_routed

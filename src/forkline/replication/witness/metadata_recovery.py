@@ -51,7 +51,11 @@ from forkline.metadata.registry import (
 )
 from forkline.metadata.store import Entry
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
-from forkline.replication.witness.forced_recovery import mark_lost_disks, merge_returning_copy
+from forkline.replication.witness.forced_recovery import (
+    mark_lost_disks,
+    mark_other_disks,
+    merge_returning_copy,
+)
 from forkline.replication.witness.store_scan import rewrite_entries, verify_entries
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import CopyPage, ListCopies, StaleMetadataError
@@ -59,6 +63,7 @@ from forkline.replication.witness.witness_store import Completeness, WitnessHead
 from forkline.rpc.transport import Endpoint, Handlers, call_replicas
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.batch_store import BatchStore
+from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.sorted_table import SortedTable
 
 Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
@@ -100,6 +105,12 @@ async def open_witness(
     header = WitnessHeader(cluster_id=context.cluster_id, generation=Generation())
     copies = WitnessStore(archives.disk, table, header)
     await copies.load()
+    if copies.header.cluster_id != context.cluster_id:
+        raise ConfigurationError(
+            f"{archives.disk.get_absolute_path(IDENTITY_PATH)} has cluster_id "
+            f"{context.cluster_id.hex()}, and the node's copy of the metadata has "
+            f"{copies.header.cluster_id.hex()}; correct the file, or start on an empty directory"
+        )
     witness = Witness(context, copies, archives)
     recovery = _Recovery(context, node, witness, batches, archives, local_checkpoint, serve)
     await retry_until_available(recovery.admit_store)
@@ -132,6 +143,7 @@ class _Recovery:
         self._archives = archives
         self._serve = serve
         self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
+        self._last_forced_number = 0  # the highest of the store and the rebuild's disks
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
@@ -142,6 +154,7 @@ class _Recovery:
             raise NodeRestartError("the metadata store changed during the start")
         is_same_cluster = cluster is not None and cluster.value == header.cluster_id
         if is_same_cluster and registry.generation.number > header.generation.number:
+            await self._copies.verify_structure()  # a missing copy now means that no run exists
             if registry.generation.state == "recovering":
                 await self._join_recovery()
                 raise NodeRestartError("the recovery of the metadata store has ended")
@@ -290,7 +303,8 @@ class _Recovery:
 
     async def _list_copies(self, request: ListCopies) -> CopyPage:
         runs = await self._witness.list_runs(request.after, request.limit)
-        return CopyPage(runs, self._get_completeness(), self._witness.layout)
+        forced_number = self._copies.header.generation.last_forced_number
+        return CopyPage(runs, self._get_completeness(), self._witness.layout, forced_number)
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
@@ -309,6 +323,10 @@ class _Recovery:
             return
         # A start on a full disk also outdates it, so that alone does not stop a recovery.
         accepted = ("complete", "outdated") if have_all_joined else ("complete",)
+        numbers = [page.last_forced_number for page in pages.values()]
+        self._last_forced_number = max([self._registry.generation.last_forced_number, *numbers])
+        # A disk that an earlier recovery gave up has another history. It joins in step 4.
+        pages = {n: p for n, p in pages.items() if p.last_forced_number == self._last_forced_number}
         missing = names - {name for name, page in pages.items() if page.completeness in accepted}
         removed = nodes.keys() - names
         stored_layout, _ = await self._registry.read_layout()
@@ -366,9 +384,9 @@ class _Recovery:
             if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
                 await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
         await self._register_unknown_nodes(replica_names)
-        generation = replace(self._registry.generation, state="current")
-        if self._is_forced:
-            generation = replace(generation, last_forced_number=generation.number)
+        generation = self._registry.generation
+        forced_number = generation.number if self._is_forced else self._last_forced_number
+        generation = replace(generation, state="current", last_forced_number=forced_number)
         layout = encode_value(self._layouts[0]) if self._layouts[0].version else None
         writes = {GENERATION_KEY: encode_value(generation), LAYOUT_KEY: layout}
         await self._registry.commit({}, writes)
@@ -418,7 +436,7 @@ class _Recovery:
         if own_node := self._copies.nodes.get(self._node.name):
             await self._registry.merge_node(own_node)
         last_forced_number = self._registry.generation.last_forced_number
-        is_given_up = self._copies.header.generation.number < last_forced_number
+        is_given_up = self._copies.header.generation.last_forced_number < last_forced_number
         conflicts: list[Run] = []
         has_data = bool(self._archives.sizes or self._batches.streams)
         if await self._copies.list_runs("", 1) or (is_given_up and has_data):
@@ -449,13 +467,15 @@ class _Recovery:
         """Make the store and the disk agree on a run. Returns False if that could lose records."""
         await self._register_unknown_nodes({name for s in own.streams for name in s.replicas})
         if stored is None:
-            await self._restore_runs([(own, None)])
+            restored = mark_other_disks(own, self._node.name) if is_given_up else own
+            await self._restore_runs([(restored, None)])
             return True
         has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
         has_other_seal &= not list_facts(stored) >= list_facts(own)  # else `own` is damaged
         if (is_given_up or has_other_seal) and not stored.is_deleted:
             was_replaced = await self._was_replaced()
-            if (merged := merge_returning_copy(own, stored, was_replaced=was_replaced)) is None:
+            marked = mark_other_disks(own, self._node.name)
+            if (merged := merge_returning_copy(marked, stored, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
                 logger.warning("adding this disk's value of run %s to the store", own.run_id)
@@ -479,8 +499,13 @@ class _Recovery:
         )
 
     async def _has_abandoned_records(self, own: Run | None, stored: Run) -> bool:
-        """Whether the disk has data of a stream that was closed after its loss was accepted."""
+        """Whether the disk has data of a stream that was closed after its loss was accepted.
+
+        The archives of a run that expired because its pin was lost count too.
+        """
         name = self._node.name
+        if own and own.is_pinned and stored.has_expired and own.pin_version > stored.pin_version:
+            return any(self._archives.has_file(stream.stream_id) for stream in own.streams)
         own_losses = {s.stream_id: s.accepted_losses for s in own.streams} if own else {}
         for stream in () if stored.is_deleted else stored.streams:
             stream_id, losses = stream.stream_id, stream.accepted_losses
@@ -510,7 +535,7 @@ class _Recovery:
             f"the cluster went on without this disk, which holds another state of {len(runs)} "
             f"runs ({', '.join(run.run_id for run in named_runs)}) and may have the only copy of "
             f"their records (archives: {', '.join(paths) or 'none'}). Keep this directory and "
-            "start the node on an empty one, or save those archives and delete those runs"
+            "start the node on an empty one, or move those archives away and delete those runs"
         )
 
 

@@ -207,6 +207,10 @@ class Witness:
         with self._defer_fatal_errors():
             return await self.copies.search_copies(run_filter, after, limit)
 
+    async def verify_table(self) -> None:
+        with self._defer_fatal_errors():
+            await self.copies.verify_structure()
+
     def read_clocks(self) -> ClockReading:
         now = asyncio.get_running_loop().time()
         self._uptime_seconds += min(now - self._uptime_read_at, MAX_UPTIME_STEP_SECONDS)
@@ -469,6 +473,8 @@ def _includes_write(current: Run | None, written: Run) -> bool:
     """Also compares revisions, since a restored store can repeat the change of `written`."""
     if current is None or not includes_run(current, written):
         return False
+    if not written.version:  # 0.1.0 kept no revisions, and its nodes may have written since
+        return current.revision >= written.revision
     revisions = (current.revision, *current.earlier_revisions)
     distance = current.version - written.version
     return distance >= len(revisions) or revisions[distance] == written.revision

@@ -121,3 +121,4 @@ class CopyPage(msgspec.Struct, frozen=True):
     runs: list[Run]  # in run ID order
     completeness: Completeness
     layout: Layout
+    last_forced_number: int  # of the disk's `Generation`

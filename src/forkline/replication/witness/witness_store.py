@@ -201,6 +201,9 @@ class WitnessStore:
         self.header = header
         self.nodes = self.nodes if nodes is None else nodes
 
+    async def verify_structure(self) -> None:
+        await self._run_operation(self._table.verify_structure)
+
     async def clear_header(self) -> None:
         """Make a table that has no runs empty."""
         await self._run_operation(self._table.write, dict.fromkeys((HEADER_KEY, NODES_KEY)))

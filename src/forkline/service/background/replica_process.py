@@ -53,8 +53,6 @@ async def run_replica(
 
     log = Log(LocalDisk(settings.data_directory), context.rng)
     path = Path(settings.data_directory, WITNESS_FILE_NAME)
-    # A recovery concludes from a missing copy that the run does not exist.
-    is_recovery = context.registry.generation.state == "recovering"
-    with closing(SqliteTable(path, verifies_structure=is_recovery)) as table:
+    with closing(SqliteTable(path)) as table:
         await wait_unless_stopped(release_unused_directory(context, log.disk, table), stop)
         await run_replica_node(context, host, node, log, table, ReducerClient(context), serve, stop)
