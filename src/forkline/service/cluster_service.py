@@ -32,6 +32,9 @@ from forkline.service.request_ids import issue_cluster_request_id
 
 STATUS_TIMEOUT_SECONDS = 0.5
 METADATA_TIMEOUT_SECONDS = 2.0
+# The replicas learn of an operator's change at their next poll, for which its request waits.
+ADOPTION_TIMEOUT_SECONDS = 2.0
+ADOPTION_POLL_SECONDS = 0.1
 
 Membership = Literal["member", "draining", "removed"]
 
@@ -72,11 +75,7 @@ class ClusterService:
             is_metadata_available = False
         nodes = self._list_nodes()
         membership = get_membership(self._context)
-        removed_names = tuple(sorted(self._context.directory.list_removed_names()))
-        request = GetStatus(removed_names, membership.compute_key())
-        replicas = await broadcast(
-            self._context, [node.name for node in nodes], request, ReplicaStatus
-        )
+        replicas = await self._collect_statuses()
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems = refusals[:1] + await self._describe_blockers(replicas)
@@ -133,6 +132,7 @@ class ClusterService:
     ) -> None:
         """Stop or resume placing runs on the node. A draining node hands over all of them."""
         await self._change_membership(name, "draining" if is_draining else "member", request)
+        await self._wait_for_replicas()
 
     async def remove_node(self, name: str, request: ChangeRequest = REQUEST_WITHOUT_ID) -> None:
         """Forget a stopped node. The other replicas restore the copies of its archives."""
@@ -151,6 +151,22 @@ class ClusterService:
                 context.directory.get_node(context.settings.name), STATUS_TIMEOUT_SECONDS
             )
         await context.liveness.require_contact([node.name for node in self._list_nodes()])
+
+    async def _collect_statuses(self) -> dict[str, ReplicaStatus]:
+        context, names = self._context, [node.name for node in self._list_nodes()]
+        removed_names = tuple(sorted(context.directory.list_removed_names()))
+        request = GetStatus(removed_names, get_membership(context).compute_key())
+        return await broadcast(context, names, request, ReplicaStatus)
+
+    async def _wait_for_replicas(self) -> None:
+        """Let the replicas find the runs that a change affects. Until then, the status fails."""
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(ADOPTION_TIMEOUT_SECONDS):
+                await self._context.directory.refresh()
+                while not all(
+                    r.has_checked_archives for r in (await self._collect_statuses()).values()
+                ):
+                    await asyncio.sleep(ADOPTION_POLL_SECONDS)
 
     async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
         replies = await collect_blockers(self._context, list(replicas))

@@ -11,13 +11,14 @@ from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.lost_streams import abandon_stream, is_stream_lost
 from forkline.replication.recovery.blockers import describe_blocker, find_removed_quorum
 from forkline.schema import AcceptedLosses, LossAcceptance
-from forkline.service.cluster_service import collect_blockers
+from forkline.service.cluster_service import (
+    ADOPTION_POLL_SECONDS,
+    ADOPTION_TIMEOUT_SECONDS,
+    collect_blockers,
+)
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.request_guard import ClusterRequestGuard
 
-# The replicas learn of an acceptance at their next poll, and refuse requests at once until then.
-ADOPTION_TIMEOUT_SECONDS = 2.0
-ADOPTION_POLL_SECONDS = 0.1
 MAX_CONCURRENT_INSPECTIONS = 100
 
 

@@ -14,9 +14,13 @@ from forkline.storage.disk import Disk
 ARCHIVE_DIRECTORY = "archives"
 FILES_PER_CHECK = 50
 FILES_PER_MEASUREMENT = 200
-DAMAGE_MARKER_SUFFIX = ".damaged"  # an empty file beside the archive
+DAMAGE_MARKER_SUFFIX = ".damaged"  # after an archive's name: an empty file in the data directory
 
 logger = logging.getLogger(__name__)
+
+
+def _get_marker_path(archive_path: str) -> str:
+    return archive_path.removeprefix(f"{ARCHIVE_DIRECTORY}/") + DAMAGE_MARKER_SUFFIX
 
 
 class ArchiveStore:
@@ -39,10 +43,13 @@ class ArchiveStore:
             path = f"{ARCHIVE_DIRECTORY}/{name}"
             if name.endswith(".archive"):
                 self.sizes[path] = 0
-            elif name.endswith(DAMAGE_MARKER_SUFFIX):
-                self._marked_paths.add(path.removesuffix(DAMAGE_MARKER_SUFFIX))
             elif ".partial" in name:
                 await self.remove_file(path)
+        self._marked_paths = {
+            f"{ARCHIVE_DIRECTORY}/{name.removesuffix(DAMAGE_MARKER_SUFFIX)}"
+            for name in await self.disk.run(functools.partial(self.disk.list_names, "."))
+            if name.endswith(f".archive{DAMAGE_MARKER_SUFFIX}")
+        }
         self._damaged_paths = self._marked_paths & self.sizes.keys()
         self._unmeasured_paths = list(self.sizes)
 
@@ -139,10 +146,10 @@ class ArchiveStore:
 
         def write_markers() -> None:
             for path in sorted(self._marked_paths - damaged_paths):
-                self.disk.remove(path + DAMAGE_MARKER_SUFFIX)
+                self.disk.remove(_get_marker_path(path))
             for path in sorted(damaged_paths - self._marked_paths):
-                self.disk.write(path + DAMAGE_MARKER_SUFFIX, 0, [])
-            self.disk.sync(ARCHIVE_DIRECTORY)
+                self.disk.write(_get_marker_path(path), 0, [])
+            self.disk.sync(".")
 
         try:
             await self.disk.run(write_markers)
