@@ -148,6 +148,24 @@ def test_disk_that_returns_after_an_accepted_loss_saves_the_records_that_the_sea
     run_steps(steps)
 
 
+def test_returning_disk_saves_its_records_although_the_archive_has_left_its_node():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await store_records_without_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines([*cluster.machines, cluster.add_machine("n3")])
+        await accept_loss(third)
+        await seal_run(third)
+        await call_ingress(third, lambda i: i.cluster.set_draining(first.node_name, True))
+        await asyncio.sleep(5)
+        await return_volume(first, volume)
+        await asyncio.sleep(4)
+        assert all(has_record(first, number, "salvaged/") for number in range(10))
+        assert not list_paths(first, ".segment")
+
+    run_steps(steps)
+
+
 async def apply_edits(machine, values):
     """Each of `values` becomes the run's pin and a label."""
     for value in values:

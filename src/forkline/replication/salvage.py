@@ -21,8 +21,9 @@ async def salvage_batches(
 ) -> None:
     """Write the batches of a final `stream` to an archive, unless they are exactly its records."""
     disk, batches = replica.archives.disk, replica.store.list_batches(stream.stream_id)
-    # The selection of a final stream would be read from its archive.
-    selection = Selection(run.run_id, run.config, replace(stream, state="fenced"), batches, ())
+    # The selection of a final stream would be read from its archive, and from its replicas.
+    local_stream = replace(stream, state="fenced", replicas=(replica.name,))
+    selection = Selection(run.run_id, run.config, local_stream, batches, ())
     stem = PurePosixPath(replica.archives.get_path(stream.stream_id)).stem
     temporary_path = f"{SALVAGE_DIRECTORY}/{stem}.partial-{replica.context.rng.randbytes(4).hex()}"
 
