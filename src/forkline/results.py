@@ -100,8 +100,30 @@ class MissingScores(msgspec.Struct, frozen=True, kw_only=True):
     count: int
     # The rest is None if the records are pooled as means.
     test_count: int | None = None  # distinct tests that have no score at all
-    share: float | None = None  # each test's fraction of missing attempts, averaged over all tests
+    share: float | None = None  # of the estimate's weight, if all repeats counted
     present_mean: float | None = None  # of the tests, weighted by their fraction that is present
+
+
+class FilledEstimate(msgspec.Struct, frozen=True, kw_only=True):
+    """The estimate or difference with every missing score at one end of the range."""
+
+    estimate: float
+    interval: Interval
+
+
+class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
+    """The sizes and groups of a run's workers, by which a gate weighs what the run lacks."""
+
+    largest_weight: float  # of the largest worker on tests of its own, over that of the whole run
+    largest_share: float  # the same if it shares tests as the others do
+    # Student's t for the effects of single workers, and the largest for those of forks, shared IDs
+    # or clusters. Each is 0 if the run has no such effects.
+    worker_critical_value: float = 0.0
+    group_critical_value: float = 0.0
+    branch_count: int = 1
+    effective_branch_count: float = 1.0  # 1 over the sum of the branches' squared shares
+    smallest_fork_sizes: list[float] = []  # at most 32, in units of the largest worker
+    may_be_one_fork: bool = False  # the workers may all be in one of several forks
 
 
 class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -136,6 +158,9 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
     warnings: tuple[ResultWarning, ...] = ()
     missing_scores: MissingScores | None = None
+    # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
+    filled_estimates: tuple[FilledEstimate, ...] = ()
+    worker_layout: WorkerLayout | None = None  # only if workers are missing
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
@@ -275,6 +300,14 @@ class ComparedTestCounts(msgspec.Struct, frozen=True, kw_only=True):
     only_b: int
 
 
+class OmittedTests(msgspec.Struct, frozen=True, kw_only=True):
+    """The tests that one run of a comparison does not name, and the other has a score for."""
+
+    count: int
+    share: float  # of the other run's weight; for means an upper bound
+    worker_layout: WorkerLayout  # of the run that omits them
+
+
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     """The difference `a` minus `b` between two runs that may share evidence."""
 
@@ -282,16 +315,22 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     b: Result
     difference: float
     interval: Interval
-    verdict: Verdict  # whether `interval` excludes 0
+    verdict: Verdict  # inconclusive unless a gate at 0 decides
     shared_evidence_count: int  # IDs that both runs hold
     correlation: float  # between the two estimates, as used for `interval`
     test_counts: ComparedTestCounts | None = None
+    omitted_by_a: OmittedTests | None = None
+    omitted_by_b: OmittedTests | None = None
+    verdict_reason: str | None = None  # why `verdict` does not follow from `interval` alone
     # As in `Result`, for `difference`: set if the workers of either run may have effects on it.
     worker_effects_interval: Interval | None = None
     # The rest is set if both runs use SCORE_METHOD_VERSION. `difference` is then over their common
     # tests, or over all tests if they have none in common.
     all_tests: ScoreDifference | None = None  # `a.estimate` minus `b.estimate`
     metrics: dict[str, ScoreDifference] = {}  # each metric that has common tests
+    # The lowest and the highest difference under the runs' `missing_scores`, as in `Result`.
+    filled_estimates: list[FilledEstimate] = []
+    incomplete_metrics: list[str] = []  # the other `metrics` in which a run lacks scores
     slice_count: int = 0
     slices: list[SliceDifference] = []  # 32: the largest and most changed, by tag and value
     a_higher_count: int = 0  # common tests that score higher in `a`

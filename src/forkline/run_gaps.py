@@ -5,6 +5,7 @@ from typing import Any
 
 import msgspec
 
+from forkline.errors import InvalidRequestError
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Result
@@ -15,6 +16,16 @@ def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
     """Return the options of the method that `run` has, as keyword arguments of `pool`."""
     arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
     return {name: value for name, value in arguments.items() if value is not None}
+
+
+def check_metric_of_means(result: Result, declared_metric: str | None, metric: str | None) -> None:
+    """Raise `InvalidRequestError` if `result` takes means of `declared_metric` for `metric`."""
+    if result.unscored_record_count and declared_metric and metric and metric != declared_metric:
+        raise InvalidRequestError(
+            f"metric must be the run's own, {declared_metric!r}, because "
+            f"{result.unscored_record_count:,} records have only a mean of it, got {metric!r}",
+            field="metric",
+        )
 
 
 def count_missing_workers(result: Result) -> int:
@@ -32,11 +43,31 @@ def list_unbounded_gaps(lost_disks: Sequence[str], labels: dict[str, str]) -> li
     return gaps + ([f"is marked as partial ({labels[GAP_LABEL]})"] if labels.get(GAP_LABEL) else [])
 
 
+def list_late_gaps(has_late_records: bool, expected_workers: int | None) -> list[str]:
+    """Return the gap that late records show. With `expected_workers`, it is counted instead."""
+    if has_late_records and expected_workers is None:
+        return ["omits late records, which `forkline runs amend --add-late` adds"]
+    return []
+
+
+def list_uncounted_gaps(
+    result: Result, labels: dict[str, str], has_late_records: bool
+) -> list[str]:
+    """Return sentences on what a run lacks, other than the workers and scores that it counts."""
+    gaps = list_unbounded_gaps(result.lost_disks, labels)
+    gaps += list_late_gaps(has_late_records, result.expected_workers)
+    if result.state != "sealed" and result.expected_workers is None:
+        gaps.append("is open, and has no expected workers")
+    return [f"run {result.run_id!r} {gap}" for gap in gaps]
+
+
 def describe_gap(run_id: str, run: RunInfo | Result | None, labels: dict[str, str]) -> str | None:
     """Return a sentence on what the records of a run lack. `run` is None without a result."""
     if run is None or run.state != "sealed":
         return f"run {run_id!r} was not sealed"
     gaps = list_unbounded_gaps(run.lost_disks, labels)
+    if isinstance(run, RunInfo):
+        gaps += list_late_gaps(run.has_late_records, run.expected_workers)
     missing_count = (
         count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
     )

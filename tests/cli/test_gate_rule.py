@@ -265,8 +265,8 @@ def test_bound_must_be_a_possible_value(run_command, write_scores):
 
 @pytest.mark.parametrize(
     ("mean", "bound", "exit_code"),
-    [(0.58, 65, 2), (0.72, 65, 2), (0.08, 5, 2), (0.58, 0.65, 0), (0.58, 3, 0), (0.03, 1, 0),
-     (0.002, 5, 0), (0.8, 500, 0), (2.4, 65, 0)],
+    [(0.58, 65, 2), (0.72, 65, 2), (0.08, 5, 2), (0.58, 0.65, 0), (0.58, 3, 2), (0.03, 1, 0),
+     (0.002, 5, 0), (0.8, 500, 0), (2.4, 65, 0), (0.3, 2, 2)],
 )  # fmt: skip
 def test_bound_that_fits_only_as_a_percentage_needs_a_range(
     run_command, write_records, mean, bound, exit_code
@@ -276,7 +276,7 @@ def test_bound_that_fits_only_as_a_percentage_needs_a_range(
     outcome = run_command("check", path, "--at-most", bound, exit_code=exit_code)
     if exit_code:
         assert f"--at-most {bound / 100:g} if it is" in outcome.stderr
-        run_command("check", path, "--at-most", bound, "--score-range", "0,100")
+        run_command("check", path, "--at-most", bound, "--score-range", f"0,{min(100, 20 * bound)}")
 
 
 def test_missing_workers_are_at_the_ends_of_the_range():
@@ -311,7 +311,7 @@ def test_open_run_does_not_hide_omitted_tests(is_shared, assume_random_order):
     comparison = forkline.compare(records, build_records(BASELINE))
     comparison = replace(comparison, a=expect_workers(comparison.a, 20, "provisional"))
 
-    gated = gate_comparison(comparison, assume_random_order=assume_random_order)
+    gated = gate_comparison(comparison, assume_random_order=assume_random_order, score_range=(0, 1))
 
     assert gated.missing_parts[-1].share == pytest.approx(0.25, abs=0.002)
     assert gated.interval.lower < -0.25

@@ -181,7 +181,7 @@ def test_early_gate_holds_if_failures_report_last(run_on_cluster, cluster, run_i
     records = [{"worker_id": f"w{n}", "scores": {f"t{n}": n < 300}} for n in range(500)]
     look = ["check", run_id, "--stop-early", "--max-wait", 0, "--at-least"]
     with forkline.Client(cluster.urls) as client:
-        client.create_run(run_id, expected_workers=500)
+        client.create_run(run_id, expected_workers=500, score_range=(0, 1))
         client.submit_many(run_id, records[:150])
         run_on_cluster(*look, 0.65, exit_code=3)
         run_on_cluster(*look, 0.65, "--allow-incomplete", exit_code=3)
@@ -217,7 +217,7 @@ def test_missing_workers_may_be_as_large_as_the_largest(run_on_cluster, cluster,
         for n in range(910)
     ]
     with forkline.Client(cluster.urls) as client:
-        client.create_run(run_id, expected_workers=1000)
+        client.create_run(run_id, expected_workers=1000, score_range=(0, 1))
         client.submit_many(run_id, records)
     options = ["--at-least", 0.5, "--stop-early", "--max-wait", 0, "--json"]
     document = run_on_cluster("check", run_id, *options, exit_code=3).parse_json()

@@ -26,6 +26,7 @@ RUN_FIELDS = (
     "is_incomplete",
     "sequential_interval",
     "max_sample_ratio",
+    "worker_layout",
     "missing_worker_count",
     "record_ids",
 )

@@ -6,6 +6,8 @@ import msgspec
 import pytest
 
 import forkline
+from forkline.documents import build_pooling_options
+from forkline.pooling.verdicts import apply_default_gate
 from tests.cluster.helpers import assert_pools, get_statistics, send_request
 
 LANGUAGES = ("go", "C++", "objective c", "a=b&c")
@@ -68,7 +70,9 @@ def test_reads_equal_offline_pooling(client, options):
 
     comparison = client.compare("a", "b", **options)
     expected = forkline.compare(RECORDS_A, RECORDS_B, **CONFIG | options)
-    assert msgspec.structs.replace(comparison, a=expected.a, b=expected.b) == expected
+    # Only the cluster knows that a worker is missing, which the verdicts allow for.
+    incomplete = msgspec.structs.replace(expected, a=comparison.a, b=comparison.b)
+    assert comparison == apply_default_gate(incomplete, build_pooling_options(**CONFIG | options))
     for actual, offline in (comparison.a, expected.a), (comparison.b, expected.b):
         assert get_statistics(actual) == get_statistics(offline)
     assert (comparison.a.run_id, comparison.a.state) == ("a", "sealed")

@@ -20,6 +20,7 @@ RUN_FIELDS = (
     "record_ids",
     "sequential_interval",
     "max_sample_ratio",
+    "worker_layout",
 )
 ROUNDING_TOLERANCE = 1e-9
 

@@ -1,5 +1,6 @@
 """The web page in Chromium, against real nodes."""
 
+import itertools
 import json
 import re
 import shutil
@@ -253,7 +254,8 @@ def test_means_only_comparison_claims_no_pairing(cluster, page, run_id, run_comm
     seal_run(cluster, f"{run_id}-b", make_mean_record(0.72, range(first_index, first_index + 400)))
     summary = open_comparison(cluster, page, run_id)
     expect(summary).to_contain_text("A minus B in reported means-0.22")
-    expect(summary).to_contain_text(f"B is higherFrom means, with {400 - first_index} shared tests")
+    verdict = "Inconclusive" if first_index else "B is higher"
+    expect(summary).to_contain_text(f"{verdict}From means, with {400 - first_index} shared tests")
     output = run_command("compare", f"{run_id}-a", f"{run_id}-b")
     expect(summary).to_contain_text(find_interval(output, "A - B"))
     expect(page.locator("main")).not_to_contain_text(re.compile("Paired|Common|(Low|High)er in A"))
@@ -295,7 +297,10 @@ def test_several_metrics_are_named_and_none_is_called_better(cluster, page, run_
     expect(page.locator("td.metric")).to_have_text(["cost"] * 3)
     summary = open_comparison(cluster, page, run_id)
     expect(summary).to_contain_text("A minus B in cost+1.99")
-    expect(summary).to_contain_text("A is higherPaired on 600 tests")
+    expect(summary).to_contain_text("InconclusivePaired on 600 tests")
+    expect(get_card(page, "Metrics").locator("tbody tr")).to_contain_text(
+        ["A is higher", "B is higher"]
+    )
     expect(page.locator(".warning")).to_contain_text(["have several metrics"] * 2)
     expect(page.locator("main")).not_to_contain_text(re.compile("improved|regressed", re.I))
 
@@ -508,3 +513,73 @@ def test_tokens_are_honoured_and_a_lost_node_is_shown(start_cluster, page):
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
     expect(page.locator("main")).to_be_empty()
+
+
+def test_comparison_names_no_winner_if_failures_are_null(cluster, page, run_id):
+    tags = {f"t{n}": {"half": str(n % 2)} for n in range(1000)}
+    for side, passes, failure in ("a", range(610), None), ("b", range(320, 1000), 0):
+        scores = {f"t{n}": 1 if n in passes else failure for n in range(1000)}
+        seal_run(cluster, f"{run_id}-{side}", {"worker_id": "w", "scores": scores, "tags": tags})
+    summary = open_comparison(cluster, page, run_id)
+    expect(summary).to_contain_text("InconclusivePaired on 610 testsA lacks 390 scores")
+    expect(page.locator("main")).not_to_contain_text("is higher")
+
+
+def test_trend_pairs_only_runs_of_one_subject(cluster, page, run_id):
+    record = make_scored_record(5, 1, test_count=10)
+    subjects = {"a": ("m1", "x"), "b": ("m2", "x"), "c": ("m1", "y")}
+    for night, name in itertools.product("12", subjects):
+        labels = dict(zip(("model", "env"), subjects[name], strict=True), night=night)
+        seal_run(cluster, f"{run_id}-{name}{night}", record, labels=labels)
+    labels = {"model": "m1", "env": "x", "night": "1", "amended_from": f"{run_id}-a1"}
+    seal_run(cluster, f"{run_id}-copy", record, labels=labels)
+
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+
+    names = ["c2", "c1", "b2", "b1", "a2", "copy", "a1"]
+    expect(page.locator("td.name")).to_have_text([f"{run_id}-{name}" for name in names])
+    expect(page.locator("main h2").first).to_have_text("Trend of cost, env=y, model=m1")
+    links = page.get_by_role("link", name="Compare with previous").all()
+    assert [link.get_attribute("href") for link in links] == [
+        f"#/compare?a={run_id}-{a}&b={run_id}-{b}"
+        for a, b in [("c2", "c1"), ("b2", "b1"), ("a2", "copy")]
+    ]
+
+
+def test_wide_interval_has_the_bounds_of_the_command_line(cluster, page, run_id, run_command):
+    record = make_mean_record(10_560.4, range(400)) | {"precision": 1 / 5000**2}
+    interval = seal_run(cluster, run_id, record)["interval"]
+    assert interval["lower"] % 1 > 0.5 or interval["upper"] % 1 < 0.5  # the nearest is inside
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    expected = find_interval(run_command("runs", "show", run_id), "Estimate")
+    expect(page.locator(".statistics")).to_contain_text(expected)
+
+
+def test_late_records_show_the_metric_of_the_estimate(cluster, page, run_id):
+    seal_run(cluster, run_id, make_scored_record(5, 1, test_count=10), metric="resolved")
+    late = [
+        make_scored_record(3, 1, test_count=10),
+        {"worker_id": "crashed", "scores": {"t": None}},
+    ]
+    call_api(cluster, "POST", f"{run_id}/records", late)
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    for worker, *cells in ("scored", "0.3", "10"), ("crashed", "\N{EN DASH}", "0"):
+        row = get_card(page, "Late records").locator("tr", has_text=worker)
+        expect(row.locator("td")).to_have_text([worker, "", "resolved", *cells])
+
+
+def test_page_gives_the_true_reason_for_what_it_cannot_show(cluster, page, run_id):
+    seal_run(cluster, run_id, {"worker_id": "w", "scores": dict.fromkeys("abc")})
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    expect(page.locator("main")).to_contain_text("Missing scores: 3.")
+    expect(page.locator("main")).not_to_contain_text("No record has this metric")
+
+    for side, estimate in ("a", 0.5), ("b", 0.72):
+        seal_run(cluster, f"{run_id}-{side}", make_mean_record(estimate, range(400)))
+    summary = open_comparison(cluster, page, run_id, "&metric=cost")
+    expect(summary).to_contain_text("none names the metric 'cost'")
+    expect(page.locator("main")).not_to_contain_text(re.compile("Only|is higher"))
+
+    seal_run(cluster, f"{run_id}-c", {"worker_id": "w", "scores": {"t0": 1}})
+    page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-c&b={run_id}-b&where=repo=x")
+    expect(page.get_by_role("alert")).to_contain_text("for 1 records without scores")

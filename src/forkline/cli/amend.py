@@ -19,6 +19,7 @@ from forkline.cli.options import (
 from forkline.cli.output import print_result
 from forkline.cli.run_commands import Labels
 from forkline.cli.text import format_count, print_diagnostic
+from forkline.cli.transfer import MAX_LABEL_LENGTH
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 
 if TYPE_CHECKING:
@@ -30,6 +31,7 @@ MAX_NAMED_WORKERS = 10
 
 class _WorkerField(msgspec.Struct):
     worker_id: str
+    metadata: dict[str, object] = {}
 
 
 _WORKER_DECODER = msgspec.json.Decoder(_WorkerField)
@@ -43,7 +45,7 @@ class Amendment:
     ) -> None:
         from forkline.cli.sources import get_sealed_run
 
-        self._client = client
+        self._client, self._add_late = client, add_late
         self._source = get_sealed_run(client, run_id)
         self._excluded_workers = excluded_workers
         # Read once, because more may arrive while the sealed records are copied.
@@ -110,17 +112,30 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
+        from forkline.run_gaps import list_late_gaps
         from forkline.schema import GAP_LABEL
 
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
         summary = ["late records added"] if self._late_lines else []
         summary.append(f"{format_count(len(self._excluded_workers), 'worker')} excluded")
-        # Gates must refuse the copy of a run that may have lost records.
-        gap = {GAP_LABEL: "copied from a run with lost disks"} if self._source.lost_disks else {}
+        # Gates must refuse the copy for each gap that it has and that its records do not count.
+        source, gaps = self._source, self._list_marked_gaps()
+        if source.lost_disks:
+            gaps.append("copied from a run with lost disks")
+        if list_late_gaps(source.has_late_records and not self._add_late, source.expected_workers):
+            gaps.append("copied from a run without its late records")
+        gap = {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
         return gap | {
             "amended_from": self._source.run_id,
             "amendment": f"{', '.join(summary)} ({hashlib.sha256(changes).hexdigest()[:12]})",
         }
+
+    def _list_marked_gaps(self) -> list[str]:
+        """Return the gaps of partial logs that arrived after the seal, and so labeled no run."""
+        from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD
+
+        marks = (_WORKER_DECODER.decode(line).metadata for line in self._late_lines)
+        return sorted({str(gap) for item in marks if (gap := item.get(INCOMPLETE_EXPORT_FIELD))})
 
     def _iterate_lines(self) -> Iterator[bytes]:
         yield from self._download_lines(late=False)

@@ -54,6 +54,19 @@ class GateOptions:
             "--allow-incomplete", help="Assume that missing scores and workers are like the others."
         ),
     ] = False
+    assume_same_overlap: Annotated[
+        bool,
+        typer.Option(
+            "--assume-same-overlap",
+            help="Missing workers share tests as the others do. Their scores still count as worst.",
+        ),
+    ] = False
+    expected_tests: Annotated[
+        int | None,
+        typer.Option(
+            min=1, max=10**12, help="The size of the suite. Tests that no record names are missing."
+        ),
+    ] = None
     allow_informative_branch_size: Annotated[
         bool,
         typer.Option(
@@ -102,22 +115,21 @@ class GateOptions:
     def build_assumptions(
         self,
         arguments: dict[str, Any],
-        sources: "Sequence[Source]",
         allow_different_tests: bool = False,
     ) -> "Assumptions":
-        """Return what the options declare about `sources`, which are pooled with `arguments`."""
+        """Return what the options declare about inputs that are pooled with `arguments`."""
         from forkline.cli.gate_rule import Assumptions
 
-        metric = arguments.get("metric")
-        declarations = [item for source in sources for item in source.list_declarations()]
-        is_declared = any(item.get("metric") == metric for item in declarations)
         return Assumptions(
-            metric=None if is_declared else metric,
+            metric=arguments.get("metric"),
+            score_range=arguments.get("score_range"),
+            expected_tests=self.expected_tests,
             cluster_by=arguments.get("cluster_by"),
             allow_incomplete=self.allow_incomplete,
             allow_different_tests=allow_different_tests,
             allow_informative_branch_size=self.allow_informative_branch_size,
             assume_random_order=self.assume_random_order,
+            assume_same_overlap=self.assume_same_overlap,
         )
 
     def read_sources(
@@ -139,7 +151,8 @@ class GateOptions:
 def _build_gate_input(source: "Source", result: "Result") -> "GateInput":
     from forkline.cli.gate_rule import GateInput
 
-    return GateInput(source.name, result, source.gaps)
+    metrics = (item.get("metric") for item in source.list_declarations())
+    return GateInput(source.name, result, source.gaps, next(filter(None, metrics), None))
 
 
 def check_run(
@@ -169,7 +182,7 @@ def check_run(
     gate, given = options.build_gate(is_required=True), method.build_arguments(options.where)
     with open_sources([names], connection, selection, given, options.allow_incomplete) as sources:
         (source,), arguments = sources, resolve_local_arguments(given, sources)
-        assumptions = options.build_assumptions(arguments, sources)
+        assumptions = options.build_assumptions(arguments)
 
         def read() -> "tuple[Result, GateInterval]":
             result = source.compute_result(arguments)
@@ -224,12 +237,13 @@ def compare_runs(
         resolve_local_arguments,
     )
     from forkline.cli.terminal import print_sections
+    from forkline.pooling.verdicts import apply_gate_rule
 
     gate, given = options.build_gate(is_required=False), method.build_arguments(options.where)
     sides = [[name_a], [name_b]]
     with open_sources(sides, connection, selection, given, options.allow_incomplete) as sources:
         (source_a, source_b), arguments = sources, resolve_local_arguments(given, sources)
-        assumptions = options.build_assumptions(arguments, sources, allow_different_tests)
+        assumptions = options.build_assumptions(arguments, allow_different_tests)
 
         def compute_comparison() -> "Comparison":
             item = compare_sources(source_a, source_b, arguments)
@@ -255,8 +269,10 @@ def compare_runs(
         heading, exit_code = decision.upper(), EXIT_CODES[decision]
         sentences = describe_widening(gated, comparison.interval, [comparison.a, comparison.b], "+")
         sentences.append(gate.describe("A - B", decision))
-    for source in sources:  # A gate has allowed for what is missing, but a verdict has not.
+    for source in sources:  # A gate has allowed for what is missing, but a difference has not.
         source.check_complete(options.allow_incomplete or gate.is_set)
+    a, b = _build_gate_input(source_a, comparison.a), _build_gate_input(source_b, comparison.b)
+    comparison = apply_gate_rule(comparison, a, b, assumptions)
     tables = render_comparison(comparison, name_a, name_b, collect_test_names(sources))
     if options.as_json:
         print_json(msgspec.to_builtins(comparison) | fields)

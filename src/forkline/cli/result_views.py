@@ -36,7 +36,7 @@ WARNINGS: dict[str, str] = {
     "unknown_spread": "all scores are equal, so the width is a guess; pass --score-range",
     "shared_private_difference": "the tests that workers share score differently from the others",
     "missing_cluster_tag": "some tests lack the tag of --cluster-by, and count as independent",
-    "missing_metric": "no record has this metric",
+    "missing_metric": "records have no score in this metric",
     "ambiguous_metric": "the records have several metrics; choose one with --metric",
     "possible_worker_effects": (
         "the interval allows for an effect of each worker without a lineage; pass --branch-depth 0 "
@@ -421,7 +421,8 @@ def render_comparison(
         rows.append(("Unpaired", f"{counts.only_a:,} only in A, {counts.only_b:,} only in B"))
         if counts.common and comparison.all_tests:
             rows.append(("All tests", _format_difference(comparison.all_tests)))
-    rows.append(("Verdict", VERDICTS[comparison.verdict]))
+    reason = comparison.verdict_reason
+    rows.append(("Verdict", f"inconclusive: {reason}" if reason else VERDICTS[comparison.verdict]))
     for side, result in (("A", comparison.a), ("B", comparison.b)):
         rows += [("Warning", f"{side}: {text}") for text in list_warnings(result)]
     metrics = list(comparison.metrics.items()) if len(comparison.metrics) > 1 else []

@@ -43,7 +43,7 @@ from forkline.records.export_mark import (
 )
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
-from forkline.run_gaps import describe_gap, get_run_arguments, list_unbounded_gaps
+from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
@@ -210,7 +210,7 @@ class FileSource:
 
     def add_source_fields(self, result: Result) -> Result:
         """Return `result`, marked as incomplete if there are `gaps`."""
-        return msgspec.structs.replace(result, is_incomplete=bool(self.gaps))
+        return msgspec.structs.replace(result, is_incomplete=bool(self.gaps), worker_layout=None)
 
     def _add_archive_descriptions(self) -> None:
         """Adopt the options and the gaps of each run whose records an archive holds."""
@@ -256,8 +256,7 @@ class RunSource:
     @property
     def gaps(self) -> list[str]:
         """Sentences on what the run lacks, other than the workers and scores that it counts."""
-        gaps = list_unbounded_gaps(self.result.lost_disks, self.run.labels)
-        return [f"run {self.name!r} {gap}" for gap in gaps]
+        return list_uncounted_gaps(self.result, self.run.labels, self.run.has_late_records)
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
@@ -295,7 +294,7 @@ class RunSource:
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Return the run's own result, or a new one if `arguments` differ from its options."""
         if self.result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):
-            # The sealed result of an earlier release counts no missing scores.
+            # The sealed result of an earlier method may be wrong, and lacks what a gate needs.
             print_diagnostic(
                 f"run {self.name} was sealed by {self.result.method}, and is pooled again"
             )
@@ -315,7 +314,9 @@ class RunSource:
             "lost_disks",
         )
         return msgspec.structs.replace(
-            result, **{field: getattr(self.result, field) for field in fields}
+            result,
+            worker_layout=result.worker_layout if self.result.is_incomplete else None,
+            **{field: getattr(self.result, field) for field in fields},
         )
 
 
@@ -368,7 +369,8 @@ def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any
     from forkline.pooling.comparison import compare_stored
 
     options = build_pooling_options(**arguments)
-    comparison = compare_stored(source_a.iterate_records(), source_b.iterate_records(), options)
+    records = source_a.iterate_records(), source_b.iterate_records()
+    comparison = compare_stored(*records, options, needs_worker_layout=True)
     return msgspec.structs.replace(
         comparison,
         a=source_a.add_source_fields(comparison.a),

@@ -1,12 +1,14 @@
 """Offline comparison: the cluster's comparison of two runs in one process."""
 
 from collections.abc import Iterable
+from dataclasses import replace
 from typing import Unpack
 
 from forkline.documents import build_pooling_options
 from forkline.pooling.index.pair_snapshot import PairSnapshot
 from forkline.pooling.methods import compute_comparison, needs_union
 from forkline.pooling.pool import LocalReduction, ScoreArguments, encode_records, run_rounds
+from forkline.pooling.verdicts import apply_default_gate
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
 from forkline.results import Comparison
@@ -45,6 +47,7 @@ def compare_stored(
     buffers_b: Iterable[Buffer],
     options: PoolingOptions,
     partition_count: int = 1,
+    needs_worker_layout: bool = False,
 ) -> Comparison:
     """Compare stored records or record buffers that Forkline has already validated."""
     runs = [list(buffers_a), list(buffers_b)]
@@ -52,10 +55,12 @@ def compare_stored(
         LocalReduction(buffers, options.select_side(side), partition_count)
         for side, buffers in enumerate(runs)
     ]
-    a, b, union = sides[0].columns, sides[1].columns, None
+    a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)
+    union = None
     if needs_union(a, b):
         sides.append(LocalReduction(runs[0] + runs[1], options, partition_count))
         union = sides[2].columns
     partitions = zip(*(side.snapshots for side in sides), strict=True)
     snapshots = [PairSnapshot(*partition) for partition in partitions]
-    return run_rounds(compute_comparison(a, b, union, options), snapshots)
+    comparison = run_rounds(compute_comparison(a, b, union, options), snapshots)
+    return apply_default_gate(comparison, options)

@@ -13,12 +13,13 @@ from forkline.pooling.means.mean_comparison import compute_mean_comparison
 from forkline.pooling.means.statistics import build_empty_result, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.scores.missing_scores import measure_missing_scores
+from forkline.pooling.scores.missing_scores import add_missing_differences, add_missing_scores
 from forkline.pooling.scores.score_comparison import compare_scores
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import PooledRun, pool_scores
-from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.pooling.worker_layout import describe_scored_workers
+from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
 from forkline.results import (
@@ -124,9 +125,10 @@ def compute_comparison(
             route_queries(side, _pool_by_test(run, options.select_side(side), metric))
             for side, run in enumerate((a, b))
         )
-        return (yield from compare_scores(*pooled))
+        comparison = yield from compare_scores(*pooled)
+        return (yield from add_missing_differences(comparison, *pooled))
     assert union
-    means_a, means_b, means_union = (_get_means(item, options, metric) for item in (a, b, union))
+    means_union, means_a, means_b = (_get_means(item, options, metric) for item in (union, a, b))
     comparison = yield from compute_mean_comparison(means_a, means_b, means_union, options)
     return msgspec.structs.replace(
         comparison,
@@ -183,6 +185,9 @@ def _report_no_estimate(
         warnings=("ambiguous_metric" if is_ambiguous else "missing_metric",),
         unscored_record_count=unscored_count,
     )
+    if not is_ambiguous and metric in columns.metrics.attempted_test_counts:
+        missing = MissingScores(count=columns.metrics.count_missing_scores(metric))
+        result = msgspec.structs.replace(result, missing_scores=missing)
     if not unscored_count and (names := list(columns.metrics.by_name)):
         other = yield from pool_scores(columns, options, names[0])
         result = msgspec.structs.replace(result, metrics=other.result.metrics)
@@ -193,12 +198,13 @@ def _pool_by_test(
     columns: RecordColumns, options: PoolingOptions, metric: str
 ) -> Rounds[PooledRun]:
     pooled = yield from pool_scores(columns, options, metric)
-    result, sample = pooled.result, pooled.run.build_sample(metric)
-    missing = yield from measure_missing_scores(columns.metrics, sample, result.metrics[metric])
+    result = yield from add_missing_scores(pooled)
+    pooled = replace(pooled, result=result)
+    layout = describe_scored_workers(pooled) if columns.needs_worker_layout else None
     warnings: tuple[ResultWarning, ...] = result.warnings
     if _is_ambiguous(columns, options, metric):
         warnings += ("ambiguous_metric",)
-    result = msgspec.structs.replace(result, warnings=warnings, missing_scores=missing)
+    result = msgspec.structs.replace(result, warnings=warnings, worker_layout=layout)
     return replace(pooled, result=result)
 
 
@@ -249,7 +255,12 @@ def _label_means(
         warnings += ("missing_cluster_tag",)
     if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
         warnings += ("unequal_repeats",)
+    # A mean that names more tests than it has samples gives no score to the others, unless
+    # every record is one sample, such as an episode that must pass all of its tests.
+    excess_counts = columns.view_sizes[KIND_MASKS["test_case"]] - columns.sample_counts
     missing_count = columns.metrics.count_missing_scores(metric)
+    if columns.sample_counts.max() > 1:
+        missing_count += int(excess_counts[columns.metrics.test_counts == 0].clip(min=0).sum())
     return msgspec.structs.replace(
         result,
         warnings=warnings,

@@ -11,7 +11,7 @@ its IDs if none does.
 
 import abc
 import functools
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeVar
 
@@ -47,6 +47,7 @@ class RecordColumns:
     node_parents: Integers  # -1 for node 0
     node_names: NodeNames
     metrics: MetricColumns
+    needs_worker_layout: bool = False  # the run expects workers, so it may lack some
 
 
 @dataclass(frozen=True)
@@ -136,10 +137,15 @@ def merge_answers(query: Query, answers: Sequence[Any]) -> Any:
 
 def route_queries(side: int, rounds: Rounds[T]) -> Rounds[T]:
     """Run `rounds` on one `side` of a comparison."""
+    return map_queries(functools.partial(SideQuery, side), rounds)
+
+
+def map_queries(convert: Callable[[Query], Query], rounds: Rounds[T]) -> Rounds[T]:
+    """Run `rounds` with `convert` applied to each of its queries."""
     try:
         queries = next(rounds)
         while True:
-            queries = rounds.send((yield [SideQuery(side, query) for query in queries]))
+            queries = rounds.send((yield list(map(convert, queries))))
     except StopIteration as stop:
         value: T = stop.value
         return value

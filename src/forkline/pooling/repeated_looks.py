@@ -36,7 +36,7 @@ def compute_sequential_interval(
 ) -> Interval | None:
     """Widen the `interval` of a score or a difference for repeated looks at `results`.
 
-    It is None if no run is incomplete, or if an incomplete one has too few workers.
+    It is None if no run is incomplete, or if an incomplete one has too few workers or forks.
     """
     shares = map(_get_progress, results)
     if not (progress := min((share for share in shares if share is not None), default=None)):
@@ -53,7 +53,8 @@ def compute_sequential_interval(
 def _get_progress(result: Result) -> float | None:
     """Return the fraction of the workers that have reported, if more are expected; 0 if few."""
     if result.state == "provisional" and result.is_incomplete and result.expected_workers:
-        has_enough = result.worker_count >= _MIN_WORKER_COUNT
+        may_be_one_fork = result.worker_layout and result.worker_layout.may_be_one_fork
+        has_enough = result.worker_count >= _MIN_WORKER_COUNT and not may_be_one_fork
         return result.worker_count / result.expected_workers if has_enough else 0.0
     return None
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 import itertools
 import logging
@@ -20,6 +21,7 @@ from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.shared_evidence import merge_shared_evidence
+from forkline.pooling.verdicts import apply_default_gate
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
@@ -53,6 +55,7 @@ from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
+from forkline.run_gaps import check_metric_of_means
 from forkline.schema import (
     MAX_PARTITION_COUNT,
     MethodOptions,
@@ -158,6 +161,7 @@ class Root:
             result = await self._get_result(selection, options, "poll")
         if options != run_options:  # the run's own metric may have yet to be reported
             methods.check_metric(result)
+            check_metric_of_means(result, selection.config.metric, options.metric)
         result = await self._set_run_fields(result, selection, state)
         return msgspec.json.encode(replace(explanation, result=result) if explanation else result)
 
@@ -165,11 +169,15 @@ class Root:
         a, b, options = request.a, request.b, request.options
         compute = functools.partial(self._compute_comparison, a, b, options)
         comparison = await self._comparisons.get(_compute_key(options, a, b), compute)
+        for selection, result in (a, comparison.a), (b, comparison.b):
+            check_metric_of_means(result, selection.config.metric, options.metric)
         result_a, result_b = await asyncio.gather(
             self._set_run_fields(comparison.a, a, _get_state(a)),
             self._set_run_fields(comparison.b, b, _get_state(b)),
         )
-        return msgspec.json.encode(replace(comparison, a=result_a, b=result_b))
+        return msgspec.json.encode(
+            apply_default_gate(replace(comparison, a=result_a, b=result_b), options)
+        )
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)
@@ -275,6 +283,7 @@ class Root:
             expected_workers=selection.config.expected_workers,
             is_incomplete=is_incomplete,
             max_sample_ratio=result.max_sample_ratio if is_incomplete else None,
+            worker_layout=result.worker_layout if is_incomplete else None,
             lost_disks=tuple(selection.lost_disks),
             missing_worker_count=missing_count,
         )
@@ -298,7 +307,9 @@ class Root:
         self, selection: Selection, options: PoolingOptions, purpose: Purpose
     ) -> Result:
         def pool(columns: list[RecordColumns]) -> Rounds[Result]:
-            result = yield from methods.compute_result(columns[0], options)
+            result = yield from methods.compute_result(
+                _request_layout(columns[0], selection), options
+            )
             return _add_sample_ratio(result, columns[0])
 
         key = _compute_key(options, selection)
@@ -314,7 +325,9 @@ class Root:
         self, selection: Selection, options: PoolingOptions
     ) -> Explanation:
         def explain(columns: list[RecordColumns]) -> Rounds[Explanation]:
-            explanation = yield from methods.compute_explanation(columns[0], options)
+            explanation = yield from methods.compute_explanation(
+                _request_layout(columns[0], selection), options
+            )
             return replace(explanation, result=_add_sample_ratio(explanation.result, columns[0]))
 
         async def run_explanation(reduction: Reduction) -> Explanation:
@@ -339,7 +352,7 @@ class Root:
                 return None
             union_columns = union[0] if union else None
             item = yield from methods.compute_comparison(
-                columns_a, columns_b, union_columns, options
+                _request_layout(columns_a, a), _request_layout(columns_b, b), union_columns, options
             )
             return replace(
                 item, a=_add_sample_ratio(item.a, columns_a), b=_add_sample_ratio(item.b, columns_b)
@@ -469,6 +482,10 @@ def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: flo
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:
     encoded_options = msgspec.json.encode(msgspec.structs.asdict(options), order="sorted")
     return encoded_options, *(selection.compute_key() for selection in selections)
+
+
+def _request_layout(columns: RecordColumns, selection: Selection) -> RecordColumns:
+    return dataclasses.replace(columns, needs_worker_layout=bool(selection.config.expected_workers))
 
 
 def _add_sample_ratio(result: Result, columns: RecordColumns) -> Result:

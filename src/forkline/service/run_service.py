@@ -21,14 +21,16 @@ from forkline.errors import (
 )
 from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
+from forkline.pooling.verdicts import apply_default_gate
 from forkline.records.formats.batch import pack_batch
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
 from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.quorum_reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
-from forkline.results import Explanation, Result
+from forkline.results import Comparison, Explanation, Result
 from forkline.rpc.liveness import IsolatedError
+from forkline.run_gaps import list_uncounted_gaps
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
@@ -213,7 +215,8 @@ class RunService:
                 for selection in a, b:
                     if not (selection.stream.is_final or selection.has_records):
                         raise RunIncompleteError(f"run {selection.run_id!r} has no records")
-                return await self._reducers.compute_comparison(a, b, options)
+                body = await self._reducers.compute_comparison(a, b, options)
+            return _complete_comparison(body, run_a, run_b, options)
 
         return await self._retry_attempt(compare_runs)
 
@@ -384,6 +387,17 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     return msgspec.json.encode(
         msgspec.structs.replace(explanation, sealed_result=sealed, reference_intervals=references)
     )
+
+
+def _complete_comparison(body: bytes, a: Run, b: Run, options: PoolingOptions) -> bytes:
+    """Decide the verdicts again, with what the runs show beyond their records."""
+    item = msgspec.json.decode(body, type=Comparison)
+    gaps_a, gaps_b = (
+        list_uncounted_gaps(result, run.config.labels, bool(run.late_streams))
+        for run, result in ((a, item.a), (b, item.b))
+    )
+    metric = options.metric if options.metric in (a.config.metric, b.config.metric) else None
+    return msgspec.json.encode(apply_default_gate(item, options, gaps_a, gaps_b, metric))
 
 
 def _get_state(run: Run) -> ResultState:

@@ -150,6 +150,13 @@ class SelectedScores:
         kernels.mark_keys(self._log_arrays, segments, has_first_tags)
         return TagTable(self.log, has_first_tags, self._row_positions)
 
+    def match_tags(self, where: dict[str, str]) -> Array:
+        """Return whether each key has all tag values of `where`."""
+        is_matching = np.ones(self.key_count, np.bool_)
+        for name, value in where.items():
+            is_matching &= self.tags.get_column(name).find_keys(value)
+        return is_matching
+
     def get_table(self, metric: str, grouping: Grouping) -> CellTable:
         """Return the cells of `metric`, from a cache if they were used lately."""
         with self._lock:

@@ -11,13 +11,13 @@ import numpy as np
 from forkline.pooling.index import score_kernels as kernels
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_table import Cells, CellTable, SelectedScores
+from forkline.pooling.index.filled_scores import FilledScores
 from forkline.pooling.index.key_table import find_keys
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
 from forkline.pooling.scores import score_queries as queries
-from forkline.pooling.scores.missing_scores import MissingScoresQuery, sum_missing_scores
+from forkline.pooling.scores.fill_queries import FilledQuery, MissingCountsQuery, RecordMomentsQuery
 from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
-from forkline.records.record_limits import MAX_REPEATS
 
 _EXPONENT_COUNT = 2048
 _NO_CLUSTERS = np.empty(0, np.int32)
@@ -50,6 +50,7 @@ class ScoreSnapshot:
         # What the samples of the latest table have in common, and what a fit's second round reuses.
         self._cache: dict[tuple[object, ...], Any] = {}
         self._cached_table: CellTable | None = None
+        self._filled_snapshots: dict[object, ScoreSnapshot] = {}  # only the latest
 
     def answer_query(self, query: MergedQuery) -> Any:
         """Return this partition's answer to `query`."""
@@ -78,8 +79,12 @@ class ScoreSnapshot:
                 case queries.TagConflictsQuery():
                     columns = (self.selection.tags.get_column(name) for name in query.names)
                     return sum(column.conflict_count for column in columns)
-                case MissingScoresQuery():
-                    return self._sum_missing_scores(query)
+                case FilledQuery():
+                    return self._get_filled_snapshot(query).answer_query(query.query)
+                case MissingCountsQuery() if isinstance(self.selection, FilledScores):
+                    return self.selection.count_missing_scores(query.where)
+                case RecordMomentsQuery() if isinstance(self.selection, FilledScores):
+                    return self.selection.sum_record_moments(query)
                 case queries.SliceSumsQuery():
                     return self._sum_slices(query.sample, query.scale)
                 case queries.ChangedTestsQuery():
@@ -275,15 +280,16 @@ class ScoreSnapshot:
         keys = np.flatnonzero(sums[:, 0])
         return KeyedSums(keys, sums[keys].astype(np.int64))
 
-    def _sum_missing_scores(self, query: MissingScoresQuery) -> Array:
-        scores, sample = self.selection, query.sample
-        means = all_means = self._get_table(sample).means
-        if query.has_unequal_repeats:
-            all_means = scores.build_table(sample.metric, sample.grouping, MAX_REPEATS).means
-        is_matching = _filter_keys(scores, np.ones(len(means), np.bool_), sample)
-        return sum_missing_scores(
-            query, scores.log, scores.positions, (means, all_means), is_matching
-        )
+    def _get_filled_snapshot(self, query: FilledQuery) -> "ScoreSnapshot":
+        fills = query.fill, query.other_fill
+        if fills not in self._filled_snapshots:
+            self._filled_snapshots.clear()
+            scores, other = self.selection, self._other
+            self._filled_snapshots[fills] = ScoreSnapshot(
+                FilledScores(scores, query.fill) if query.fill else scores,
+                FilledScores(other, query.other_fill) if other and query.other_fill else other,
+            )
+        return self._filled_snapshots[fills]
 
     def _count_branch_pairs(self, sample: Sample) -> KeyedSums:
         assert sample.other_grouping
@@ -344,9 +350,7 @@ def _get_cache_key(sample: Sample) -> tuple[object, ...]:
 
 
 def _filter_keys(scores: SelectedScores, is_selected: Array, sample: Sample) -> Array:
-    for name, value in sample.where.items():
-        is_selected = is_selected & scores.tags.get_column(name).find_keys(value)
-    return is_selected
+    return is_selected & scores.match_tags(sample.where) if sample.where else is_selected
 
 
 def _list_selected(is_selected: Array) -> Array:

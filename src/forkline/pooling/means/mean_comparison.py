@@ -1,9 +1,10 @@
 """The difference between two runs that are pooled as means."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from forkline.pooling.differences import combine_margins, get_verdict
-from forkline.pooling.means.arithmetic import compute_critical_value
+from forkline.pooling.means.arithmetic import compute_critical_value, sum_ordered
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import Margins, build_interval, compute_margins
 from forkline.pooling.means.pairing import Side, compute_covariance
@@ -16,11 +17,13 @@ from forkline.pooling.queries import (
     gather_rounds,
     route_queries,
 )
+from forkline.pooling.worker_layout import describe_mean_workers
 from forkline.records.record_layout import KIND_MASKS
-from forkline.results import ComparedTestCounts, Comparison
+from forkline.results import ComparedTestCounts, Comparison, OmittedTests
 from forkline.schema import PoolingOptions
 
 _UNION_SIDE = 2
+_OWN_TEST_VALUE = 2**32  # above every scaled weight; the sum over 2**31 tests fits in int64
 
 
 def compute_mean_comparison(
@@ -54,6 +57,19 @@ def compute_mean_comparison(
     below = combine_margins(a.below, b.above, correlation)
     above = combine_margins(a.above, b.below, correlation)
     interval = build_interval(difference, Margins(below, above), confidence)
+    only_a, only_b = (int(counts[1]) - common_test_count for counts in (counts_a, counts_b))
+    omitted: list[OmittedTests | None] = [None, None]
+    for side, (count, fit, other_fit) in enumerate(
+        [(only_b, fit_a, fit_b), (only_a, fit_b, fit_a)]
+    ):
+        if count:
+            share = yield from route_queries(
+                _UNION_SIDE, _bound_omitted_share(union, runs[side], runs[1 - side], other_fit)
+            )
+            layout = describe_mean_workers(
+                runs[side], options.select_side(side), fit, is_closed=True
+            )
+            omitted[side] = OmittedTests(count=count, share=share, worker_layout=layout)
     return Comparison(
         a=result_a,
         b=result_b,
@@ -62,12 +78,36 @@ def compute_mean_comparison(
         verdict=get_verdict(interval),
         shared_evidence_count=common_id_count,
         correlation=correlation,
-        test_counts=ComparedTestCounts(
-            common=common_test_count,
-            only_a=int(counts_a[1]) - common_test_count,
-            only_b=int(counts_b[1]) - common_test_count,
-        ),
+        test_counts=ComparedTestCounts(common=common_test_count, only_a=only_a, only_b=only_b),
+        omitted_by_a=omitted[0],
+        omitted_by_b=omitted[1],
     )
+
+
+def _bound_omitted_share(
+    union: RecordColumns, own: RecordColumns, other: RecordColumns, other_fit: Fit
+) -> Rounds[float]:
+    """Return an upper bound on the weight that `other_fit` gives to the tests that `own` lacks.
+
+    A test has at most its largest weight in a record times its number of holders, which is rounded
+    up to a power of two. The bound is exact for tests that one record holds.
+    """
+    view, units = KIND_MASKS["test_case"], other_fit.units
+    weights = other_fit.moments.weights[units.record_units] * units.record_shares
+    test_weights = weights / np.maximum(1, other.view_sizes[view][units.records])
+    scale = (_OWN_TEST_VALUE - 1) / float(test_weights.max())
+    own_values = np.zeros(len(union.estimates), np.int64)
+    own_values[_find_union_rows(union, own.record_ids)] = _OWN_TEST_VALUE
+    values, rows = own_values.copy(), _find_union_rows(union, other.record_ids[units.records])
+    values[rows] = np.maximum(values[rows], np.ceil(test_weights * scale))
+    limits = [0, *(min(len(rows), 2**i) for i in range((len(rows) - 1).bit_length() + 1))]
+    answers = yield [
+        DistinctQuery(item, view, limit + 1)
+        for limit in limits[:-1]
+        for item in (values, own_values)
+    ]
+    sums = np.array(answers)[:, 1]
+    return min(1.0, sum_ordered((sums[::2] - sums[1::2]) / scale * np.diff(limits)))
 
 
 def _count_ids(columns: RecordColumns) -> Rounds[Integers]:
@@ -78,6 +118,11 @@ def _count_ids(columns: RecordColumns) -> Rounds[Integers]:
 
 
 def _build_side(union: RecordColumns, columns: RecordColumns, fit: Fit) -> Side:
-    unit_ids = columns.record_ids[fit.units.rows]
-    union_ids = np.ascontiguousarray(union.record_ids)
-    return Side(fit, np.searchsorted(union_ids.view("S32")[:, 0], unit_ids.view("S32")[:, 0]))
+    return Side(fit, _find_union_rows(union, columns.record_ids[fit.units.rows]))
+
+
+def _find_union_rows(union: RecordColumns, record_ids: NDArray[np.uint8]) -> Integers:
+    union_ids, ids = (
+        np.ascontiguousarray(item).view("S32")[:, 0] for item in (union.record_ids, record_ids)
+    )
+    return np.searchsorted(union_ids, ids)

@@ -18,6 +18,7 @@ from forkline.pooling.means.interval import (
     compute_margins,
 )
 from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.worker_layout import describe_mean_workers
 from forkline.records.set_digest import hash_sorted_ids
 from forkline.results import (
     METHOD_VERSION,
@@ -92,6 +93,9 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
         warnings=tuple(name for name, applies in warnings.items() if applies),
+        worker_layout=(
+            describe_mean_workers(columns, options, fit) if columns.needs_worker_layout else None
+        ),
         sensitivity=_measure_sensitivity(fit, confidence),
     )
 

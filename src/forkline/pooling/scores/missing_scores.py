@@ -1,126 +1,152 @@
-"""Measures how much of a result's weight lies on attempts that have no score."""
+"""Measures the attempts that have no score, by pooling the run again with them filled in."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 
-from forkline.compiled.intrinsics import compile_kernel
-from forkline.pooling.index.arrays import Array
-from forkline.pooling.index.score_index import (
-    KEY_COUNT,
-    MAX_REPEAT_COUNT,
-    REPEATS_START,
-    SUBJECT,
-    TOTAL_COUNT,
-    ScoreLog,
-    get_key,
+from forkline.pooling.index import score_index
+from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
+from forkline.pooling.scores.fill_queries import (
+    MOMENT_SCALE,
+    Fill,
+    FilledQuery,
+    MissingCountsQuery,
+    RecordMomentsQuery,
+    apply_fills,
 )
-from forkline.pooling.queries import Integers, MergedQuery, Rounds, register_query_type
-from forkline.pooling.scores.metric_columns import MetricColumns
-from forkline.pooling.scores.score_queries import Sample
-from forkline.results import MissingScores, ScoreSummary
-
-# A test's missing fraction is a multiple of 1 / _SCALE, so that sums over 2**30 tests are exact.
-_SCALE = 2**32
-
-
-@register_query_type
-@dataclass(frozen=True)
-class MissingScoresQuery(MergedQuery):
-    """Answered by four sums over the tests that match `sample.where`.
-
-    They are the missing attempts, the tests without a score, the missing fractions, and those
-    fractions times (the test's mean - `center`) / `unit`. The last two are in fixed point. The last
-    is over all repeats, and corrects `center` for those that the estimate leaves out.
-    """
-
-    sample: Sample
-    center: float
-    unit: float
-    has_unequal_repeats: bool
-
-    def merge_answers(self, answers: Sequence[Integers]) -> Any:
-        return np.sum(answers, axis=0)
+from forkline.pooling.scores.metric_columns import MetricColumn
+from forkline.pooling.scores.sample_fit import compute_unit
+from forkline.pooling.scores.score_comparison import compare_scores
+from forkline.pooling.scores.score_queries import TotalsQuery
+from forkline.pooling.scores.scored_run import PooledRun, ScoredRun, pool_scores
+from forkline.pooling.worker_layout import describe_scored_workers
+from forkline.records.record_limits import MAX_REPEATS
+from forkline.results import Comparison, FilledEstimate, MissingScores, OmittedTests, Result
 
 
-def measure_missing_scores(
-    metrics: MetricColumns, sample: Sample, summary: ScoreSummary
-) -> Rounds[MissingScores | None]:
-    """Return the missing scores of `sample`, whose tests with a score `summary` describes."""
-    if not metrics.count_missing_scores(sample.metric):
-        return None
-    column = metrics.by_name[sample.metric]
-    lowest, highest = column.observed_range
-    unit = highest - lowest or 1.0
-    [sums] = yield [MissingScoresQuery(sample, summary.estimate, unit, column.has_unequal_repeats)]
-    count, test_count, fractions, residuals = sums.tolist()
+def add_missing_scores(pooled: PooledRun) -> Rounds[Result]:
+    """Return the result of `pooled` with `missing_scores` and `filled_estimates`."""
+    run, result = pooled.run, pooled.result
+    if not run.columns.metrics.count_missing_scores(run.metric):
+        return result
+    assert result.estimate is not None
+    sample = run.build_sample(run.metric).limit_repeats(MAX_REPEATS)
+    digest = sample.grouping.digest + b"all attempts"
+    totals = TotalsQuery(sample.regroup(replace(sample.grouping, attempt_rule=None, digest=digest)))
+    indicator = Fill(run.metric, 1.0, is_indicator=True)
+    [counts, indicators, scores] = yield [
+        FilledQuery(MissingCountsQuery(sample.where), indicator),
+        FilledQuery(totals, indicator),
+        FilledQuery(totals, Fill(run.metric, result.estimate)),
+    ]
+    count, test_count = counts.tolist()
     if not count:
-        return None
-    total_weight = (summary.test_count + test_count) * _SCALE
-    present_mean = summary.estimate - unit * residuals / max(1, total_weight - fractions)
-    return MissingScores(
+        return result
+    estimates = []
+    for value in result.score_range or ():
+        filled = (yield from _pool_filled_run(run, Fill(run.metric, value))).result
+        assert filled.estimate is not None
+        assert filled.interval
+        estimates.append(FilledEstimate(estimate=filled.estimate, interval=filled.interval))
+    share = indicators.compute_mean()
+    present_mean = result.estimate + (scores.compute_mean() - result.estimate) / (1 - share)
+    lowest, highest = run.columns.metrics.by_name[run.metric].observed_range
+    missing = MissingScores(
         count=count,
         test_count=test_count,
-        share=fractions / total_weight,
+        share=share,
         present_mean=min(max(present_mean, lowest), highest),
     )
-
-
-def sum_missing_scores(
-    query: MissingScoresQuery,
-    log: ScoreLog,
-    positions: Array,
-    means: tuple[Array, Array],
-    is_matching: Array,
-) -> Integers:
-    """Return one partition's answer to `query`.
-
-    Args:
-        positions: The record position of each segment, or -1 if the record is not in the set.
-        means: Each key's mean score in the estimate, and over all of its repeats.
-        is_matching: Whether each key has the tags of `where`.
-    """
-    subject = log.find_subject(query.sample.metric)
-    counts = np.zeros((len(is_matching), 2), np.int64)
-    _count_attempts(
-        (log.segments, log.summaries, log.keys, log.repeats), positions, subject, counts
+    return msgspec.structs.replace(
+        result, missing_scores=missing, filled_estimates=tuple(estimates)
     )
-    tests = np.flatnonzero(is_matching & (counts[:, 0] > counts[:, 1]))
-    attempt_counts, score_counts = counts[tests].T
-    fractions = np.ceil((attempt_counts - score_counts) / attempt_counts * _SCALE)
-    residuals = np.where(score_counts > 0, means[1][tests] - query.center, 0) / query.unit
-    corrections = (means[0] - means[1])[is_matching] / query.unit * _SCALE
-    terms = (
-        attempt_counts - score_counts,
-        score_counts == 0,
-        fractions,
-        np.rint(np.r_[fractions * residuals, corrections]),
+
+
+def add_missing_differences(
+    comparison: Comparison, a: PooledRun, b: PooledRun
+) -> Rounds[Comparison]:
+    """Return the `comparison` of `a` and `b` with the fields that describe what they lack."""
+    runs, metric = (a, b), a.run.metric
+    differences = []
+    ranges = [pooled.result.score_range or () for pooled in runs]
+    if all(ranges) and any(pooled.result.missing_scores for pooled in runs):
+        for values in zip(ranges[0], reversed(ranges[1]), strict=True):
+            fills = [
+                Fill(metric, value) if pooled.result.missing_scores else None
+                for pooled, value in zip(runs, values, strict=True)
+            ]
+            sides = list(runs)
+            for side, fill in enumerate(fills):
+                if fill:
+                    sides[side] = yield from route_queries(
+                        side, _pool_filled_run(runs[side].run, fill)
+                    )
+            item = yield from apply_fills(fills, compare_scores(*sides))
+            differences.append(FilledEstimate(estimate=item.difference, interval=item.interval))
+    omitted_by_a, omitted_by_b = yield from gather_rounds(
+        _find_omitted_tests(comparison, side, runs[side], runs[1 - side]) for side in (0, 1)
     )
-    return np.array([term.astype(np.int64).sum() for term in terms])
+    incomplete_metrics = [
+        name
+        for name, item in comparison.metrics.items()
+        if name != metric
+        and any(
+            pooled.run.columns.metrics.count_missing_scores(name)
+            or pooled.result.metrics[name].test_count > item.test_count
+            for pooled in runs
+        )
+    ]
+    return msgspec.structs.replace(
+        comparison,
+        filled_estimates=differences,
+        omitted_by_a=omitted_by_a,
+        omitted_by_b=omitted_by_b,
+        incomplete_metrics=incomplete_metrics,
+    )
 
 
-@compile_kernel
-def _count_attempts(log: Any, positions: Any, subject: int, counts: Any) -> None:
-    """Add each key's attempts to `counts[:, 0]` and its scores to `counts[:, 1]`."""
-    segments, summaries, keys, repeats = log
-    # The segments of a record are consecutive, and its longest one of a metric lists its tests.
-    longest, repeat_count = -1, 1
-    for index in range(len(segments)):
-        segment = segments[index]
-        if positions[index] < 0:
-            continue
-        if segment[SUBJECT] >= 0 and (
-            longest < 0 or segment[TOTAL_COUNT] > segments[longest, TOTAL_COUNT]
-        ):
-            longest = index
-        if segment[SUBJECT] == subject:
-            repeat_count = int(summaries[index, MAX_REPEAT_COUNT])
-            start = segment[REPEATS_START]
-            for i in range(segment[KEY_COUNT]):
-                counts[get_key(keys, segment, i), 1] += repeats[start + i] if start >= 0 else 1
-        if index + 1 == len(segments) or positions[index + 1] != positions[index]:
-            for i in range(segments[longest, KEY_COUNT]):
-                counts[get_key(keys, segments[longest], i), 0] += repeat_count
-            longest, repeat_count = -1, 1
+def _find_omitted_tests(
+    comparison: Comparison, side: int, own: PooledRun, other: PooledRun
+) -> Rounds[OmittedTests | None]:
+    assert comparison.test_counts
+    metric, named_count = own.run.metric, comparison.test_counts.common
+    if own.result.missing_scores:
+        other_grouping = other.run.build_sample(metric).grouping
+        sample = replace(own.run.build_sample(metric), other_grouping=other_grouping)
+        [totals] = yield [SideQuery(side, FilledQuery(TotalsQuery(sample), Fill(metric, 0.0)))]
+        named_count = totals.test_count
+    test_count = other.fit.sums.test_count
+    if not (count := test_count - named_count):
+        return None
+    layout = describe_scored_workers(own, is_closed=True)
+    return OmittedTests(count=count, share=count / test_count, worker_layout=layout)
+
+
+def _pool_filled_run(run: ScoredRun, fill: Fill) -> Rounds[PooledRun]:
+    metrics = run.columns.metrics
+    column, test_counts = metrics.by_name[fill.metric], metrics.test_counts
+    limits = *column.observed_range, fill.value
+    lowest, highest = min(limits), max(limits)
+    unit = compute_unit(lowest, highest)
+    [moments] = yield [FilledQuery(RecordMomentsQuery(lowest, unit), fill)]
+    (sums, squares), score_counts = moments[:2] / MOMENT_SCALE, moments[2]
+    # The per-test method reads no other summary.
+    values = {
+        score_index.MIN_REPEAT_COUNT: score_counts / test_counts,
+        score_index.MAX_REPEAT_COUNT: score_counts / test_counts,
+        score_index.IS_PASS_FAIL: column.is_pass_fail and fill.value in (0, 1),
+        score_index.SCORE_COUNT: score_counts,
+        score_index.LOWEST: lowest,
+        score_index.HIGHEST: highest,
+        score_index.MEAN_SUM: lowest * test_counts + unit * sums,
+        score_index.SQUARED_DEVIATIONS: (
+            unit * unit * np.maximum(0, squares - sums * sums / test_counts)
+        ),
+    }
+    summaries = np.zeros((len(test_counts), column.summaries.shape[1]))
+    for index, value in values.items():
+        summaries[:, index] = value
+    filled = MetricColumn(np.arange(len(test_counts)), test_counts, summaries)
+    columns = replace(run.columns, metrics=replace(metrics, by_name={fill.metric: filled}))
+    return (yield from apply_fills([fill], pool_scores(columns, run.options, fill.metric)))

@@ -38,6 +38,11 @@ const VERDICTS = {
   inconclusive: "No significant difference",
 };
 
+function describeVerdict({ verdict, interval, verdict_reason }) {
+  const isWithheld = verdict_reason || interval.lower > 0 || interval.upper < 0;
+  return verdict === "inconclusive" && isWithheld ? "Inconclusive" : VERDICTS[verdict];
+}
+
 const formatDifference = ({ difference, interval }) =>
   formatSigned(formatEstimate({ estimate: difference, interval }));
 
@@ -76,7 +81,7 @@ function describeBasis(comparison) {
 }
 
 function renderSummary(runs, comparison, selection) {
-  const { a, b, interval } = comparison;
+  const { a, b, interval, verdict_reason: reason } = comparison;
   const describeRun = (name, run, result) => [
     [
       `${name}: `,
@@ -91,7 +96,11 @@ function renderSummary(runs, comparison, selection) {
       formatDifference(comparison),
       `${formatConfidence(interval.confidence)} interval ${formatInterval(interval)}`,
     ],
-    ["Verdict", VERDICTS[comparison.verdict], describeBasis(comparison)],
+    [
+      "Verdict",
+      describeVerdict(comparison),
+      [describeBasis(comparison), reason && createElement("div", {}, reason)],
+    ],
     describeRun("A", runs[0], a),
     describeRun("B", runs[1], b),
   );
@@ -102,7 +111,7 @@ function createRow(label, { difference, interval, verdict, test_count }, classNa
     label,
     estimate: difference,
     interval,
-    notes: [VERDICTS[verdict], formatCount(test_count)],
+    notes: [describeVerdict({ verdict, interval }), formatCount(test_count)],
     className: `${className} ${verdict}`,
   };
 }
@@ -136,7 +145,7 @@ function renderMetrics({ metrics = {} }, selection) {
     ["Metric", (row) => selection.createMetricLink(row.name)],
     ["A minus B", formatDifference, "number"],
     ["Interval", (row) => formatInterval(row.interval), "number"],
-    ["Verdict", (row) => VERDICTS[row.verdict], "number"],
+    ["Verdict", describeVerdict, "number"],
     ["Tests", (row) => formatCount(row.test_count), "number"],
   ];
   return createCard(
@@ -259,7 +268,9 @@ export function createComparisonView(parameters, restartPolling) {
       ["changed_test_limit", page.limit],
     ]);
     const path = `${getRunPath(a)}/comparison/${encodeURIComponent(b)}${query}`;
-    region.update(runs, await fetchComparison(path, runs.map(getRunVersion).join(), signal), page);
+    // The verdict also depends on labels and late records.
+    const versions = runs.map((run) => [getRunVersion(run), run.labels, run.has_late_records]);
+    region.update(runs, await fetchComparison(path, JSON.stringify(versions), signal), page);
     shownPage = page;
   }
 

@@ -42,7 +42,9 @@ export function getResolution(interval) {
 function formatBound(bound, direction, resolution) {
   const nearest = formatAtResolution(bound, resolution);
   if (direction * (Number(nearest) - bound) >= 0) return nearest;
-  const outer = Number(nearest) + direction * 10 ** getLastDigitExponent(resolution);
+  // Only exponential notation has a last digit above the units.
+  const exponent = Math.min(getLastDigitExponent(resolution), nearest.includes("e") ? Infinity : 0);
+  const outer = Number(nearest) + direction * 10 ** exponent;
   return formatAtResolution(outer, resolution);
 }
 

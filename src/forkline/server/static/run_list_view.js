@@ -12,19 +12,12 @@ import {
 import { MISSING, formatEstimate, formatInterval, formatTime } from "./format.js";
 import { renderTrendPlot } from "./plots.js";
 import { formatQuery, getComparisonLink, getLink, getRunLink } from "./routes.js";
-import {
-  UNNAMED_METRIC,
-  renderLabels,
-  renderProgress,
-  renderStates,
-  renderWarningBadges,
-} from "./run_summary.js";
+import { renderLabels, renderProgress, renderStates, renderWarningBadges } from "./run_summary.js";
+import { getMetric, listSeries } from "./trend_series.js";
 
 const PAGE_SIZE = 25;
 const TREND_SIZE = 200;
 const DAY_MS = 86400000;
-
-const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
 
 function renderEstimate(run) {
   if (!run.interval) return MISSING;
@@ -177,11 +170,12 @@ export function createRunListView(parameters, restartPolling) {
 export function createTrendView(parameters, restartPolling) {
   const fetchPage = (signal) =>
     fetchRuns(parameters, { limit: TREND_SIZE, state: "sealed" }, signal);
-  function renderTrend(metric, runs) {
+  function renderTrend(title, runs) {
     // Without a filter, neighbours in time need have nothing in common.
     const isFiltered = parameters.has("label") || parameters.get("prefix");
     function renderComparisonLink(run) {
-      const previous = isFiltered && runs[runs.indexOf(run) + 1]?.run_id;
+      const isAnotherEvaluation = (other) => other.originalId !== run.originalId;
+      const previous = isFiltered && runs.slice(runs.indexOf(run)).find(isAnotherEvaluation)?.run_id;
       const href = getComparisonLink(run.run_id, previous);
       return createElement("a", { href }, previous ? "Compare with previous" : "Compare");
     }
@@ -192,7 +186,7 @@ export function createTrendView(parameters, restartPolling) {
       runs.some((run) => run.is_incomplete) && " An incomplete run has a dashed line.",
     ];
     return createCard(
-      `Trend of ${metric}`,
+      `Trend of ${title}`,
       note,
       renderTrendPlot(runs),
       renderRuns(runs, "trend", parameters, renderComparisonLink),
@@ -201,7 +195,7 @@ export function createTrendView(parameters, restartPolling) {
   function render(sealedRuns) {
     const runs = sealedRuns.filter((run) => run.interval);
     if (runs.length === 0) return createNote("No sealed run matches.");
-    return [...Map.groupBy(runs, getMetric)].map((entry) => renderTrend(...entry));
+    return listSeries(runs).map((entry) => renderTrend(...entry));
   }
   return createFilteredView("Trend", "trend", parameters, restartPolling, fetchPage, render);
 }

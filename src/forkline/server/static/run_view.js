@@ -20,9 +20,9 @@ import {
   handleActions,
 } from "./dom.js";
 import { renderExplanation } from "./explanation.js";
-import { formatCount, formatSignificant, formatTime } from "./format.js";
+import { MISSING, formatCount, formatSignificant, formatTime } from "./format.js";
 import { formatQuery, getComparisonLink, getRunLink } from "./routes.js";
-import { renderLabels, renderProgress, renderStates } from "./run_summary.js";
+import { UNNAMED_METRIC, renderLabels, renderProgress, renderStates } from "./run_summary.js";
 import { createSelection } from "./scores.js";
 
 const INITIAL_LIST_LENGTH = 20;
@@ -33,13 +33,22 @@ const EXPLANATION_DELAY_FACTOR = 4;
 const MAX_EXPLANATION_DELAY_MS = 10000;
 const LATE_RECORDS_POLL_MS = 15000;
 
-const LATE_RECORD_COLUMNS = [
-  ["Worker", (record) => createIdentifier(record.worker_id)],
-  ["Lineage", (record) => createIdentifier((record.lineage ?? []).join(" / "))],
-  ["Estimate", (record) => formatSignificant(record.estimate, 4), "number"],
-  ["Precision", (record) => formatSignificant(record.precision), "number"],
-  ["Samples", (record) => formatCount(record.sample_count), "number"],
-];
+const DEFAULT_METRIC = "score";
+
+const hasMetrics = (value) => value && typeof value === "object" && !Array.isArray(value);
+const computeMean = (values) => values.reduce((sum, value) => sum + value, 0) / values.length;
+
+/** Returns the mean of `record` in `metric`, or null, and the number of samples that it is over. */
+function summarizeRecord({ scores, estimate, sample_count }, metric) {
+  if (!scores) return { mean: estimate, count: sample_count };
+  const testMeans = Object.values(scores)
+    .map((value) => (hasMetrics(value) ? value : { [DEFAULT_METRIC]: value }))
+    .map((byMetric) => (Object.hasOwn(byMetric, metric) ? [byMetric[metric]].flat() : []))
+    .map((repeats) => repeats.filter((score) => score !== null))
+    .filter((repeats) => repeats.length > 0)
+    .map(computeMean);
+  return { mean: testMeans.length > 0 ? computeMean(testMeans) : null, count: testMeans.length };
+}
 
 function renderHeading(run, selection) {
   const facts = [
@@ -107,11 +116,19 @@ function renderRoster(roster) {
   ];
 }
 
-function renderLateRecords(totalCount, records) {
+function renderLateRecords(totalCount, records, metric, meansMetric) {
+  const rows = records.map((record) => ({ ...record, ...summarizeRecord(record, metric) }));
+  const columns = [
+    ["Worker", (row) => createIdentifier(row.worker_id)],
+    ["Lineage", (row) => createIdentifier((row.lineage ?? []).join(" / "))],
+    ["Metric", (row) => createIdentifier(row.scores ? metric : meansMetric)],
+    ["Estimate", (row) => (row.mean === null ? MISSING : formatSignificant(row.mean, 4)), "number"],
+    ["Samples", (row) => formatCount(row.count), "number"],
+  ];
   return createCard(
     `Late records (${formatCount(totalCount)})`,
     "They arrived after the seal, and are stored outside the result. The command “forkline runs amend” makes a new run that includes them.",
-    createTable(LATE_RECORD_COLUMNS, records),
+    createTable(columns, rows),
     renderMoreButton("lateRecords", records.length, totalCount),
   );
 }
@@ -130,6 +147,7 @@ export function createRunView(runId, parameters, restartPolling) {
   const [fetchExplanation, fetchRoster] = [createReduceFetcher(), createReduceFetcher()];
   const limits = { workers: INITIAL_LIST_LENGTH, lateRecords: INITIAL_LIST_LENGTH };
   let isExplained = false;
+  let metric = DEFAULT_METRIC;
   let nextExplanationTime = 0;
   let nextLateRecordsTime = 0;
 
@@ -138,7 +156,9 @@ export function createRunView(runId, parameters, restartPolling) {
     if (!isExplained) explanation.update(run, null);
     const [startTime, version] = [performance.now(), getRunVersion(run)];
     const query = formatQuery(selection.entries);
-    explanation.update(run, await fetchExplanation(`${path}/explanation${query}`, version, signal));
+    const data = await fetchExplanation(`${path}/explanation${query}`, version, signal);
+    metric = data.result.metric ?? parameters.get("metric") ?? run.metric ?? DEFAULT_METRIC;
+    explanation.update(run, data);
     isExplained = true;
     const delay = EXPLANATION_DELAY_FACTOR * (performance.now() - startTime);
     nextExplanationTime = performance.now() + Math.min(delay, MAX_EXPLANATION_DELAY_MS);
@@ -159,7 +179,7 @@ export function createRunView(runId, parameters, restartPolling) {
         signal,
         REDUCE_TIMEOUT_MS,
       );
-      lateRecords.update(record_count, records);
+      lateRecords.update(record_count, records, metric, run.metric ?? UNNAMED_METRIC);
       nextLateRecordsTime = performance.now() + LATE_RECORDS_POLL_MS;
     }
   }

@@ -18,15 +18,19 @@ export function createSelection(parameters, getPageLink) {
     const href = getPageLink(entries.filter((other) => other !== entry));
     return createElement("a", { class: "label", href }, `${entry.join(": ")} ×`);
   });
+  const element = entries.length > 0 && createElement("div", { class: "toolbar" }, "Only", removals);
   return {
     entries,
-    element: entries.length > 0 && createElement("div", { class: "toolbar" }, "Only", removals),
+    element,
     /** Names what `results` of `runs` are of if they are pooled as means, and so name nothing. */
     getMeansMetric(runs, results) {
       // The node ignores a selected metric for records without scores.
       const hasScores = results.some((item) => item.unscored_record_count !== item.record_count);
       const declared = runs.find((run) => run.metric)?.metric;
-      return (hasScores && parameters.get("metric")) || declared || UNNAMED_METRIC;
+      const metric = (hasScores && parameters.get("metric")) || declared || UNNAMED_METRIC;
+      // The node refuses a slice of means, so `element` shows only the metric.
+      if (element) element.firstChild.data = metric === parameters.get("metric") ? "Only" : "Ignored";
+      return metric;
     },
     createMetricLink: (metric) =>
       createLink(metric, [...entries.filter(([name]) => name !== "metric"), ["metric", metric]]),

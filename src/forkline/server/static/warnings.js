@@ -10,7 +10,7 @@ const WARNINGS = new Map(
     shared_private_difference:
       "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
     missing_cluster_tag: "Some tests lack the tag of cluster_by, and count as independent.",
-    missing_metric: "No record has this metric.",
+    missing_metric: "Records have no score in this metric.",
     ambiguous_metric:
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",
     possible_worker_effects:

@@ -1,0 +1,135 @@
+"""Describes a run's workers, so that a gate can weigh the workers and tests that the run lacks."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    normalize_weights,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.means.fit import Fit
+from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.results import WorkerLayout
+from forkline.schema import MethodOptions
+
+if TYPE_CHECKING:
+    from forkline.pooling.scores.scored_run import PooledRun
+
+_MAX_LISTED_FORK_COUNT = 32
+# Among fewer workers, one worker's shift adds to their spread linearly, as that of a fork does.
+_MIN_INDEPENDENT_WORKER_COUNT = 10
+
+
+def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> WorkerLayout:
+    """Return the layout of a run that is pooled by test. With `is_closed`, no worker is added."""
+    run, result = pooled.run, pooled.result
+    branches, *others = run.factors[run.metric][0]
+    positions, columns = branches.records.positions, run.columns
+    workers = columns.worker_indexes[positions]
+    # A worker's records on the same tests count once.
+    pairs = workers * len(columns.estimates) + columns.test_set_indexes[positions]
+    _, indexes, counts = np.unique(pairs, return_inverse=True, return_counts=True)
+    sizes = (branches.records.test_counts / counts[indexes]).astype(np.float64)
+    worker_sizes = sum_by_group(workers, sizes)
+    unscored_count = (result.missing_scores and result.missing_scores.test_count) or 0
+    totals, largest_size = pooled.fit.sums.totals, float(worker_sizes.max())
+    test_count, pair_count = totals.test_count + unscored_count, sum_ordered(worker_sizes)
+    # With the same overlap, the largest worker holds as many shared tests as the average one.
+    worker_count = int(np.count_nonzero(worker_sizes))
+    shared_size = (pair_count - test_count + totals.shared_count) / worker_count
+    overlapping_size = largest_size - shared_size + totals.shared_count / worker_count
+    degrees_of_freedom = [
+        _count_effective_groups(
+            sum_by_group(item.record_groups, item.records.test_counts.astype(float))
+        )
+        - 1
+        for item in others
+    ]
+    return _build_layout(
+        columns,
+        run.options,
+        (largest_size / test_count, overlapping_size / test_count),
+        worker_sizes,
+        sum_by_group(branches.record_groups, sizes),
+        degrees_of_freedom + ([result.cluster_count - 1] if result.cluster_count else []),
+        is_closed,
+    )
+
+
+def describe_mean_workers(
+    columns: RecordColumns, options: MethodOptions, fit: Fit, is_closed: bool = False
+) -> WorkerLayout:
+    """Return the layout of a run of means. A worker on evidence of its own has no discount."""
+    sizes, discounts = fit.units.sample_counts, fit.design.discounts
+    # Further workers can change weights by precision into weights by count.
+    weights = np.maximum(fit.moments.weights, normalize_weights(discounts * sizes))
+    effects = [*fit.kind_effects.values(), fit.sample_effect]
+    return _build_layout(
+        columns,
+        options,
+        (float((weights / discounts).max()), float(weights.max())),
+        sizes,
+        sum_by_group(fit.design.branches, sizes),
+        [effect.degrees_of_freedom for effect in effects if effect],
+        is_closed,
+    )
+
+
+def _count_effective_groups(sizes: Floats) -> float:
+    return sum_ordered(sizes) ** 2 / sum_ordered(np.square(sizes))
+
+
+def _count_common_lineage_entries(columns: RecordColumns) -> int:
+    """Return the length of the longest prefix that all lineages have."""
+    parents: Integers = columns.node_parents
+    node = length = 0
+    while len(children := np.flatnonzero(parents == node)) == 1:
+        if (node := children[0]) in columns.node_indexes:
+            break
+        length += 1
+    return length
+
+
+def _build_layout(
+    columns: RecordColumns,
+    options: MethodOptions,
+    largest_weights: tuple[float, float],
+    worker_sizes: Floats,
+    branch_sizes: Floats,
+    degrees_of_freedom: Sequence[float],
+    is_closed: bool,
+) -> WorkerLayout:
+    """`largest_weights` are without and with overlap. `degrees_of_freedom` omit the branches."""
+
+    def compute_largest_critical_value(counts: Sequence[float]) -> float:
+        return compute_critical_value(options.confidence, max(1.0, min(counts))) if counts else 0.0
+
+    largest_size, branch_count = float(worker_sizes.max()), len(branch_sizes)
+    effective_count = _count_effective_groups(branch_sizes)
+    has_effects = branch_count > 1 or not (is_closed or options.branch_depth == 0)
+    has_forks = has_effects and branch_count < np.count_nonzero(worker_sizes)
+    has_few = branch_count < _MIN_INDEPENDENT_WORKER_COUNT
+    branch_freedom = [effective_count - 1] if has_effects else []
+    if options.branch_depth is None:
+        # One common entry before lineages that differ names the snapshot. Any other may be a fork.
+        do_lineages_differ = bool(np.ptp(columns.node_parents[columns.node_indexes]))
+        may_be_one_fork = _count_common_lineage_entries(columns) > do_lineages_differ
+    else:
+        may_be_one_fork = has_effects and branch_count == 1
+    fork_sizes = np.sort(branch_sizes)[: _MAX_LISTED_FORK_COUNT * has_forks] / largest_size
+    return WorkerLayout(
+        largest_weight=largest_weights[0],
+        largest_share=largest_weights[1],
+        worker_critical_value=compute_largest_critical_value([] if has_forks else branch_freedom),
+        group_critical_value=compute_largest_critical_value(
+            [*degrees_of_freedom, *(branch_freedom if has_forks or has_few else [])]
+        ),
+        branch_count=branch_count,
+        effective_branch_count=effective_count,
+        smallest_fork_sizes=fork_sizes.tolist(),
+        may_be_one_fork=may_be_one_fork,
+    )

@@ -1,0 +1,53 @@
+// Divides sealed runs into series, within which one run can be compared with the one before it.
+
+import { UNNAMED_METRIC } from "./run_summary.js";
+
+const SUBJECT_LABEL = /model|agent|bench|suite|task|data_?set/i;
+const AMENDMENT_LABELS = ["amended_from", "amendment", "incomplete_import"];
+
+export const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
+
+const getLabel = (run, name) => (Object.hasOwn(run.labels, name) ? run.labels[name] : null);
+
+/** Returns the run that `run` is an amended copy of, or `run`. Null if it is not in `runsById`. */
+function findOriginal(run, runsById) {
+  if (!run.labels.amended_from) return run;
+  const source = runsById.get(run.labels.amended_from);
+  return source?.created_at < run.created_at ? findOriginal(source, runsById) : null;
+}
+
+/**
+ * Returns the labels that tell what `runs` measure: by their name, or because a value returns after
+ * another one. A label that only advances, such as a commit or a date, separates nothing.
+ */
+function listSubjectLabels(runs) {
+  const names = new Set(runs.flatMap((run) => Object.keys(run.labels)));
+  return [...names].sort().filter((name) => {
+    const values = runs.map((run) => getLabel(run, name));
+    const blockCount = values.filter((value, index) => value !== values[index - 1]).length;
+    if (AMENDMENT_LABELS.includes(name) || blockCount === 1) return false;
+    return SUBJECT_LABEL.test(name) || blockCount > new Set(values).size;
+  });
+}
+
+/**
+ * Returns a [title, runs] pair for each series, with the newest run first. An amended copy has the
+ * `created_at` of its original, and every run has the `originalId`.
+ */
+export function listSeries(sealedRuns) {
+  const runsById = new Map(sealedRuns.map((run) => [run.run_id, run]));
+  const runs = sealedRuns
+    .map((run) => {
+      const original = findOriginal(run, runsById);
+      return { ...run, created_at: (original ?? run).created_at, originalId: original?.run_id };
+    })
+    .sort((a, b) => b.created_at - a.created_at);
+  const names = listSubjectLabels(runs.filter((run) => run.originalId));
+  const listTitleParts = (run) => [
+    getMetric(run),
+    ...names.map((name) => `${name}=${getLabel(run, name) ?? ""}`),
+    ...(run.originalId ? [] : [`amended from ${run.labels.amended_from}`]),
+  ];
+  const series = Map.groupBy(runs, (run) => JSON.stringify(listTitleParts(run))).values();
+  return [...series].map((members) => [listTitleParts(members[0]).join(", "), members]);
+}
