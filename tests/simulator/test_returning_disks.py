@@ -5,8 +5,10 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from forkline.errors import RunSealedError
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
+from forkline.storage.archive_store import ArchiveStore
 from tests.simulator.reducers import create_record
 from tests.simulator.store_faults import restart_to_recover
 from tests.simulator.test_recovery_faults import (
@@ -162,6 +164,26 @@ def test_returning_disk_saves_its_records_although_the_archive_has_left_its_node
         await asyncio.sleep(4)
         assert all(has_record(first, number, "salvaged/") for number in range(10))
         assert not list_paths(first, ".segment")
+
+    run_steps(steps)
+
+
+def test_disk_saves_the_late_records_of_a_stream_that_was_given_up():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await archive_run(cluster)
+        with pytest.raises(RunSealedError):
+            await submit_records(first, [9])
+        await asyncio.sleep(1)
+        volume = delete_files(first, "")
+        await asyncio.sleep(40)  # the others archive the late stream
+        for machine in second, third:
+            delete_files(machine, (ArchiveStore.get_path(f"{RUN_ID}#1"), "log/"))
+        await start_machines(cluster.machines)
+        await accept_loss(third)
+        assert get_stored_run(cluster).streams[1].is_abandoned
+        await return_volume(first, volume)
+        assert has_record(first, 9, "salvaged/")
 
     run_steps(steps)
 

@@ -25,16 +25,20 @@ class NodeDirectory:
         self._refresh_started_at = -math.inf
 
     async def refresh(self) -> dict[str, Node]:
-        """Read the nodes from the metadata store."""
+        """Read the nodes. An emptied or restored store does not take addresses from the cache."""
         started_at = asyncio.get_running_loop().time()
         if (listing := await self._registry.list_nodes()) is not self._listing:
             self._listing, self.revision = listing, self._registry.get_nodes_revision()
-            self.remember_nodes(listing)
+            # A restore can lose a drain that no disk has stored, so only the epochs are compared.
+            self.nodes = self.nodes | {
+                n.name: n for n in listing if n.epoch >= self.nodes.get(n.name, n).epoch
+            }
         self._refresh_started_at = max(self._refresh_started_at, started_at)
         return self.nodes
 
     def remember_nodes(self, nodes: Iterable[Node]) -> None:
-        """Update the cache. An emptied or restored store does not take addresses away from it."""
+        """Add newer entries from another process. The next refresh compares them with the store."""
+        self._listing = []
         self.nodes = self.nodes | {
             node.name: node
             for node in nodes

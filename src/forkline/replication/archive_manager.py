@@ -197,6 +197,7 @@ class ArchiveManager:
     async def _free_abandoned_stream(self, run: Run, stream: Stream) -> None:
         if self.needs_work(run, stream):
             await self._runs.confirm_run(run)
+            await self._salvage_batches(run, stream)
             self._drop_batches(stream)
             if self._has_useless_file(stream):
                 await self._archives.remove(stream.stream_id)
@@ -301,7 +302,9 @@ class ArchiveManager:
     async def _salvage_batches(self, run: Run, stream: Stream) -> None:
         """A disk whose loss was accepted can return with the only copy of acknowledged records."""
         replica = self._replica
-        if replica.name in stream.accepted_losses and stream.stream_id in replica.store.streams:
+        is_lost = stream.is_abandoned or replica.name in stream.accepted_losses
+        if is_lost and stream.kind != "roster" and stream.stream_id in replica.store.streams:
+            run = run.replace_stream(stream.stream_id, is_abandoned=False)
             description = describe_archive(replace(run, sealed_at=None, result=None), stream)
             async with self._build_slots:
                 await salvage_batches(replica, self._reducers, run, stream, description)

@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 async def salvage_batches(
     replica: Replica, reducers: Reducers, run: Run, stream: Stream, description: bytes
 ) -> None:
-    """Write the batches of a final `stream` to an archive, unless they are exactly its records."""
+    """Write the batches of a final `stream` to an archive, unless its run has exactly those."""
     disk, batches = replica.archives.disk, replica.store.list_batches(stream.stream_id)
     # The selection of a final stream would be read from its archive, and from its replicas.
     local_stream = replace(stream, state="fenced", replicas=(replica.name,))
@@ -41,7 +41,7 @@ async def salvage_batches(
     except ForklineError:
         await replica.archives.remove_file(temporary_path)
         raise
-    if digest == stream.record_set_digest:
+    if digest == stream.record_set_digest and not stream.is_abandoned:
         await replica.archives.remove_file(temporary_path)
         return
     path = f"{SALVAGE_DIRECTORY}/{stem}-{digest[:16]}.archive"
