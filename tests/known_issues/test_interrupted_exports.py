@@ -1,4 +1,4 @@
-"""An export outlives a slow reader and a proxy's read timeout."""
+"""An export outlives a proxy's read timeout."""
 
 import asyncio
 import select
@@ -8,28 +8,10 @@ import threading
 
 from forkline import Client
 from tests.cluster.helpers import create_sealed_run, generate_records
-from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.server.harness import encode_get, run_server
 
 EXPORT_PATH = b"/v1/runs/r1/records"
-
-
-@xfail_with_trigger("a response gets no credit for what its reader takes from the socket buffers")
-def test_export_is_not_reset_while_its_reader_exceeds_the_minimum_rate(has_trigger):
-    async def advance_tick():
-        server.http._timer.cancel()
-        server.http._advance_tick()
-
-    min_bytes, chunks = 1024, [bytes(8192)] * 1024
-    with run_server(tick_seconds=3600, min_bytes_per_tick=min_bytes) as server:
-        server.services.export_chunks = chunks
-        client = server.connect()
-        client.send(encode_get(EXPORT_PATH))
-        read_size = 2 * min_bytes if has_trigger else 2**20
-        with client.socket.makefile("rb") as reader, expect_no_error(ConnectionResetError):
-            for _ in range(sum(map(len, chunks)) // read_size):
-                assert_correct(len(reader.read(read_size)) == read_size, "the export ended early")
-                asyncio.run_coroutine_threadsafe(advance_tick(), server.http.loop).result()
 
 
 @xfail_with_trigger("over HTTP/1.0 the whole export is rendered before its first byte is sent")

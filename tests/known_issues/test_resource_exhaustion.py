@@ -1,16 +1,11 @@
 """The stated budgets bound every path, and one run's work blocks no other."""
 
 import asyncio
-import gzip
 import itertools
-import json
 import multiprocessing
 import os
 import random
-import select
 import signal
-import socket
-import threading
 import time
 import tracemalloc
 
@@ -22,7 +17,6 @@ from forkline.errors import UnavailableError
 from forkline.pooling import methods
 from forkline.pooling.index.arrays import MappingPool
 from forkline.pooling.pool import encode_records
-from forkline.records.slow_calls import SlowCall
 from forkline.reduce import dispatch, reducer_heap
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.settings import MIB
@@ -35,54 +29,11 @@ from tests.reduce.harness import (
     generate_records,
     wait_until,
 )
-from tests.server.harness import encode_head, encode_submission, make_record, run_server
 
 # For how long an answer is awaited while another run's work is held.
 BLOCKED_SECONDS = 5
 TIMEOUT_SECONDS = 120
 BUDGET_BYTES = 64 * MIB
-
-
-@xfail_with_trigger("only the responses to GET are refused once too many bytes are unsent")
-def test_unread_acknowledgements_stay_within_the_buffer_budget(has_trigger):
-    budget_bytes = MIB
-    body = gzip.compress((json.dumps(make_record()) + "\n").encode() * 10_000)  # a reply of 670 KB
-    with run_server(max_buffered_bytes=budget_bytes, tick_seconds=3600) as server:
-        # Accepted sockets inherit this, so that the kernel takes little of a reply.
-        server._listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
-        for _ in range(12):
-            client = server.connect()
-            client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
-            client.send(encode_head(len(body), b"Content-Encoding: gzip\r\n") + body)
-            if has_trigger:
-                client.socket.recv(1)
-            else:
-                assert client.read_response()[0] == 200
-        with server.block_loop():
-            unsent_bytes = server.http.unsent_bytes
-    assert_correct(unsent_bytes <= 2 * budget_bytes, f"{unsent_bytes=}, {budget_bytes=}")
-
-
-@xfail_with_trigger("the parser's lock is held while a subprocess parses an unusual record")
-def test_body_that_is_slow_to_parse_delays_no_other_run(monkeypatch, has_trigger):
-    def parse_slowly(call):
-        is_parsing.set()
-        may_continue.wait(TIMEOUT_SECONDS if has_trigger else 0)
-
-    is_parsing, may_continue = threading.Event(), threading.Event()
-    monkeypatch.setattr(SlowCall, "run_in_subprocess", parse_slowly)
-    unusual = make_record() | {"evidence": [f"{index}" + "q\u0301" * 100 for index in range(500)]}
-    with run_server(tick_seconds=3600) as server:
-        slow_client, other_client = server.connect(), server.connect()
-        slow_client.send(encode_submission(unusual))
-        assert is_parsing.wait(TIMEOUT_SECONDS)
-        records = [make_record(index, id_count=200) for index in range(20)]
-        other_client.send(encode_submission(records, run_id=b"r2"))
-        timeout_seconds = BLOCKED_SECONDS if has_trigger else TIMEOUT_SECONDS
-        readable, _, _ = select.select([other_client.socket], [], [], timeout_seconds)
-        may_continue.set()
-        assert slow_client.read_response()[0] == other_client.read_response()[0] == 200
-    assert_correct(readable, "the other run's submission waited for the slow body")
 
 
 class HeldReduces:

@@ -4,18 +4,6 @@ import json
 
 from forkline.node.local_metadata import run_metadata
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.server.harness import encode_submission, make_record, run_server
-
-
-@xfail_with_trigger("every Host name without a dot counts as local")
-def test_node_without_a_secret_refuses_a_page_that_has_rebound_its_name(has_trigger):
-    host = b"other-machine" if has_trigger else b"other-machine.example"
-    headers = b"Origin: http://%b\r\nSec-Fetch-Site: same-origin\r\n" % host
-    with run_server() as server:
-        client = server.connect()
-        client.send(encode_submission(make_record(), headers).replace(b"localhost", host, 1))
-        status = client.read_response()[0]
-    assert_correct(status == 403, f"{status=}")
 
 
 @xfail_with_trigger("a directory that 0.1.0 created keeps its plain HTTP peer URL")

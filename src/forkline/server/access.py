@@ -39,6 +39,8 @@ class AccessPolicy:
                 head.get_header(b"origin"),
                 head.get_header(b"sec-fetch-site"),
                 self._advertised_host,
+                # The fast path ignores this header. A browser's POST has an Origin.
+                has_language=head.method != "POST" and b"accept-language" in head.headers,
             )
             return None
         scheme, _, token = head.get_header(b"authorization").partition(" ")

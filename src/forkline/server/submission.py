@@ -9,11 +9,11 @@ import msgspec
 
 from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.records.encoding import split_records
-from forkline.records.ingest import iterate_body, parse_body
+from forkline.records.ingest import parse_body
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE
-from forkline.records.slow_calls import SlowCall
 from forkline.schema import Acknowledgement
+from forkline.server.body_parser import BodyParser
 from forkline.server.http.decompression import iterate_decompressed
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
 from forkline.server.http.http_limits import SMALL_BODY_BYTES
@@ -34,7 +34,7 @@ class Submitter:
     def __init__(self, runs: RunService, metrics: Metrics) -> None:
         self._runs = runs
         self._metrics = metrics
-        self._parse_lock = asyncio.Lock()
+        self._parser = BodyParser()
         self._decompressed_size = 0  # of the requests in progress
 
     def get_run_headers(self, run_id: str) -> bytes:
@@ -137,7 +137,7 @@ class Submitter:
     async def _submit_large_body(self, request: HttpRequest, body: bytes) -> Response:
         """Validate all of `body`, then store it, in steps between which other requests run."""
         self._metrics.count_submission(len(body))
-        parts, record_ids = await self._parse_in_slices(body)
+        parts, record_ids = await self._parse_in_slices(request.resource_id, body)
         if len(parts) > 1:
             await self._check_parts(request.resource_id, parts)
         late_ids: dict[str, None] = {}
@@ -153,24 +153,20 @@ class Submitter:
                 raise UnavailableError(f"only some records were stored: {error}") from None
         return self._build_response(request.resource_id, record_ids, list(late_ids))
 
-    async def _parse_in_slices(self, body: bytes) -> tuple[list[list[bytes]], list[str]]:
+    async def _parse_in_slices(
+        self, run_id: str, body: bytes
+    ) -> tuple[list[list[bytes]], list[str]]:
         """Return the stored records in parts of about `PART_BYTES`, and their IDs."""
         parts: list[list[bytes]] = [[]]
         part_size = 0
         record_ids: list[str] = []
-        # One body at a time bounds both the work per loop iteration and the parsed records held.
-        async with self._parse_lock:
-            for records in iterate_body(body):
-                if isinstance(records, SlowCall):
-                    await asyncio.to_thread(records.run_in_subprocess)
-                    continue
-                if part_size >= PART_BYTES:
-                    parts.append([])
-                    part_size = 0
-                parts[-1] += records
-                part_size += sum(map(len, records))
-                record_ids += _get_record_ids(records)
-                await asyncio.sleep(0)
+        async for records in self._parser.iterate_slices(run_id, body):
+            if part_size >= PART_BYTES:
+                parts.append([])
+                part_size = 0
+            parts[-1] += records
+            part_size += sum(map(len, records))
+            record_ids += _get_record_ids(records)
         return parts, record_ids
 
     async def _check_parts(self, run_id: str, parts: list[list[bytes]]) -> None:

@@ -122,6 +122,8 @@ class SocketChannel:
         self.unsent_size += sum(map(len, buffers))
         if was_empty and self._send_buffers():
             self._poller.watch_output(self.descriptor, True)
+            # A view would also retain the bytes that were sent, which no budget counts.
+            self._unsent[0] = memoryview(bytes(self._unsent[0]))
         if self.unsent_size > WRITE_BUFFER_BYTES and not self._is_writing_paused:
             self._is_writing_paused = True
             self.connection.pause_writing()

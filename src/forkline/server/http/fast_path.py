@@ -184,7 +184,7 @@ class FastPath:
                 descriptor = int.from_bytes(tickets[offset : offset + TICKET_HEADER_SIZE], "little")
                 whole = bytes(server.poll_state["response"][: len(message)]) if has_ids else message
                 connection = self._open_channel(descriptor).connection
-                connection.continue_response(whole[sent_size:], is_last)
+                connection.continue_response(whole[sent_size:], request, is_last)
             tickets = tickets[offset + ticket_size :]
 
     def _encode_acknowledgement(

@@ -12,6 +12,7 @@ from forkline.server.http.http_limits import SMALL_BODY_BYTES, ConnectionLimits
 from forkline.server.http.kernels.poll_state import allocate_poll_state
 from forkline.server.http.parsing import RequestHead
 from forkline.server.http.responses import Response, build_problem_response
+from forkline.server.http.unread_replies import UnreadReplies
 from forkline.tokens import Claims
 
 _LARGE_BODY_FRACTION = 0.75
@@ -116,6 +117,8 @@ class ServerContext:
         self.connections: set[TimedConnection] = set()  # of the general path
         self.buffered_bytes = 0  # likewise
         self.unsent_bytes = 0
+        # Half of the budget of `admit_response`, so that they alone never cause a refusal.
+        self.unread_replies = UnreadReplies(limits.max_buffered_bytes // 2)
         self.is_draining = False
         # Counts timer expirations, not time, so that a pause of this process times out no client.
         self.tick = 0

@@ -14,6 +14,10 @@ SMALL_BODY_BYTES = 128 * 1024
 READ_BYTES = 256 * 1024  # from one socket, before the others have their turn
 # With more than this waiting for a client to read, its connection starts no further response.
 WRITE_BUFFER_BYTES = 4096
+# The kernel would otherwise take megabytes from each connection that no budget counts.
+KERNEL_UNSENT_BYTES = 256 * 1024
+# The socket buffers and the client can hold this much, so its progress is invisible meanwhile.
+MAX_READ_AHEAD_BYTES = 8 * MIB
 MAX_CONCURRENT_REQUESTS = 1024  # that need the permission "read" or "operate"
 MAX_CONCURRENT_EXPORTS = 16
 

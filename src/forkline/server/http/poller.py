@@ -18,7 +18,7 @@ from forkline.records.kernels.workspace import thread_memory
 from forkline.server.http.channels import SocketChannel
 from forkline.server.http.fast_path import FastPath
 from forkline.server.http.http_context import ServerContext
-from forkline.server.http.http_limits import READ_BYTES
+from forkline.server.http.http_limits import KERNEL_UNSENT_BYTES, READ_BYTES
 from forkline.server.http.kernel_callbacks import KernelCallbacks
 from forkline.server.http.kernels import socket_kernels
 from forkline.server.http.kernels.poll_state import (
@@ -90,6 +90,7 @@ class SocketPoller:
     def start_accepting(self) -> None:
         self._listener.setblocking(False)
         self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # inherited
+        self._listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
         self._listener.listen(_LISTEN_BACKLOG)
         self._epoll.register(self._listener, select.EPOLLIN | select.EPOLLET)
         self._loop.add_reader(self._wakeup_epoll.fileno(), self._handle_readiness)

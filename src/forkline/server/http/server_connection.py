@@ -23,7 +23,11 @@ from forkline.errors import (
     RequestTimeoutError,
 )
 from forkline.server.http.http_context import HttpRequest, ServerContext
-from forkline.server.http.http_limits import MAX_HEAD_BYTES, WRITE_BUFFER_BYTES
+from forkline.server.http.http_limits import (
+    MAX_HEAD_BYTES,
+    MAX_READ_AHEAD_BYTES,
+    WRITE_BUFFER_BYTES,
+)
 from forkline.server.http.kernels.socket_kernels import CONTINUE
 from forkline.server.http.parsing import (
     HEAD_END,
@@ -106,6 +110,7 @@ class HttpConnection:
         self._request_tick = request_tick
         is_expected = has_responded or request_tick > 0
         self._deadline_tick = math.inf if is_expected else idle_tick + server.limits.read_ticks
+        self._drained_tick = 0.0  # when a reader at the minimum rate has read all that was written
         self._request: HttpRequest | None = None
         self._body: FixedSizeBody | ChunkedBody | None = None
         self._pending = b""
@@ -124,10 +129,10 @@ class HttpConnection:
         self._reject_request(build_problem_response(error))
         self._deadline_tick = self._server.tick + 1
 
-    def continue_response(self, data: bytes, is_last: bool) -> None:
+    def continue_response(self, data: bytes, request: HttpRequest, is_last: bool) -> None:
         """Send the rest of a response that the fast path began."""
-        self._is_last_request = is_last
-        self._channel.write_buffers((data,))
+        self._request, self._is_last_request = request, is_last
+        self._write_response((data,))
         self._finish_response(is_last)
 
     def handle_loss(self) -> None:
@@ -146,12 +151,13 @@ class HttpConnection:
         return self._state in (_HANDLING, _WRITING) and self._channel.can_write_eof
 
     def pause_writing(self) -> None:
-        server, limits = self._server, self._server.limits
+        server, request = self._server, self._request
         self._write_waiter = server.loop.create_future()
         self._unsent_bytes = self._channel.unsent_size
         server.unsent_bytes += self._unsent_bytes
-        transfer_ticks = self._unsent_bytes / limits.min_bytes_per_tick
-        self._deadline_tick = server.tick + limits.write_ticks + transfer_ticks
+        self._deadline_tick = self._drained_tick + server.limits.write_ticks
+        if request is not None and request.head.method != "GET":
+            server.unread_replies.add_reply(self._channel, request.resource_id, self._unsent_bytes)
 
     def resume_writing(self) -> None:
         self._wake_writer()
@@ -171,6 +177,8 @@ class HttpConnection:
     def check_deadline(self, idle_ticks: int) -> None:
         """Close the connection if the client is late, or has been idle for over `idle_ticks`."""
         tick, state = self._server.tick, self._state
+        if state in (_IDLE, _CLOSING) and self._channel.unsent_size and tick < self._drained_tick:
+            return  # The end of the last response waits behind the rest of it.
         if state == _IDLE:
             deadline_tick = min(self._deadline_tick, self._idle_since_tick + idle_ticks)
             if tick > deadline_tick and not self._request_tick:
@@ -282,9 +290,7 @@ class HttpConnection:
             server.tasks.start(self._send_stream(head, response, is_last or head.is_http_10))
             return
         if not self._channel.is_closing:
-            self._channel.write_buffers(
-                encode_response(head, response, server.common_headers, is_last)
-            )
+            self._write_response(encode_response(head, response, server.common_headers, is_last))
         self._finish_response(is_last)
 
     async def _send_stream(self, head: RequestHead, response: Response, is_last: bool) -> None:
@@ -296,13 +302,19 @@ class HttpConnection:
                 ):
                     if self._channel.is_closing:
                         break
-                    self._channel.write_buffers(parts)
+                    self._write_response(parts)
                     await (self._write_waiter or asyncio.sleep(0))
         except Exception:
             logger.exception("response stream failed", extra={"path": head.path})
             self._server.metrics.count_failed_stream()
             self._channel.reset()
         self._finish_response(is_last)
+
+    def _write_response(self, buffers: Sequence[bytes]) -> None:
+        tick, rate = self._server.tick, self._server.limits.min_bytes_per_tick
+        start_tick = min(max(self._drained_tick, tick), tick + MAX_READ_AHEAD_BYTES / rate)
+        self._drained_tick = start_tick + sum(map(len, buffers)) / rate
+        self._channel.write_buffers(buffers)
 
     def _finish_response(self, is_last: bool) -> None:
         self._state, self._request = _WRITING, None
@@ -361,6 +373,7 @@ class HttpConnection:
         self._channel.close()
 
     def _wake_writer(self) -> None:
+        self._server.unread_replies.discard_reply(self._channel)
         self._server.unsent_bytes -= self._unsent_bytes
         self._unsent_bytes = 0
         waiter, self._write_waiter = self._write_waiter, None

@@ -1,0 +1,105 @@
+"""One run's unread replies and slow bodies stay within the budgets, and delay no other run."""
+
+import contextlib
+import gzip
+import json
+import socket
+import threading
+
+import pytest
+
+from forkline.records.slow_calls import SlowCall
+from forkline.server import body_parser
+from forkline.settings import MIB
+from tests.server.harness import (
+    TIMEOUT_SECONDS,
+    compute_record_id,
+    encode_get,
+    encode_head,
+    encode_submission,
+    make_record,
+    run_server,
+)
+
+SLOW_RECORD = make_record() | {"evidence": [f"{index}" + "q\u0301" * 100 for index in range(500)]}
+
+
+def submit_copies(server, run_id, copy_count):
+    """Return a client whose reply, of 67 bytes for each copy, has begun or was reset."""
+    body = gzip.compress((json.dumps(make_record()) + "\n").encode() * copy_count)
+    client = server.connect()
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+    client.send(encode_head(len(body), b"Content-Encoding: gzip\r\n", run_id) + body)
+    with contextlib.suppress(ConnectionResetError):
+        client.socket.recv(1, socket.MSG_PEEK)
+    return client
+
+
+def test_unread_acknowledgements_stay_within_the_buffer_budget():
+    budget_bytes = 4 * MIB
+    with run_server(max_buffered_bytes=budget_bytes, tick_seconds=3600) as server:
+        # Accepted sockets inherit this, so that the kernel takes little of a reply.
+        server._listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2**16)
+        clients = [submit_copies(server, b"r1", 10_000) for _ in range(20)]
+        other_client = submit_copies(server, b"r2", 10_000)
+        with server.block_loop():
+            views = [view for c in server.http.connections for view in c._channel._unsent]
+            assert sum(len(view.obj) for view in views) <= server.http.unsent_bytes <= budget_bytes
+        assert other_client.read_response()[0] == clients[0].read_response()[0] == 200
+        server.services.result = bytes(MIB)
+        other_client.send(encode_get(b"/v1/runs/r2/result"))
+        assert other_client.read_response()[0] == 200
+
+
+@pytest.fixture
+def hold_slow_body(monkeypatch):
+    """A context manager that holds a submission to r1 in its subprocess, then checks its reply."""
+
+    def parse_slowly(call):
+        is_parsing.set()
+        may_continue.wait()
+
+    @contextlib.contextmanager
+    def hold_body(server, records):
+        client = server.connect()
+        client.send(encode_submission(records))
+        try:
+            assert is_parsing.wait(TIMEOUT_SECONDS)
+            yield
+        finally:
+            may_continue.set()
+        assert client.read_json() == (200, {"record_ids": [*map(compute_record_id, records)]})
+
+    is_parsing, may_continue = threading.Event(), threading.Event()
+    monkeypatch.setattr(SlowCall, "run_in_subprocess", parse_slowly)
+    return hold_body
+
+
+def test_body_that_is_slow_to_parse_delays_no_other_run(server, hold_slow_body):
+    records, client = [make_record(index, id_count=200) for index in range(100)], server.connect()
+    with hold_slow_body(server, [*records[:3], SLOW_RECORD, *records[3:6]]):
+        client.send(encode_submission(records, run_id=b"r2"))
+        assert client.read_json() == (200, {"record_ids": [*map(compute_record_id, records)]})
+
+
+def test_interleaved_bodies_keep_their_own_records(server):
+    bodies = [[make_record(1000 * run + index, 50) for index in range(300)] for run in range(4)]
+    clients = [server.connect() for _ in bodies]
+    with server.block_loop():
+        for run, (client, records) in enumerate(zip(clients, bodies, strict=True)):
+            body = gzip.compress(json.dumps(records).encode())
+            client.send(encode_head(len(body), b"Content-Encoding: gzip\r\n", b"r%d" % run) + body)
+    for client, records in zip(clients, bodies, strict=True):
+        assert client.read_json() == (200, {"record_ids": [*map(compute_record_id, records)]})
+
+
+def test_records_of_unfinished_bodies_have_a_budget(server, hold_slow_body, monkeypatch):
+    monkeypatch.setattr(body_parser, "MAX_PARSED_BYTES", MIB)
+    records, client = [make_record(index, id_count=200) for index in range(100)], server.connect()
+    body = json.dumps(records).encode().ljust(3 * MIB)  # too large for the fast path
+    request_bytes = encode_head(len(body), run_id=b"r2") + body
+    with hold_slow_body(server, [*records, SLOW_RECORD]):
+        client.send(request_bytes)
+        assert client.read_response()[0] == 429
+    client.send(request_bytes)
+    assert client.read_response()[0] == 200
