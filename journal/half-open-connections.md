@@ -48,5 +48,5 @@ load average of 17. The three mechanisms were measured together, except that the
 ## Limits
 
 The repetition waits 10 s longer for each MiB of the body, so that it does not compete with a slow
-upload. A proxy that silently loses only one connection, and then also the repetition's, still holds
-the call until it hedges to another node or reaches its read timeout.
+upload. A single repetition proved too few: see
+[attempts-end-before-deadline.md](bugs/attempts-end-before-deadline.md).

@@ -93,7 +93,12 @@ if not TYPE_CHECKING:
     def __getattr__(name: str) -> object:
         if name not in _MODULES_BY_NAME:
             raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        module = importlib.import_module(f"{__name__}.{_MODULES_BY_NAME[name]}")
+        try:
+            module = importlib.import_module(f"{__name__}.{_MODULES_BY_NAME[name]}")
+        except ModuleNotFoundError as error:
+            if _MODULES_BY_NAME[name].startswith("pooling."):
+                error.msg += f": forkline.{name} needs the package forkline, not forkline-client"
+            raise
         globals()[name] = value = getattr(module, name)
         return value
 

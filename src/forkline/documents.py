@@ -76,7 +76,7 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
             raise InvalidRequestError(
                 f"unknown field {name[:100]!r}; expected one of {sorted(known_names)}"
             )
-    values = {name: _convert_value(value) for name, value in fields.items() if value is not None}
+    values = {name: convert_value(value) for name, value in fields.items() if value is not None}
     try:
         document = msgspec.convert(values, document_type)
         msgspec.json.encode(document)
@@ -189,7 +189,7 @@ def _parse_time(field: str, value: object) -> float | None:
     )
 
 
-def _convert_value(value: object, depth: int = 0) -> object:
+def convert_value(value: object, depth: int = 0) -> object:
     """Return containers as built-in types, a NumPy scalar as a number, and 200.0 as 200."""
     if isinstance(value, str):
         return str.__str__(value)  # msgspec encodes no subclass, such as NumPy's
@@ -199,7 +199,7 @@ def _convert_value(value: object, depth: int = 0) -> object:
         number = float(value)
         return int(number) if number.is_integer() and abs(number) < 2**53 else number
     if isinstance(value, Mapping):
-        return {key: _convert_value(item, depth + 1) for key, item in value.items()}
+        return {key: convert_value(item, depth + 1) for key, item in value.items()}
     if isinstance(value, Iterable):
-        return [_convert_value(item, depth + 1) for item in value]
+        return [convert_value(item, depth + 1) for item in value]
     return value

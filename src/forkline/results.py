@@ -1,6 +1,6 @@
 """Documents that pooling produces. No field is NaN or infinite."""
 
-from typing import Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 
@@ -18,6 +18,8 @@ ResultWarning = Literal[
     "informative_branch_size",  # a branch's size predicts its score
     "unequal_repeats",  # some repeats do not count, or may be retries of failures
 ]
+# A client must be able to read the result of a later release, whose warnings it may not know.
+_AnyWarning = Annotated[str, msgspec.Meta(examples=[*get_args(ResultWarning)])]
 Verdict = Literal["a_higher", "b_higher", "inconclusive"]
 LimitingFactor = Literal[
     "sample_size",
@@ -156,7 +158,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     score_model: ScoreModel | None = None
     score_range: tuple[float, ...] | None = None  # lowest and highest; None if unbounded
     unscored_record_count: int = 0  # if positive, every record is pooled as a mean
-    warnings: tuple[ResultWarning, ...] = ()
+    warnings: tuple[_AnyWarning, ...] = ()
     missing_scores: MissingScores | None = None
     # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
     filled_estimates: tuple[FilledEstimate, ...] = ()

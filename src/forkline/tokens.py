@@ -44,7 +44,9 @@ class Claims:
         """Raise `UnauthenticatedError` if the token has expired at Unix time `now`."""
         if self.expires_at is not None and now >= self.expires_at:
             expiry = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(max(self.expires_at, 0)))
-            raise UnauthenticatedError(f"the token expired at {expiry} UTC")
+            raise UnauthenticatedError(
+                f"the token expired at {expiry} UTC", expires_at=self.expires_at
+            )
 
     def check_permission(self, permission: Permission, run_id: str | None) -> None:
         """Raise `ForbiddenError` unless the token has `permission` on `run_id` (None: all runs)."""

@@ -96,7 +96,8 @@ def test_interleaved_bodies_keep_their_own_records(server):
 def test_records_of_unfinished_bodies_have_a_budget(server, hold_slow_body, monkeypatch):
     monkeypatch.setattr(body_parser, "MAX_PARSED_BYTES", MIB)
     records, client = [make_record(index, id_count=200) for index in range(100)], server.connect()
-    body = json.dumps(records).encode().ljust(3 * MIB)  # too large for the fast path
+    # Too large for the fast path.
+    body = b"".join(json.dumps(record).encode().ljust(2**15) for record in records)
     request_bytes = encode_head(len(body), run_id=b"r2") + body
     with hold_slow_body(server, [*records, SLOW_RECORD]):
         client.send(request_bytes)

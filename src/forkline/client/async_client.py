@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable, Mapping, Sequence
 from datetime import date
 from typing import Self, TypedDict, TypeVar, Unpack
@@ -11,6 +13,7 @@ import msgspec
 
 from forkline.client.batches import (
     DEFAULT_CONCURRENCY,
+    TARGET_LATENCY_SECONDS,
     BatchWindow,
     RecordLike,
     RequestBatch,
@@ -282,10 +285,24 @@ class AsyncClient:
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
     ) -> list[str]:
         """Like `submit_many`, for records that are already encoded."""
-        submission = self.start_submission(run_id, concurrency)
+        submission, session = self.start_submission(run_id, concurrency), self._get_session()
+        iterator, blocked_seconds = iter(batches), 0.0
+
+        def run_caller_code(function: Callable[[], T]) -> T:
+            nonlocal blocked_seconds
+            started_at = time.monotonic()
+            try:
+                return function()
+            finally:
+                blocked_seconds = time.monotonic() - started_at
+                session.postpone_deadlines(submission.list_tasks(), blocked_seconds)
+
         try:
-            for batch in batches:
-                on_progress(await submission.add(batch))
+            while batch := run_caller_code(lambda: next(iterator, None)):
+                acknowledged_count = await submission.add(batch)
+                if blocked_seconds > TARGET_LATENCY_SECONDS:  # as long as `batch` would stay unsent
+                    acknowledged_count = await submission.drain()
+                run_caller_code(functools.partial(on_progress, acknowledged_count))
             on_progress(await submission.drain())
         except Exception:
             await submission.drain()  # the batches before a failure of the caller's code

@@ -224,11 +224,15 @@ class BatchWindow:
 
     async def cancel(self) -> None:
         """Abandon the batches in flight."""
-        replies = [reply for _, reply in self._window]
+        replies = self.list_tasks()
         self._window.clear()
         for reply in replies:
             reply.cancel()
         await asyncio.gather(*replies, return_exceptions=True)
+
+    def list_tasks(self) -> list[asyncio.Task[list[str]]]:
+        """Return the task of each batch in flight."""
+        return [task for _, task in self._window]
 
     def get_record_ids(self) -> list[str]:
         """Return all record IDs in order, or raise `RunSealedError` with all the late ones."""

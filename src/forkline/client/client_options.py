@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import functools
 import ipaddress
 import math
 import os
@@ -13,6 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, TypedDict
 from urllib.parse import SplitResult, unquote, urlsplit
 
+from forkline.client.fork_guard import FORK_LOCK
 from forkline.errors import InvalidRequestError
 
 DEFAULT_URL = "http://127.0.0.1:7400"
@@ -65,6 +65,7 @@ class ClientOptions:
     use_run_nodes: bool = True
     max_concurrency: int = 200
     use_proxy: bool = True
+    _tls_context: ssl.SSLContext | None = field(default=None, init=False, repr=False)
 
     def __post_init__(self) -> None:
         if self.token is None:
@@ -73,7 +74,7 @@ class ClientOptions:
         self.token = self.token.strip()
         if not re.fullmatch(_VISIBLE_ASCII, self.token):
             raise InvalidRequestError("token must be printable ASCII without spaces")
-        self.ca_file = self.ca_file or os.environ.get("FORKLINE_CA_FILE") or None
+        self.ca_file = os.fspath(self.ca_file or os.environ.get("FORKLINE_CA_FILE", "")) or None
         if not (isinstance(self.max_concurrency, int) and self.max_concurrency >= 1):
             raise InvalidRequestError(
                 f"max_concurrency must be an integer of at least 1, got {self.max_concurrency!r}"
@@ -82,11 +83,14 @@ class ClientOptions:
             if name.endswith("_seconds") and value is not None and not 0 < value < math.inf:
                 raise InvalidRequestError(f"{name} must be finite and positive, got {value!r}")
 
-    @functools.cached_property
+    @property
     def tls_context(self) -> ssl.SSLContext:
         """Created on first use, because loading the system's authorities takes tens of ms."""
         try:
-            return ssl.create_default_context(cafile=self.ca_file)
+            with FORK_LOCK:
+                if self._tls_context is None:
+                    self._tls_context = ssl.create_default_context(cafile=self.ca_file)
+                return self._tls_context
         except OSError as error:
             raise InvalidRequestError(
                 f"ca_file {str(self.ca_file)!r} is not a readable PEM file: {error}"
@@ -132,7 +136,8 @@ def select_proxy(node_url: SplitResult) -> ForwardProxy | None:
     if not has_variable or _is_loopback(host):
         return None
     # Imported late: it would be a sixth of the start-up time of a sandbox without a proxy.
-    from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
+    with FORK_LOCK:
+        from urllib.request import getproxies_environment, proxy_bypass_environment  # type: ignore[attr-defined]
 
     proxies = getproxies_environment()
     variable = node_url.scheme if node_url.scheme in proxies else "all"

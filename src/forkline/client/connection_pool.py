@@ -1,6 +1,9 @@
 """One HTTP exchange with one node, over pooled connections."""
 
 import asyncio
+import contextlib
+import functools
+import ssl
 import time
 import weakref
 from collections import deque
@@ -21,6 +24,7 @@ from forkline.client.exchange import (
     classify_other_cluster,
     classify_reply,
 )
+from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
 from forkline.errors import ForklineError, InvalidRequestError, WrongClusterError
 from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
@@ -29,7 +33,8 @@ from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 T = TypeVar("T")
 
 CONNECT_TIMEOUT_SECONDS = 5.0
-# Longer than a node's default request deadline, so its 503 normally arrives first.
+# An attempt without progress for this long is reported as silent, and stays open. This is longer
+# than a node's default request deadline, so its 503 normally arrives first.
 READ_TIMEOUT_SECONDS = 15.0
 UNKNOWN_URL_TIMEOUT_SECONDS = 1.0  # of a probe, beyond `failover_seconds`
 MAX_IDLE_SECONDS = 60.0  # A node closes a connection that is idle for 75 s.
@@ -106,6 +111,7 @@ class ConnectionPool:
         self._options = options
         self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
+        self._resolver = HostResolver()
 
     async def close(self) -> None:
         """Close every connection."""
@@ -130,10 +136,18 @@ class ConnectionPool:
         return outcome if isinstance(outcome, ApiReply) else None
 
     async def send(
-        self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
+        self,
+        url: str,
+        request: ApiRequest,
+        on_send: Callable[[str], None],
+        on_silence: Callable[[int], None],
     ) -> ApiReply | AttemptFailure:
-        """Send `request` to the node at `url` once. `on_send` precedes its first byte."""
-        outcome = await self._send_once(url, request, on_send)
+        """Send `request` to the node at `url` once. `on_send` precedes its first byte.
+
+        It waits for the reply until it is cancelled. `on_silence` receives the number of
+        consecutive periods of `READ_TIMEOUT_SECONDS` without progress.
+        """
+        outcome = await self._send_once(url, request, on_send, on_silence)
         details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
         if digests := details.get("unknown_url_digests"):
             if other_url := await self._find_other_cluster(digests, details["cluster_id"]):
@@ -143,7 +157,7 @@ class ConnectionPool:
                 )
                 return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
             self._unchecked_urls = ()
-            outcome = await self._send_once(url, request)
+            outcome = await self._send_once(url, request, on_silence=on_silence)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome
@@ -165,7 +179,11 @@ class ConnectionPool:
         return digests and f"{URL_DIGESTS_HEADER}: {digests}\r\n"
 
     async def _send_once(
-        self, url: str, request: ApiRequest, on_send: Callable[[str], None] = lambda url: None
+        self,
+        url: str,
+        request: ApiRequest,
+        on_send: Callable[[str], None] = lambda url: None,
+        on_silence: Callable[[int], None] = lambda period_count: None,
     ) -> ApiReply | AttemptFailure:
         if (route := self._routes.get(url)) is None:
             route = self._routes[url] = _NodeRoute(url, self._options)
@@ -177,7 +195,7 @@ class ConnectionPool:
             return connection
         on_send(url)
         try:
-            return await self._exchange_request(connection, url, route, request)
+            return await self._exchange_request(connection, url, route, request, on_silence)
         except BaseException as error:
             connection.abort()
             if not isinstance(error, OSError):
@@ -189,17 +207,30 @@ class ConnectionPool:
             return classify_exchange_error(url, error)
 
     async def _exchange_request(
-        self, connection: NodeConnection, url: str, route: _NodeRoute, request: ApiRequest
+        self,
+        connection: NodeConnection,
+        url: str,
+        route: _NodeRoute,
+        request: ApiRequest,
+        on_silence: Callable[[int], None],
     ) -> ApiReply | AttemptFailure:
+        async def read_chunk() -> bytes:
+            period_count = 0
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    return await connection.read_chunk(seconds)
+                period_count += 1
+                on_silence(period_count)
+
         seconds = self._options.reduce_timeout_seconds if request.is_long else READ_TIMEOUT_SECONDS
         connection.send_request(
             route.encode_head(request, self._format_cluster_header()), request.body
         )
-        chunks = [await connection.read_chunk(seconds)]
+        chunks = [await read_chunk()]
         is_success = connection.status < 300
         is_streamed = is_success and request.is_streamed
         while chunks[-1] and not is_streamed:
-            chunks.append(await connection.read_chunk(seconds))
+            chunks.append(await read_chunk())
         # No await follows, so of two concurrent first replies the second is compared.
         cluster_id = quote(connection.headers.get(_CLUSTER_ID_NAME, b"").strip())
         if cluster_id and self.cluster_id not in ("", cluster_id):
@@ -221,11 +252,8 @@ class ConnectionPool:
     ) -> NodeConnection | AttemptFailure:
         self._trim_idle_connections()
         first_hop = route.proxy.url if route.proxy else route.base
-        tls_context = self._options.tls_context if first_hop.scheme == "https" else None
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-            _, connection = await asyncio.get_running_loop().create_connection(
-                NodeConnection, str(first_hop.hostname), _get_port(first_hop), ssl=tls_context
-            )
+            _, connection = await self._connect_to_host(first_hop)
             self._connections.add(connection)
             if not (route.proxy and route.is_tunneled):
                 return connection
@@ -237,6 +265,24 @@ class ConnectionPool:
                     return classify_reply(url, connection.status, connection.headers, b"")
                 raise
         return connection
+
+    async def _connect_to_host(self, url: SplitResult) -> tuple[asyncio.Transport, NodeConnection]:
+        host, is_tls = str(url.hostname), url.scheme == "https"
+        connect = functools.partial(
+            asyncio.get_running_loop().create_connection,
+            NodeConnection,
+            port=_get_port(url),
+            ssl=self._options.tls_context if is_tls else None,
+            server_hostname=host if is_tls else None,
+        )
+        *addresses, last_address = await self._resolver.resolve_host(host)
+        for address in addresses:
+            try:
+                return await connect(address)
+            except OSError as error:
+                if isinstance(error, ssl.SSLError):
+                    raise
+        return await connect(last_address)
 
     async def _open_tunnel(
         self, connection: NodeConnection, base: SplitResult, authorization_header: str

@@ -3,8 +3,9 @@
 import asyncio
 import contextlib
 import dataclasses
+import logging
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterable
 from typing import NamedTuple, NoReturn
 
 from forkline.client.client_options import ClientOptions
@@ -23,10 +24,12 @@ from forkline.errors import (
 )
 from forkline.schema import RequestId
 
+logger = logging.getLogger(__name__)
+
 MAX_ATTEMPTS_IN_FLIGHT = 3  # of one request: five replicas tolerate two silent nodes
 MAX_LOST_ATTEMPTS = 2  # further ones, which stay open in case their reply is merely late
 # A proxy or a NAT can lose one connection while its node answers probes. Only a second attempt
-# tells that from a long reduce, so a request is repeated once after this long.
+# tells that from a long reduce, so a request is repeated after this long, and at doubling delays.
 REPEAT_DELAY_SECONDS = 3.0
 STREAM_RESUME_SECONDS = 1.5  # longer than RESUME_SECONDS, because a stream cannot be repeated
 MAX_NODES_PER_ROUND = 5
@@ -65,6 +68,7 @@ class ClientSession:
             for key, size in self._sizes.items()
         }
         self._run_windows: dict[tuple[str | None, bool], CongestionWindow] = {}
+        self._deliveries: dict[object, _Delivery] = {}  # by the task that sends
 
     async def close(self) -> None:
         """Stop probing and close every connection."""
@@ -104,22 +108,29 @@ class ClientSession:
             UnavailableError: The deadline passed, and the request may have taken effect.
             ForklineError: A node rejected the request.
         """
-        key = (request.run_id, request.is_long)
+        key, task = (request.run_id, request.is_long), asyncio.current_task()
         if (window := self._run_windows.get(key)) is None:
             window = CongestionWindow(self._sizes[request.is_long] * 3 // 4, MAX_RUN_PAUSE_SECONDS)
             self._run_windows[key] = window
         window.user_count += 1
         try:
             cluster_window = self._cluster_windows[request.is_long]
-            delivery = _Delivery(self, request, window, cluster_window)
+            delivery = self._deliveries[task] = _Delivery(self, request, window, cluster_window)
             reply = await delivery.run(deadline or self._compute_deadline(request))
             if reply.run_urls and request.run_id:
                 self.nodes.follow_move(request.run_id, reply)
             return reply
         finally:
+            self._deliveries.pop(task, None)
             window.user_count -= 1
             if not window.user_count:
                 del self._run_windows[key]
+
+    def postpone_deadlines(self, tasks: Iterable[object], seconds: float) -> None:
+        """Give the requests of `tasks` the `seconds` for which their caller blocked the loop."""
+        for task in tasks:
+            if delivery := self._deliveries.get(task):
+                delivery.postpone_deadline(seconds)
 
     async def iterate_lines(self, reply: ApiReply) -> AsyncGenerator[bytes, None]:
         """Yield a streamed body in chunks of whole lines.
@@ -169,8 +180,8 @@ class _Delivery:
     """The attempts of one request, in rounds over the nodes.
 
     A node has at most one attempt in flight that is not presumed lost. An attempt is presumed lost
-    after an outage of its node, and at most one for its duration alone. A reply to a lost attempt
-    still counts, so a node that stays up may take any time.
+    after an outage of its node, or after a delay that doubles each time. A reply to a lost attempt
+    still counts, so a node that stays up may take until the deadline.
     """
 
     def __init__(
@@ -195,7 +206,10 @@ class _Delivery:
         self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
         self._unanswered_urls: list[str] = []  # one for each attempt that got past connecting
         self._has_ambiguous_failure = False
-        self._has_repeated = False  # after REPEAT_DELAY_SECONDS
+        self._repeat_seconds = self._scale_delay(REPEAT_DELAY_SECONDS)
+        self._max_silent_periods = 1
+        self._has_logged_refusal = False
+        self._timeout = asyncio.timeout(None)
         self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
         self._round_count = 0
         self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
@@ -212,8 +226,9 @@ class _Delivery:
 
     async def run(self, deadline: float) -> ApiReply:
         seconds = deadline - self._started_at
+        self._timeout = asyncio.timeout(seconds)
         try:
-            async with asyncio.timeout(seconds):
+            async with self._timeout:
                 while (reply := await self._run_admitted(seconds)) is None:
                     await asyncio.sleep(self._draw_backoff_seconds())
                 return reply
@@ -222,6 +237,12 @@ class _Delivery:
         finally:
             for attempt in self._attempts:
                 _abandon_attempt(attempt)
+
+    def postpone_deadline(self, seconds: float) -> None:
+        deadline = self._timeout.when()
+        if deadline is not None and not self._timeout.expired():
+            self._timeout.reschedule(deadline + seconds)
+            self._started_at += seconds
 
     async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
         """Hold a slot of both windows for as long as any attempt is in flight."""
@@ -276,7 +297,18 @@ class _Delivery:
 
     async def _try_node(self, url: str) -> ApiReply | None:
         """Start an attempt. Return None once it fails or stalls; a stalled one stays in flight."""
-        send = self._session.pool.send(url, self._request, self._unanswered_urls.append)
+
+        def handle_silence(period_count: int) -> None:
+            is_busy = attempt in self._attempts and not self._attempts[attempt].is_lost
+            if is_busy and period_count >= self._max_silent_periods:
+                self._max_silent_periods *= 2
+                self._attempts[attempt] = _Attempt(url, sent_at, is_lost=True)
+                self._has_ambiguous_failure = True
+                self._nodes.suspect(url)
+
+        send = self._session.pool.send(
+            url, self._request, self._unanswered_urls.append, handle_silence
+        )
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
         failover_seconds = self._options.failover_seconds + self._upload_seconds
@@ -288,7 +320,9 @@ class _Delivery:
             if reply or attempt not in self._attempts or self._retry_url:
                 return reply
             elapsed_seconds = time.monotonic() - sent_at
-            if self._should_hedge(url, sent_at, failover_seconds):
+            if self._attempts[attempt].is_lost or self._should_hedge(
+                url, sent_at, failover_seconds
+            ):
                 return None
             if elapsed_seconds >= failover_seconds:
                 self._nodes.watch_liveness(url, interval_seconds)
@@ -359,11 +393,11 @@ class _Delivery:
                 continue
             outages.watch_node(url, sent_at)
             if not outages.has_outage_ended(url, sent_at, RESUME_SECONDS):
-                is_overdue = now - sent_at >= self._scale_delay(REPEAT_DELAY_SECONDS)
-                is_node_up = outages.has_answered_since(url, sent_at)
-                if self._has_repeated or not (is_overdue and is_node_up):
+                is_overdue = now - sent_at >= self._repeat_seconds
+                if not (is_overdue and outages.has_answered_since(url, sent_at)):
                     continue
-                self._has_repeated = True
+                min_seconds = LONG_HEDGE_DELAY_SECONDS if self._request.is_long else 0
+                self._repeat_seconds = max(2 * self._repeat_seconds, min_seconds)
             self._attempts[task] = _Attempt(url, sent_at, is_lost=True)
             self._has_ambiguous_failure |= url in self._unanswered_urls
             self._session.pool.close_idle_connections(idle_before=now - RESUME_SECONDS)
@@ -416,6 +450,13 @@ class _Delivery:
         if (failure := self._round_failure) is None:
             return
         if failure.is_reply:
+            if (
+                self._request.is_long
+                and failure.is_outcome_unknown
+                and not self._has_logged_refusal
+            ):
+                self._has_logged_refusal = True  # Its deadline is minutes away.
+                logger.warning("%s is retried after: %r", self._request.path, str(failure.error))
             self._cluster_window.record_success()
             self._run_window.record_failure(failure.error, sent_at, failure.retry_after_seconds)
         elif not self._attempts:

@@ -4,6 +4,7 @@ import enum
 import json
 import re
 import ssl
+import time
 from collections.abc import Mapping
 from dataclasses import dataclass
 from urllib.parse import urlencode
@@ -11,6 +12,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from forkline import errors
+from forkline.client.fork_guard import FORK_LOCK
 from forkline.documents import build_pooling_options
 from forkline.errors import (
     ForklineError,
@@ -171,7 +173,9 @@ def classify_reply(
         if not isinstance(error, UnavailableError):
             error = UnavailableError(str(error))
         return AttemptFailure(error, RetryScope.ANY_NODE, problem is not None)
-    is_final = problem is not None and status != 500
+    # If the token is still valid by this host's clock, the node's may be wrong.
+    is_expiry_disputed = error.details.get("expires_at", 0) > time.time()
+    is_final = problem is not None and status != 500 and not is_expiry_disputed
     return AttemptFailure(error, RetryScope.NOWHERE if is_final else RetryScope.OTHER_NODE, True)
 
 
@@ -190,7 +194,8 @@ def _decode_problem(body: bytes) -> ForklineError | None:
 
 
 def _describe_foreign_reply(url: str, status: int, headers: Mapping[bytes, bytes]) -> ForklineError:
-    from http.client import responses  # slow to import, and only this rare path needs it
+    with FORK_LOCK:
+        from http.client import responses  # slow to import, and only this rare path needs it
 
     summary = f"HTTP {status} {responses.get(status, '')}".rstrip()
     summary += f" from a proxy or another server at {url}"

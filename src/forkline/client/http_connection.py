@@ -13,7 +13,8 @@ from typing import cast
 import httptools
 
 MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slows the sender
-MAX_COPIED_BODY_BYTES = 2**16
+# A TLS transport takes a write whole and then hides its progress, so a body is written in slices.
+BODY_SLICE_BYTES = 2**16
 # A restarted host answers a TCP keepalive with RST. The count is Linux's maximum, so that a
 # connection outlasts a partition of four minutes.
 _KEEPALIVE_OPTIONS = {
@@ -37,6 +38,8 @@ class NodeConnection(asyncio.Protocol):
         self._buffered_size = 0
         self._is_reply_complete = True
         self._is_keep_alive = True
+        self._unwritten_body = memoryview(b"")
+        self._is_writing_paused = False
         self._error: OSError | None = None
         self._waiter: asyncio.Future[bool] | None = None
 
@@ -47,7 +50,7 @@ class NodeConnection(asyncio.Protocol):
             self._is_reply_complete
             and self._is_keep_alive
             and not (self._chunks or self._transport.is_closing())
-            and not self._transport.get_write_buffer_size()
+            and not self._count_unsent_bytes()
         )
 
     def send_request(self, head: bytes, body: bytes) -> None:
@@ -55,11 +58,13 @@ class NodeConnection(asyncio.Protocol):
         self.status, self.headers, self._is_reply_complete = 0, {}, False
         if self._transport.is_closing():
             raise ConnectionError("the connection was closed")
-        if len(body) <= MAX_COPIED_BODY_BYTES:
+        if len(body) <= BODY_SLICE_BYTES:
             self._transport.write(head + body)
         else:
+            self._transport.set_write_buffer_limits(BODY_SLICE_BYTES)
             self._transport.write(head)
-            self._transport.write(memoryview(body))  # so that a partial send slices without a copy
+            self._unwritten_body = memoryview(body)
+            self._write_body()
 
     async def read_head(self, timeout_seconds: float) -> None:
         """Wait until `status` and `headers` are set."""
@@ -89,10 +94,22 @@ class NodeConnection(asyncio.Protocol):
         """Close the connection without flushing it."""
         self._transport.abort()
 
+    def _write_body(self) -> None:
+        while self._unwritten_body and not (
+            self._is_writing_paused or self._transport.is_closing()
+        ):
+            body = self._unwritten_body
+            # An empty slice would still retain the body.
+            self._unwritten_body = body[BODY_SLICE_BYTES:] or memoryview(b"")
+            self._transport.write(body[:BODY_SLICE_BYTES])
+
+    def _count_unsent_bytes(self) -> int:
+        return len(self._unwritten_body) + self._transport.get_write_buffer_size()
+
     async def _wait_for_data(self, timeout_seconds: float) -> None:
         if self._error:
             raise self._error
-        unsent_size = self._transport.get_write_buffer_size()
+        unsent_size = self._count_unsent_bytes()
         self._waiter = self._loop.create_future()
         timer = self._loop.call_later(timeout_seconds, self._wake_reader, False)
         try:
@@ -100,7 +117,7 @@ class NodeConnection(asyncio.Protocol):
         finally:
             timer.cancel()
         # A slow upload that still progresses is not a silent node.
-        if not has_data and unsent_size == self._transport.get_write_buffer_size():
+        if not has_data and unsent_size == self._count_unsent_bytes():
             raise TimeoutError(f"nothing received for {timeout_seconds:g} s")
 
     def _wake_reader(self, has_data: bool = True) -> None:
@@ -115,6 +132,13 @@ class NodeConnection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in _KEEPALIVE_OPTIONS.items():
             tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        self._loop.call_soon(self._write_body)
 
     def data_received(self, data: bytes) -> None:
         try:

@@ -8,28 +8,53 @@ import sys
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Iterable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
 from forkline.client.async_client import AsyncClient, decode_records
-from forkline.client.batches import DEFAULT_CONCURRENCY, RecordLike, RequestBatch, encode_batches
+from forkline.client.batches import (
+    DEFAULT_CONCURRENCY,
+    RecordLike,
+    RequestBatch,
+    encode_batches,
+    encode_json,
+)
 from forkline.client.client_options import ClientArguments
+from forkline.documents import convert_value
+from forkline.errors import InvalidRequestError
 from forkline.records import Record
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-_lock = threading.Lock()
+# A finalizer can interrupt a thread that holds a lock for which the loop then waits.
+CLOSE_TIMEOUT_SECONDS = 2.0
+
+_lock = threading.RLock()  # reentrant, for finalizers
 _loop: asyncio.AbstractEventLoop | None = None
+
+
+class _LoopThread(threading.Thread):
+    """Runs `_loop`. The only code of the caller that can run here is a finalizer."""
 
 
 def _run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
     """Run `coroutine` on the loop and return its result. An interrupt cancels it."""
+    if _is_loop_thread():
+        coroutine.close()
+        raise InvalidRequestError(
+            "the garbage collector called a Client on the clients' own thread, where it cannot "
+            "wait; make the call outside a finalizer"
+        )
     future = asyncio.run_coroutine_threadsafe(coroutine, _get_loop())
     try:
         return future.result()
     finally:
         future.cancel()
+
+
+def _is_loop_thread() -> bool:
+    return isinstance(threading.current_thread(), _LoopThread)
 
 
 def _schedule_cleanup(cleanup: Callable[[], Coroutine[Any, Any, None]]) -> Future[None] | None:
@@ -46,7 +71,7 @@ def _get_loop() -> asyncio.AbstractEventLoop:
                 _loop = asyncio.ProactorEventLoop()
             else:
                 _loop = asyncio.SelectorEventLoop()
-            threading.Thread(target=_loop.run_forever, name="forkline-client", daemon=True).start()
+            _LoopThread(target=_loop.run_forever, name="forkline-client", daemon=True).start()
         return _loop
 
 
@@ -56,11 +81,19 @@ def _reset_after_fork() -> None:
     It must not be closed: its epoll object and its connections are shared with the parent.
     """
     global _lock, _loop
-    _lock, _loop = threading.Lock(), None
+    _lock, _loop = threading.RLock(), None
 
 
 if hasattr(os, "register_at_fork"):  # Windows has no fork
     os.register_at_fork(after_in_child=_reset_after_fork)
+
+
+def _call_with_builtins(
+    method: Callable[..., T], client: AsyncClient, /, *args: object, **kwargs: object
+) -> T:
+    """Consume the caller's iterables and mappings in its own thread, and then call `method`."""
+    values = {name: convert_value(value) for name, value in kwargs.items()}
+    return method(client, *map(convert_value, args), **values)
 
 
 def _wrap_method(
@@ -68,7 +101,7 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method, assigned=("__name__", "__doc__", "__annotations__"))
     def call(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return _run_blocking(method(self._client, *args, **kwargs))
+        return _run_blocking(_call_with_builtins(method, self._client, *args, **kwargs))
 
     return call
 
@@ -79,7 +112,7 @@ def _wrap_generator(
     @functools.wraps(method, assigned=("__name__", "__doc__"))
     def iterate(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Generator[T, None, None]:
         # If this generator is abandoned, the event loop's finalizer hook closes `items`.
-        items = method(self._client, *args, **kwargs)
+        items = _call_with_builtins(method, self._client, *args, **kwargs)
         while (item := _run_blocking(_get_next(items))) is not None:
             yield item
 
@@ -113,8 +146,8 @@ class Client:
 
     def close(self) -> None:
         """Close all connections. A later request opens new ones."""
-        if closing := _schedule_cleanup(self._client.close):
-            closing.result()
+        if (closing := _schedule_cleanup(self._client.close)) and not _is_loop_thread():
+            wait([closing], CLOSE_TIMEOUT_SECONDS)
 
     create_run = _wrap_method(AsyncClient.create_run)
     get_run = _wrap_method(AsyncClient.get_run)
@@ -131,7 +164,6 @@ class Client:
     restore_records = _wrap_method(AsyncClient.restore_records)
     finish_restore = _wrap_method(AsyncClient.finish_restore)
     restore_run = _wrap_method(AsyncClient.restore_run)
-    submit = _wrap_method(AsyncClient.submit)
     submit_batch = _wrap_method(AsyncClient.submit_batch)
     get_result = _wrap_method(AsyncClient.get_result)
     seal = _wrap_method(AsyncClient.seal)
@@ -147,6 +179,10 @@ class Client:
 
     # The methods below run the caller's iterators and callbacks, and decode records, in the
     # calling thread. On the shared loop that would stall every other request, or deadlock.
+
+    def submit(self, run_id: str, record: RecordLike) -> str:
+        """Return the record ID once `record` is durable on a quorum. See `AsyncClient.submit`."""
+        return self.submit_batch(run_id, RequestBatch(encode_json(record), 1))[0]
 
     def submit_many(
         self,
