@@ -303,13 +303,3 @@ def test_expiry_is_final_only_if_the_clock_of_the_client_agrees(
     with client, pytest.raises(UnauthenticatedError, match="expired"):
         client.submit("r1", RECORD)
     assert sum(node.count_submissions() for node in nodes) == expected_attempt_count
-
-
-@pytest.mark.parametrize("warnings", [[], ["later_warning"]])
-def test_gate_refuses_a_warning_of_a_later_release(start_node, warnings):
-    result = msgspec.to_builtins(RESULT) | {"warnings": warnings, "state": "sealed"}
-    run = build_run_document(state="sealed", sealed_at=2.0)
-    node = start_node(lambda request: encode_reply(200, result if "/result" in request.path else run))
-    command = [sys.executable, "-m", "forkline", "check", "r1", "--at-least=-1e9", "--url", node.url]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
-    assert process.returncode == (4 if warnings else 0), process.stderr

@@ -29,7 +29,6 @@ from forkline.results import (
     Explanation,
     MissingScores,
     Result,
-    ResultWarning,
 )
 from forkline.schema import PoolingOptions
 
@@ -201,7 +200,7 @@ def _pool_by_test(
     result = yield from add_missing_scores(pooled)
     pooled = replace(pooled, result=result)
     layout = describe_scored_workers(pooled) if columns.needs_worker_layout else None
-    warnings: tuple[ResultWarning, ...] = result.warnings
+    warnings = result.warnings
     if _is_ambiguous(columns, options, metric):
         warnings += ("ambiguous_metric",)
     result = msgspec.structs.replace(result, warnings=warnings, worker_layout=layout)
@@ -250,7 +249,7 @@ def _check_score_range(columns: RecordColumns, options: PoolingOptions) -> None:
 def _label_means(
     result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
 ) -> Result:
-    warnings: tuple[ResultWarning, ...] = result.warnings
+    warnings = result.warnings
     if options.cluster_by is not None:
         warnings += ("missing_cluster_tag",)
     if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
