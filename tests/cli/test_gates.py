@@ -42,6 +42,9 @@ def write_samples(name, passing_count, count=200, subject=""):
     ]
     Path(name).parent.mkdir(exist_ok=True)
     Path(name).write_text("\n".join(map(json.dumps, samples)))
+    task = Path(name).stem.removeprefix("samples_")
+    results = {"results": {task: {}}, "group_subtasks": {}}
+    Path(name).with_name(f"results_{task}.json").write_text(json.dumps(results))
     return name
 
 

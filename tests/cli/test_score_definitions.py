@@ -209,6 +209,15 @@ def test_numbered_trials_are_different_workers(run_on_cluster, run_id):
     run_on_cluster("check", run_id, "--at-least", 0)
 
 
+def test_slice_is_refused_if_a_file_was_imported_without_its_tag(run_on_cluster, run_id):
+    for indexes, languages in ((range(20), "go"), (range(20, 22), ["go", "rust"])):
+        table = write_table("a.csv", indexes, language=languages, score=1)
+        run_on_cluster("runs", "submit", run_id, table, "--create")
+    run_on_cluster("runs", "seal", run_id)
+    outcome = run_on_cluster("check", run_id, "--where=language=go", "--at-least=0", exit_code=4)
+    assert "--tag-column language" in outcome.stderr
+
+
 def test_run_without_imports_is_not_downloaded():
     def export_ndjson(run_id, raw):
         yield b'{"worker_id": "w", "scores": {"t": 1}}\n' * PROBED_RECORD_COUNT

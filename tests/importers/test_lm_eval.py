@@ -313,7 +313,7 @@ def test_group_score_is_checked(write_samples, group_score, is_refused):
     else:
         assert count_tests(open_files(*first.parent.iterdir())) == 4
         edit_results(first, group_subtasks={"suite": ["a", "b", "c"]})
-        assert open_files(first.parent).gaps[0].endswith("group 'suite' lacks the files of c")
+        assert open_files(first.parent).gaps[0].endswith("lacks the files of c")
 
 
 def test_files_of_different_models_are_not_pooled(write_samples):

@@ -1,12 +1,15 @@
 """The files that a directory argument stands for."""
 
+import gzip
 import os
 import re
 from collections.abc import Iterator
 from pathlib import Path
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.file_reader import is_inspect_json, name_file_in_errors
 from forkline.importers.import_options import format_names
+from forkline.records.record_files import CHUNK_SIZE
 
 # A spreadsheet is listed so that it is refused, and not silently left out.
 DATA_SUFFIXES = (
@@ -16,7 +19,7 @@ DATA_SUFFIXES = (
 _DATE = r"\d{4}-\d\d-\d\dT"
 # What Inspect AI and lm-evaluation-harness name their logs, and the files beside them.
 _LOG_NAME = re.compile(rf"(.*\.eval|{_DATE}.*\.json|samples_.*\.jsonl)(\.gz)?")
-_SIDECAR_NAME = re.compile(rf"(logs|listing|eval-set|results.*|.*_{_DATE}.*)\.json")
+_SIDECAR_NAME = re.compile(rf"(logs|listing|eval-set|results.*|.*_{_DATE}.*)\.json(\.gz)?")
 
 
 def _iterate_data_files(directory: Path) -> Iterator[Path]:
@@ -30,6 +33,19 @@ def _iterate_data_files(directory: Path) -> Iterator[Path]:
             yield path
 
 
+def _is_log(path: Path) -> bool:
+    """Return whether `path` is named as a log, or is a log that was renamed like another file."""
+    if _LOG_NAME.fullmatch(path.name):
+        return True
+    if not _SIDECAR_NAME.fullmatch(path.name):
+        return False
+    with (
+        name_file_in_errors(str(path)),
+        gzip.open(path) if path.suffix == ".gz" else path.open("rb") as file,
+    ):
+        return is_inspect_json(file.read(CHUNK_SIZE))
+
+
 def expand_directory(path: str | Path) -> list[str | Path]:
     """Return the logs, or else the tables and record files, below `path`; or the file `path`."""
     if str(path) == "-" or not Path(path).is_dir():
@@ -39,7 +55,7 @@ def expand_directory(path: str | Path) -> list[str | Path]:
         raise InvalidRecordError(
             f"{path}: the directory has no file with the suffix {', '.join(DATA_SUFFIXES)}"
         )
-    logs = [item for item in paths if _LOG_NAME.fullmatch(item.name)]
+    logs = [item for item in paths if _is_log(item)]
     others = [
         item
         for item in paths

@@ -74,6 +74,12 @@ def _iterate_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
     yield remainder
 
 
+def is_inspect_json(head: bytes) -> bool:
+    """Return whether `head` is the start of an Inspect AI log in JSON."""
+    key = _FIRST_KEY.match(head)
+    return bool(key and _INSPECT_FIELD.fullmatch(key[1]) and _INSPECT_KEY.search(head))
+
+
 def _is_text_table(head: bytes, path: Path | None) -> bool:
     name = path.name.lower().removesuffix(".gz") if path else ""
     if _FIRST_KEY.match(head) or name.endswith(JSON_SUFFIXES) or not head.strip():
@@ -92,7 +98,7 @@ def _read_text(
         return import_table(table, options, file_label)
     first_key = _FIRST_KEY.match(head)
     if first_key is not None and first_key[1].decode() not in FIELDS:
-        if _INSPECT_FIELD.fullmatch(first_key[1]) and _INSPECT_KEY.search(head):
+        if is_inspect_json(head):
             return [_import_inspect_log(io.BytesIO(b"".join(chunks)), "json", options)]
         if _LM_EVAL_RESULTS_KEY.search(head) and first_key[1] != b"doc_id":
             raise ResultsFileError(

@@ -31,6 +31,7 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
+from forkline.importers.sample_counts import add_missing_samples
 from forkline.importers.score_definition import (
     IMPORT_FIELD,
     DefinedScores,
@@ -38,7 +39,9 @@ from forkline.importers.score_definition import (
     define_log_scores,
     describe_import,
 )
+from forkline.importers.table_attempts import align_attempts
 from forkline.importers.table_repeats import check_repeats
+from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.ingest import encode_mapping
@@ -77,7 +80,11 @@ class FileSet:
         allow_unused_options: bool = False,
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
-        self.paths = [item for path in paths for item in expand_directory(path)]
+        arguments = list(paths)
+        self._directories = [
+            Path(os.path.abspath(path)) for path in arguments if Path(path).is_dir()
+        ]
+        self.paths = [item for path in arguments for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
@@ -85,7 +92,9 @@ class FileSet:
         # Of the record files; known once `iterate_records` has ended.
         self.imported_records = ImportedRecords(format_names(self.paths))
         with contextlib.ExitStack() as self._stack:
-            for path, label in zip(self.paths, _build_file_labels(self.paths), strict=True):
+            for path, label in zip(
+                self.paths, _build_file_labels(self.paths, self._directories), strict=True
+            ):
                 self._add_file(path, label)
             if self.paths and self._options.where and not (self.logs or self._record_files):
                 raise InvalidRecordError(f"{format_names(self.paths)}: --where selects no row")
@@ -160,7 +169,7 @@ class FileSet:
                     f"which the file also has; use a run with --metric {log.source_metric}"
                 )
             log.source_metrics = log.source_metrics | {name: log.source_metric}
-            log.scores[name] = log.scores.get(log.metric, {})
+            log.scores[name] = log.selected_scores
             is_unit = log.metric in log.unit_metrics
             log.unit_metrics = log.unit_metrics - {name} | ({name} if is_unit else set())
             log.metric = name
@@ -243,14 +252,19 @@ class FileSet:
 
     def _check_logs(self) -> None:
         for log in self.logs:
-            for diagnostic in log.diagnostics:
-                self._on_notice(f"{log.file_name}: {diagnostic}")
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
+        add_missing_samples(self.logs)
+        assign_tags(self.logs)
+        for log in self.logs:
+            for diagnostic in log.diagnostics:
+                self._on_notice(f"{log.file_name}: {diagnostic}")
         check_pooled_scores(self.list_defined_scores(), self._options)
         check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
+        self.logs = align_attempts(self.logs)
+        self._find_absent_tasks()
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
             self._on_notice(f"the metrics {format_names(sorted(metrics))} are pooled as one")
@@ -262,21 +276,29 @@ class FileSet:
                 message = f"--cluster-by {cluster_by!r} is not a field of any sample"
                 raise InvalidRecordError(f"{log.file_name}: {message}", field="cluster_by")
 
+    def _find_absent_tasks(self) -> None:
+        """Add a gap for each harness run that is read as a whole, and lacks a samples file."""
+        logs_by_run = defaultdict(list)
+        for log in self.logs:
+            if log.absent_tasks:
+                logs_by_run[log.absent_tasks].append(log)
+        for absent, logs in logs_by_run.items():
+            is_directory = any(map(absent.results_path.is_relative_to, self._directories))
+            is_whole = is_directory or absent.is_group_split or len(logs) > 1
+            if is_whole and absent.present_tasks <= {log.task for log in logs}:
+                names, file_name = format_names(sorted(absent.tasks)), absent.results_path.name
+                logs[0].gaps.append(f"the run of {file_name} lacks the files of {names}")
+
     def _check_groups(self) -> None:
         """Check the logs against the score of a harness group whose tasks they are."""
         tasks = {log.task for log in self.logs}
         if len(tasks) != len(self.logs):
             return
-        all_groups = [
+        groups = [
             group
             for group in (self.logs[0].groups if self.logs else ())
-            if all(group in log.groups for log in self.logs)
+            if group.tasks == tasks and all(group in log.groups for log in self.logs)
         ]
-        groups = [group for group in all_groups if group.tasks == tasks]
-        for group in all_groups if len(tasks) > 1 and not groups else ():
-            if group.tasks - group.absent_tasks == tasks:
-                names = format_names(sorted(group.absent_tasks))
-                self.logs[0].gaps.append(f"its group {group.name!r} lacks the files of {names}")
         scores: RepeatsByTest = defaultdict(list)
         for log in self.logs if groups else ():
             for test_id, repeats in log.scores[log.metric].items():
@@ -294,10 +316,14 @@ class FileSet:
             )
 
 
-def _build_file_labels(paths: list[str | Path]) -> list[str]:
-    """Return each path relative to the directory that holds all of them, without its suffix."""
+def _build_file_labels(paths: list[str | Path], directories: list[Path]) -> list[str]:
+    """Return each path relative to the directory that holds all arguments, without its suffix.
+
+    A file of one of the `directories` keeps its label when other files are added to it.
+    """
     absolute_paths = [Path(os.path.abspath(path)) for path in paths]
-    root = os.path.commonpath([path.parent for path in absolute_paths]) if paths else ""
+    parents = [*directories, *(path.parent for path in absolute_paths)]
+    root = os.path.commonpath(parents) if paths else ""
     return [
         os.path.splitext(path.relative_to(root).as_posix().removesuffix(".gz"))[0]
         for path in absolute_paths
@@ -318,6 +344,7 @@ def _build_fields(
         "lineage": list(log.lineage),
         "metadata": log.metadata | {IMPORT_FIELD: description},
         "scores": scores,
+        "evidence": {"observation": [log.observation_id]} if log.observation_id else None,
         "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
     }
 

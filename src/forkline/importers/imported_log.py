@@ -6,6 +6,7 @@ import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
+from pathlib import Path
 from typing import TYPE_CHECKING, TypeAlias
 
 from forkline.errors import InvalidRecordError, RunIncompleteError
@@ -17,12 +18,23 @@ if TYPE_CHECKING:
 
 DiagnosticHandler: TypeAlias = Callable[[str], None]
 RepeatsByTest: TypeAlias = dict[str, list[float | None]]  # None is an attempt that errored
+AttemptRank: TypeAlias = tuple[int, ...]  # the numbers by which a table orders a test's attempts
 
 MAX_AUTOMATIC_TAG_COUNT = 8
 MAX_AUTOMATIC_TAG_LENGTH = 64  # characters of a name or value
 # Covers the summation order and the float32 arithmetic of a harness.
 _REPORTED_SCORE_TOLERANCE = 1e-6
 BOOLEAN_WORDS = {"yes": 1.0, "true": 1.0, "no": 0.0, "false": 0.0}
+
+
+@dataclass(eq=False)
+class TagFields:
+    """The fields of one file's tests, from which `assign_tags` selects the tags."""
+
+    fields_by_test: Mapping[str, Mapping[str, object]] = field(default_factory=dict)
+    required_names: Collection[str | None] = ()
+    min_value_limit: int = 0  # a field with this many values is a tag, however few the tests
+    other_names: Collection[str] = ()  # of fields that cannot become tags
 
 
 @dataclass
@@ -37,8 +49,14 @@ class ImportedLog:
     kind: InputKind
     metric: str  # the selected one
     scores: dict[str, RepeatsByTest]  # by metric
+    # By test ID, the samples or rows of the file to which the selected metric applies.
+    sample_counts: Mapping[str, int] = field(default_factory=dict)
+    # Of a table with numbered attempts: one for each of `scores`, ascending within a test.
+    attempt_ranks: dict[str, dict[str, list[AttemptRank]]] = field(default_factory=dict)
+    tag_fields: TagFields = field(default_factory=TagFields)
     tags: dict[str, dict[str, str]] = field(default_factory=dict)  # by test ID
     lineage: Sequence[str] = ()
+    observation_id: str | None = None  # keeps the record from merging with an equal one
     metadata: dict[str, object] = field(default_factory=dict)
     model: str | None = None
     # What else defines the system under test. Logs that share a test must agree on it.
@@ -64,9 +82,15 @@ class ImportedLog:
     test_ids_by_key: dict[Hashable, str] = field(default_factory=dict)
     origins: dict[str, "SampleOrigin"] = field(default_factory=dict)  # by test ID
     attempt: "Attempt | None" = None
+    absent_tasks: "AbsentTasks | None" = None
     groups: Sequence["ReportedGroup"] = ()
     error: InvalidRecordError | None = None  # of a failed log; raised unless a retry supersedes it
     file_name: str = ""
+
+    @property
+    def selected_scores(self) -> RepeatsByTest:
+        """The scores of `metric`. A worker of a table may have none."""
+        return self.scores.get(self.metric, {})
 
     @property
     def source_metric(self) -> str:
@@ -107,8 +131,17 @@ class ReportedGroup:
 
     name: str
     tasks: frozenset[str]
-    absent_tasks: frozenset[str]  # that have no samples file in the directory
     score: float
+
+
+@dataclass(frozen=True)
+class AbsentTasks:
+    """The tasks of one harness run that have no samples file beside its results file."""
+
+    results_path: Path
+    tasks: frozenset[str]
+    present_tasks: frozenset[str]
+    is_group_split: bool  # whether a group has tasks of both sets
 
 
 def hash_content(content: object) -> str:
@@ -223,37 +256,3 @@ def shorten_name(name: str) -> str:
     if len(name) <= record_limits.MAX_ID_LENGTH:
         return name
     return f"{name[:MAX_AUTOMATIC_TAG_LENGTH]}#{hash_content(name)[:16]}"
-
-
-def select_tags(
-    fields_by_test: Mapping[str, Mapping[str, object]],
-    required_names: Iterable[str | None],
-    max_value_count: float = math.inf,
-) -> dict[str, dict[str, str]]:
-    """Return the fields in `required_names` and the other short fields as tags, by test ID.
-
-    Of the other fields with at most `max_value_count` values, those with the fewest are kept.
-    """
-    required = {name for name in required_names if name}
-    texts_by_name: dict[str, dict[str, str]] = {}
-    for test_id, fields in fields_by_test.items():
-        for name, value in fields.items():
-            is_compound = name in required and isinstance(value, list | tuple | dict)
-            if (text := json.dumps(value) if is_compound else format_tag_value(value)) is not None:
-                texts_by_name.setdefault(name, {})[test_id] = text
-    candidates = []
-    for name in texts_by_name.keys() - required:
-        values = set(texts_by_name[name].values())
-        is_short = all(
-            len(text) <= MAX_AUTOMATIC_TAG_LENGTH and text.strip() and text.isprintable()
-            for text in (name, *values)
-        )
-        if is_short and len(values) <= max_value_count:
-            candidates.append((len(values), name))
-    names = sorted(required & texts_by_name.keys())
-    free_count = min(MAX_AUTOMATIC_TAG_COUNT, record_limits.MAX_TAG_NAMES_PER_RECORD - len(names))
-    tags: dict[str, dict[str, str]] = {}
-    for name in names + [name for _, name in sorted(candidates)[: max(0, free_count)]]:
-        for test_id, text in texts_by_name[name].items():
-            tags.setdefault(test_id, {})[name] = shorten_name(text)
-    return tags

@@ -17,9 +17,9 @@ from forkline.importers.imported_log import (
     Attempt,
     ImportedLog,
     SampleOrigin,
+    TagFields,
     describe_samples,
     hash_content,
-    select_tags,
 )
 from forkline.importers.inspect_scores import LogScores
 
@@ -134,19 +134,13 @@ def _count_planned_samples(log: EvalLog) -> int:
     return max(listed_count, log.results.total_samples if log.results else 0)
 
 
-def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
-    """Fill in the scores and tags of `imported`."""
-    if not log.samples:
-        raise InvalidRecordError("the log has no samples; run the task without --no-log-samples")
-    samples = {str(sample.id): sample for sample in log.samples}
-    names = {name: f"{log.eval.task}/{name}" for name in samples}
-    test_ids = names
-    if options.test_id != "name":
-        identities = _identify_samples(log.eval.task, samples)
-        test_ids = {name: test_id for name, (test_id, _) in identities.items()}
-        imported.origins = dict(identities.values())
-    planned_count = max(_count_planned_samples(log), len(log.samples))
-    log_scores = LogScores(log, options, is_truncated=len(log.samples) < planned_count)
+def _add_scores(
+    imported: ImportedLog, log: EvalLog, options: ImportOptions, test_ids: dict[str, str]
+) -> None:
+    """Fill in the scores of `imported`. `test_ids` is by sample ID."""
+    samples = log.samples or []
+    planned_count = max(_count_planned_samples(log), len(samples))
+    log_scores = LogScores(log, options, is_truncated=len(samples) < planned_count)
     selected = log_scores.selected
     log_scores.check_declared_reducer()
     imported.cluster_by = log_scores.find_cluster_key(selected)
@@ -185,13 +179,31 @@ def _add_scores(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> 
         "model": log.eval.model,
         "scorer": selected.scorer,
         "reducer": log_scores.reducer,
-        "left_out_count": planned_count - len(log.samples) + sum(map(len, left_out.values())),
+        "left_out_count": planned_count - len(samples) + sum(map(len, left_out.values())),
     }
-    imported.tags = select_tags(
+    included = {str(item.id) for item in samples if not log_scores.is_excluded(item, selected)}
+    imported.sample_counts = Counter(test_ids[name] for name in sorted(included))
+
+
+def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) -> None:
+    """Fill in the scores and tags of `imported`."""
+    if not log.samples:
+        raise InvalidRecordError("the log has no samples; run the task without --no-log-samples")
+    samples = {str(sample.id): sample for sample in log.samples}
+    names = {name: f"{log.eval.task}/{name}" for name in samples}
+    test_ids = names
+    if options.test_id != "name":
+        identities = _identify_samples(log.eval.task, samples)
+        test_ids = {name: test_id for name, (test_id, _) in identities.items()}
+        imported.origins = dict(identities.values())
+    if any(sample.scores for sample in log.samples) or log.status != "success":
+        _add_scores(imported, log, options, test_ids)
+    else:
+        imported.sample_counts = Counter(test_ids[str(sample.id)] for sample in log.samples)
+    imported.tag_fields = TagFields(
         {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},
-        ["task", imported.cluster_by, options.cluster_by, *options.where, *options.tag_columns],
-        # A field that differs in nearly every sample gives no slices.
-        max_value_count=max(len(samples) // 2, _MIN_TAG_VALUE_LIMIT),
+        {"task", imported.cluster_by, options.cluster_by, *options.where, *options.tag_columns},
+        _MIN_TAG_VALUE_LIMIT,
     )
     for name, sample in samples.items():
         imported.test_names[test_ids[name]] = names[name]
@@ -226,7 +238,7 @@ def import_log(
             f"the log has status {log.status!r} and {sample_count:,} of {planned_count:,} samples"
         )
     try:
-        _add_scores(imported, log, options)
+        _add_samples(imported, log, options)
     except InvalidRecordError as error:
         if is_success:
             raise

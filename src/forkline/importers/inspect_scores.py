@@ -116,7 +116,7 @@ class LogScores:
                 "give each a number with --score-value LABEL=NUMBER"
             )
         if not any(map(list_present_scores, scores.values())):
-            raise InvalidRecordError(f"no sample has a numeric score from scorer {source.scorer!r}")
+            return scores
         has_text = any(isinstance(value, str) for value in values)
         remedy = "give each label its number with --score-value LABEL=NUMBER, or "
         for subject, mean, reported_score in self._pair_reported_scores(source, scores):
@@ -141,10 +141,10 @@ class LogScores:
         if _PASS_REDUCER.fullmatch(self.reducer):
             return True
         return self.reducer in _ORDER_REDUCERS and all(
-            0 <= number <= 1 if value in _GRADES else number in (0, 1)
+            0 <= number <= 1 if item in _GRADES else number in (0, 1)
             for value in (self._get_value(sample, source) for sample in self._samples)
-            if not isinstance(value, list)
-            for number in self._convert_value(value)
+            for item in (value if isinstance(value, list) else [value])
+            for number in self._convert_value(item)
         )
 
     def get_epoch_count(self) -> int | None:
@@ -280,12 +280,17 @@ class LogScores:
         return number
 
     def _convert_value(self, value: object, unknown: float = 0.0) -> list[float]:
-        """Return the numbers in a value. Inspect AI counts a label that it does not know as 0."""
-        numbers = []
-        for item in value if isinstance(value, list) else [value]:
-            number = self._convert_scalar(item)
-            numbers.append(number if number is not None else unknown)
-        return [number for number in numbers if not math.isnan(number)]
+        """Return the number of a value, if any. Inspect AI counts an unknown label as 0.
+
+        The number of a list is its mean, because its elements are no attempts.
+        """
+        numbers = [
+            unknown if (number := self._convert_scalar(item)) is None else number
+            for item in (value if isinstance(value, list) else [value])
+            if not is_skipped(item, self._options.score_values)
+        ]
+        mean = sum(numbers) / len(numbers) if numbers else math.nan
+        return [] if math.isnan(mean) else [mean]
 
     def _has_reducer(self, name: str | None) -> bool:
         # The name is absent from the results of the default reducer, and of older releases.
@@ -319,7 +324,7 @@ class LogScores:
             }
         for name, repeats in list(scores.items()):
             if not (reduced := reductions.get(name)):
-                scores[name] = [None]
+                scores[name] = [None] * (len(repeats) if self.reducer == "mean" else 1)
             elif self.reducer != "mean" or not is_same_score(
                 compute_mean([repeats]), compute_mean([reduced])
             ):

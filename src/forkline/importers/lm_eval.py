@@ -16,6 +16,7 @@ from forkline.importers.imported_log import (
     MAX_AUTOMATIC_TAG_LENGTH,
     ImportedLog,
     RepeatsByTest,
+    TagFields,
     check_reported_score,
     compute_mean,
     convert_score,
@@ -24,7 +25,6 @@ from forkline.importers.imported_log import (
     is_same_score,
     is_skipped,
     list_present_scores,
-    select_tags,
 )
 from forkline.importers.lm_eval_results import TaskResults
 from forkline.records.validation import build_field_error, prefix_error
@@ -186,10 +186,8 @@ def _collect_scores(rows: list[_Row], metric: str, options: ImportOptions) -> Re
     """Return the numbers of each document. The value of a row may be a list of them."""
     scores: RepeatsByTest = defaultdict(list)
     for row in rows:
-        if metric not in row.metrics:
-            continue
-        value = row.metrics[metric]
-        items = value if isinstance(value, list) else [value]
+        value = row.metrics.get(metric)
+        items = (value or [None]) if isinstance(value, list) else [value]
         numbers = [convert_score(item, options.score_values) for item in items]
         # A row's `perplexity` is a log-likelihood.
         if metric == "perplexity" or None in numbers:
@@ -261,13 +259,34 @@ def _compute_metric(
     scores = _collect_scores(rows, metric, options)
     scores = _split_lists(rows, metric, scores, reported_score)
     scores = _remove_sentinel(metric, scores, reported_score, options)
-    if not any(map(list_present_scores, scores.values())):
-        raise InvalidRecordError(f"no sample has a score for metric {metric!r}")
-    if reported_score is not None:
+    if reported_score is not None and any(map(list_present_scores, scores.values())):
         subject = f"the {metric} of task {results.task!r} in {results.file_name}"
         mean = compute_mean(scores.values())
         check_reported_score(mean, reported_score, subject, options, is_truncated=is_truncated)
+    for row in rows:
+        # The elements are no attempts: of unequal repeats, the method would keep the first.
+        if isinstance(row.metrics.get(metric), list) and (numbers := scores.get(row.test_id)):
+            scores[row.test_id] = [None if None in numbers else compute_mean([numbers])]
     return scores
+
+
+def _has_flag_lists(rows: list[_Row], metric: str) -> bool:
+    """Return whether every value of `metric` is a list of flags, whose mean is in [0, 1]."""
+    values = (row.metrics.get(metric) or [] for row in rows)
+    return all(
+        isinstance(value, list) and all(item in (0, 1) for item in value) for value in values
+    )
+
+
+def _count_samples(rows: list[_Row], log: ImportedLog) -> Counter[str]:
+    """Count the documents, other than those whose value was skipped as a declared marker."""
+    suffix = "/0" if log.cluster_by else ""  # of the first test of a document that has several
+    documents = {
+        (row.document_id, test_id)
+        for row in rows
+        if (test_id := row.test_id + suffix) in log.selected_scores or log.metric not in row.metrics
+    }
+    return Counter(test_id for _, test_id in documents)
 
 
 def import_samples(
@@ -296,12 +315,19 @@ def import_samples(
         replicate_key=results.get_seeds(),
         offered_metrics=metrics,
         reducer=filter_name,
+        absent_tasks=results.absent_tasks,
+        unit_metrics={name for name in metrics if _has_flag_lists(rows, name)},
         groups=results.list_groups(metric, filter_name),
     )
     planned_count = max(results.get_sample_count(), len(rows_by_test))
     if is_truncated := len(rows_by_test) < planned_count:
         counts = f"{len(rows_by_test):,} of the {planned_count:,}"
         log.gaps.append(f"the file has {counts} samples that {results.file_name} reports")
+    if not (results.file_name or options.ignore_reported_score):
+        log.gaps.append(
+            "without its results file, the samples file may lack documents or not have the "
+            "harness's score; keep that file beside it, or pass --ignore-reported-score"
+        )
     for name in metrics:
         try:
             scores = _compute_metric(rows, name, results, options, is_truncated)
@@ -317,6 +343,7 @@ def import_samples(
             if name == metric:
                 raise
             log.diagnostics.append(f"metric {name!r} is not imported: {error}")
+    log.sample_counts = _count_samples(rows, log)
     _describe_tests(log, rows_by_test, results, options)
     is_scored_by_test: dict[str, bool] = defaultdict(bool)
     for test_id, repeats in log.scores[metric].items():
@@ -357,6 +384,4 @@ def _describe_tests(
         if results.is_task_certain:
             log.test_ids_by_key[results.task, row.document_id] = row.test_id
     required_names = ["task", log.cluster_by, options.cluster_by, *options.where]
-    # A field of a document is a category only if its values repeat.
-    max_value_count = len(rows_by_test) // 2
-    log.tags = select_tags(fields_by_test, [*required_names, *options.tag_columns], max_value_count)
+    log.tag_fields = TagFields(fields_by_test, {*required_names, *options.tag_columns})

@@ -1,7 +1,9 @@
 """The results file that lm-evaluation-harness writes beside its samples files."""
 
+import gzip
 import json
 import math
+import os
 import re
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -10,7 +12,7 @@ from typing import Any
 import msgspec
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import ReportedGroup, convert_score
+from forkline.importers.imported_log import AbsentTasks, ReportedGroup, convert_score
 
 _SAMPLES_FILE_NAME = re.compile(
     r"(?:samples_(?=.))?(?P<task>.*?)(?:_(?P<date>\d{4}-\d\d-\d\dT[\d.:-]+?))?(?:\.jsonl?)?(?:\.gz)?",
@@ -54,7 +56,7 @@ class TaskResults:
     is_task_certain: bool = False  # False if `task` is only the stem of a renamed file
     file_name: str = ""  # of the results file
     _document: _ResultsDocument = field(default_factory=_ResultsDocument)
-    _present_tasks: frozenset[str | None] = frozenset()  # that have a file in the directory
+    absent_tasks: AbsentTasks | None = None
 
     def get_score(self, metric: str, filter_name: str, task: str | None = None) -> float | None:
         """Return the reported score of this task, or of the task or group named `task`."""
@@ -108,20 +110,23 @@ class TaskResults:
         groups = []
         for name, subtasks in self._document.group_subtasks.items():
             if subtasks and (score := self.get_score(metric, filter_name, name)) is not None:
-                tasks = self._find_leaf_tasks(name, frozenset())
-                groups.append(ReportedGroup(name, tasks, tasks - self._present_tasks, score))
+                groups.append(ReportedGroup(name, _find_leaf_tasks(self._document, name), score))
         return groups
 
-    def _find_leaf_tasks(self, name: str, ancestors: frozenset[str]) -> frozenset[str]:
-        subtasks = set(self._document.group_subtasks.get(name, ())) - ancestors - {name}
-        leaves = [self._find_leaf_tasks(subtask, ancestors | {name}) for subtask in subtasks]
-        return frozenset().union(*leaves) if leaves else frozenset([name])
+
+def _find_leaf_tasks(
+    document: _ResultsDocument, name: str, ancestors: frozenset[str] = frozenset()
+) -> frozenset[str]:
+    subtasks = set(document.group_subtasks.get(name, ())) - ancestors - {name}
+    leaves = [_find_leaf_tasks(document, subtask, ancestors | {name}) for subtask in subtasks]
+    return frozenset().union(*leaves) if leaves else frozenset([name])
 
 
 def _read_document(path: Path) -> _ResultsDocument:
+    data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
     try:
         # The harness writes NaN, which only the standard library's parser accepts.
-        return msgspec.convert(json.loads(path.read_bytes()), _ResultsDocument)
+        return msgspec.convert(json.loads(data), _ResultsDocument)
     except (ValueError, RecursionError) as error:
         raise InvalidRecordError(f"the results file {path} is not readable: {error}") from None
 
@@ -133,13 +138,18 @@ def _parse_file_name(path: Path) -> tuple[str, str | None]:
     return match["task"], match["date"]
 
 
-def _list_present_tasks(path: Path, document: _ResultsDocument) -> frozenset[str | None]:
-    if not any(document.group_subtasks.values()):
-        return frozenset()
-    date = _parse_file_name(path)[1]
-    return frozenset(
-        _match_task(item, document) for item in path.parent.glob(f"*{date or ''}.jsonl*")
-    )
+def _find_absent_tasks(
+    results_path: Path, date: str | None, document: _ResultsDocument
+) -> AbsentTasks | None:
+    groups = [_find_leaf_tasks(document, name) for name in document.group_subtasks]
+    if len(tasks := frozenset(document.sample_counts).union(*groups)) < 2:
+        return None
+    paths = results_path.parent.glob(f"*{date or ''}.json*")
+    present = tasks & {_match_task(item, document) for item in paths}
+    if not (absent := tasks - present):
+        return None
+    is_group_split = any(group & absent and group & present for group in groups)
+    return AbsentTasks(Path(os.path.abspath(results_path)), absent, present, is_group_split)
 
 
 def _match_task(path: Path, document: _ResultsDocument) -> str | None:
@@ -161,10 +171,11 @@ def find_task_results(path: Path | None) -> TaskResults:
     # The files of one run have the same date in their names. --output_path may rename `results`.
     patterns = [f"*_{date}.json", "results.json"] if date else ["results*.json"]
     for pattern in patterns:
-        paths = [item for item in path.parent.glob(pattern) if not item.match("samples_*")]
+        candidates = [*path.parent.glob(pattern)] or path.parent.glob(f"{pattern}.gz")
+        paths = [item for item in candidates if not item.match("samples_*")]
         documents = {item: _read_document(item) for item in paths if item != path}
         matches = [
-            TaskResults(task, True, item.name, document, _list_present_tasks(path, document))
+            TaskResults(task, True, item.name, document, _find_absent_tasks(item, date, document))
             for item, document in documents.items()
             if (task := _match_task(path, document))
         ]

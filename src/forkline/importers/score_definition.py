@@ -109,7 +109,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         for key, test_id in log.test_ids_by_key.items()
         if options.test_id is None
     )
-    shard = [sorted(log.scores.get(log.metric, ())), log.lineage, log.replicate_key]
+    shard = [sorted(log.selected_scores), log.lineage, log.replicate_key]
     return ImportDescription(
         version=1,
         definition=definition,
@@ -121,7 +121,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
 def define_log_scores(log: ImportedLog, options: ImportOptions) -> DefinedScores:
     """Return the selected metric of `log`, as its records would define it."""
     description = describe_import(log, options)
-    test_ids, digests = log.scores.get(log.metric, ()), description.sample_digests.items()
+    test_ids, digests = log.selected_scores, description.sample_digests.items()
     return DefinedScores(log.file_name, description.definition, test_ids, digests, log.metric)
 
 

@@ -5,7 +5,7 @@ import functools
 import json
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from types import NoneType
@@ -14,22 +14,31 @@ from typing import TypeAlias
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, format_names, select_choice
 from forkline.importers.imported_log import (
+    AttemptRank,
     ImportedLog,
     RepeatsByTest,
+    TagFields,
     hash_content,
     is_skipped,
-    select_tags,
     shorten_name,
 )
 from forkline.importers.table_cells import Table, UnreadableCell, format_cell, normalize_cell
 from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns
-from forkline.importers.table_repeats import TableRows
-from forkline.importers.table_scores import SUMMARY_LABEL, find_summary_row, is_score, parse_score
+from forkline.importers.table_repeats import NUMBERED_ID, TableRows
+from forkline.importers.table_scores import (
+    SUMMARY_LABEL,
+    check_decimal_marks,
+    find_summary_row,
+    is_score,
+    parse_score,
+)
+from forkline.importers.table_selection import select_rows
 from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.validation import build_field_error, prefix_error
 
-_ROUNDED_NUMBER = re.compile(r"\d([.,]\d+)?E\+\d\d")  # how a spreadsheet saves a long integer
+_ROUNDED_NUMBER = re.compile(r"-?\d([.,]\d+)?[eE]\+\d\d")  # a long integer that became a float
+_MAX_EXACT_FLOAT = 2**53
 
 # The worker ID, lineage and model, and in an export the number of the record.
 _WorkerKey: TypeAlias = tuple[str | None, tuple[str, ...], str | None, str | None]
@@ -46,28 +55,6 @@ def _parse_lineage(cells: Sequence[object]) -> tuple[str, ...]:
         if isinstance(cells, str):
             cells = cells.split("/")
     return tuple(text for cell in cells if (text := format_cell(cell)))
-
-
-def _select_rows(table: Table, options: ImportOptions, file_label: str) -> Table:
-    """Return the rows that are not empty and that `where` selects, with the file's column."""
-    columns = list(map(table.read_column, range(len(table.header))))
-    indexes = [
-        index for index, row in enumerate(zip(*columns, strict=True)) if row.count(None) < len(row)
-    ]
-    header = TableHeader(table.header)
-    for name, value in options.where.items():
-        (column_index,) = header.require_columns("--where", [name])
-        cells, expected = columns[column_index], normalize_cell(value)
-        indexes = [index for index in indexes if normalize_cell(cells[index]) == expected]
-    names = list(table.header)
-    if FILE_COLUMN in (*options.test_columns, *options.repeat_columns):
-        names.append(FILE_COLUMN)
-        columns.append([file_label] * len(table.positions))
-    positions = table.positions
-    if len(indexes) < len(positions):
-        positions = [positions[index] for index in indexes]
-        columns = [[cells[index] for index in indexes] for cells in columns]
-    return Table(names, positions, columns.__getitem__, table.unquoted_rows)
 
 
 class _TableImport:
@@ -93,7 +80,12 @@ class _TableImport:
         workers: dict[_WorkerKey, dict[str, RepeatsByTest]] = {key: {} for key in keys}
         unscored_positions: dict[str, list[str]] = defaultdict(list)
         scored_metrics = set()
-        for row_index, metric, score in self._iterate_scores():
+        ranks = self._read_attempt_ranks()
+        worker_ranks: dict[_WorkerKey, dict[str, dict[str, list[AttemptRank]]]] = defaultdict(dict)
+        for row_index, metric, score in self._iterate_scores(ranks):
+            if ranks:
+                ranks_by_test = worker_ranks[keys[row_index]].setdefault(metric, {})
+                ranks_by_test.setdefault(self._test_ids[row_index], []).append(ranks[row_index])
             scores = workers[keys[row_index]].setdefault(metric, {})
             repeats = scores.setdefault(self._test_ids[row_index], [])
             repeats.append(None if math.isnan(score) else score)
@@ -101,22 +93,30 @@ class _TableImport:
                 unscored_positions[metric].append(self._table.positions[row_index])
             else:
                 scored_metrics.add(metric)
-        metric = self._select_metric(scored_metrics)
-        rows, tags = self._describe_rows(keys), self._select_tags()
+        metric = self._select_metric(scored_metrics or set(unscored_positions))
+        rows, tag_fields = self._describe_rows(keys), self._read_tag_fields()
+        sample_counts = self._count_rows(keys, metric)
         rows.content = [(key, dict(scores)) for key, scores in workers.items()]
         score_name = self._header.normalized_names[self._columns.scores[0]]
         offered_metrics = set(filter(None, self._row_metrics)) or self._header.normalized_names
-        replicate_key = hash_content(
-            [sorted(set(map(str, self._read_texts(index)))) for index in self._columns.attempts]
-        )
-        logs = [
-            ImportedLog(
+        # With the attempts, so that two trials with equal scores are not taken for copies.
+        replicate_key = []
+        if attempts := list(map(self._read_texts, self._columns.attempts)):
+            texts = set(map(repr, zip(self._test_ids, *attempts, strict=True)))
+            replicate_key.append(hash_content(sorted(texts)))
+        logs = []
+        for key, worker_scores in workers.items():
+            worker_id, lineage, model, _ = key
+            content = [lineage, model, worker_scores, *replicate_key]
+            log = ImportedLog(
                 # Named by content, so that a copy of the file counts once.
-                worker_id=worker_id or f"table/{hash_content([lineage, model, scores])[:16]}",
+                worker_id=worker_id or f"table/{hash_content(content)[:16]}",
                 kind="table",
                 metric=metric,
-                scores=scores,
-                tags=tags,
+                scores=worker_scores,
+                sample_counts=sample_counts[key],
+                attempt_ranks=worker_ranks[key],
+                tag_fields=tag_fields,
                 lineage=lineage,
                 model=model,
                 has_worker_column=worker_id is not None,
@@ -125,8 +125,7 @@ class _TableImport:
                 offered_metrics=offered_metrics,
                 rows=rows,
             )
-            for (worker_id, lineage, model, _), scores in workers.items()
-        ]
+            logs.append(log)
         if positions := unscored_positions[metric]:
             logs[0].diagnostics.append(
                 f"rows have no score and count as missing: {format_names(positions)}"
@@ -151,14 +150,18 @@ class _TableImport:
     def _require_texts(self, index: int) -> list[str]:
         """Return the cells of a column that identifies a test, a worker or a metric."""
         self._check_readable(index)
-        name, texts = self._header.names[index], []
+        name, cells, texts = self._header.names[index], self._table.read_column(index), []
         for row_index, text in enumerate(self._read_texts(index)):
             if text is None:
                 raise self._build_error(row_index, f"column {name!r} is empty")
             if text == name and index in self._columns.tests:
                 problem = f"{name!r} is also a cell of its column, so the table may lack a header"
                 raise self._build_error(row_index, problem)
-            if "E+" in text and _ROUNDED_NUMBER.fullmatch(text) and not self._header.is_export:
+            is_large_float = (
+                isinstance(cell := cells[row_index], float) and abs(cell) >= _MAX_EXACT_FLOAT
+            )
+            is_rounded = is_large_float or ("+" in text and _ROUNDED_NUMBER.fullmatch(text))
+            if is_rounded and not self._header.is_export:
                 problem = f"{name} {text!r} was rounded by a spreadsheet; save the column as text"
                 raise self._build_error(row_index, problem)
             texts.append(text)
@@ -206,19 +209,40 @@ class _TableImport:
             keys.append((worker_ids[index], lineage, model or None, executions[index]))
         return keys
 
-    def _iterate_scores(self) -> Iterator[tuple[int, str, float]]:
+    def _count_rows(self, keys: list[_WorkerKey], metric: str) -> dict[_WorkerKey, Counter[str]]:
+        """Return each worker's number of rows of `metric` by test, without the skipped ones."""
+        counts: dict[_WorkerKey, Counter[str]] = defaultdict(Counter)
+        cells = self._table.read_column(self._columns.scores[0])
+        for key, test_id, row_metric, cell in zip(
+            keys, self._test_ids, self._row_metrics, cells, strict=True
+        ):
+            item = cell[0] if isinstance(cell, list) and cell else cell
+            if row_metric in (None, metric) and not is_skipped(item, self._options.score_values):
+                counts[key][test_id] += 1
+        return counts
+
+    def _read_attempt_ranks(self) -> list[AttemptRank]:
+        """Return the numbers of each row's attempt, or an empty list if no column has them.
+
+        Only a test's first attempts are unbiased under a stopping rule, and rows may be sorted.
+        """
+        columns = []
+        for texts in map(self._read_texts, self._columns.attempt_numbers):
+            # A first attempt may have no number.
+            matches = {text: NUMBERED_ID.fullmatch(text) for text in set(texts) if text}
+            prefixes = {match and len(text) < 64 and (match[1],) for text, match in matches.items()}
+            if len(prefixes) == 1 and all(prefixes):
+                numbers = {text: int(match[2]) for text, match in matches.items() if match}
+                columns.append([numbers[text] if text else -1 for text in texts])
+        return list(zip(*columns, strict=True))
+
+    def _iterate_scores(self, ranks: list[AttemptRank]) -> Iterator[tuple[int, str, float]]:
         """Yield the row index, metric and value of each score. A missing score is NaN."""
         score_values = self._options.score_values
-        # Only a test's first attempts are unbiased under a stopping rule, and rows may be sorted.
-        numbers = [
-            [int(text or 0) for text in texts]
-            for texts in map(self._read_texts, self._columns.attempt_numbers)
-            if all(text and text.isdecimal() and len(text) < 20 for text in texts)
-        ]
-        ranks = list(zip(*numbers, strict=True))
         for index, column_metric in self._metrics.items():
             self._check_readable(index)
             name, is_first = self._header.names[index], index == self._columns.scores[0]
+            check_decimal_marks(self._table.read_column(index), name)
             rows_by_metric: dict[str, list[tuple[int, float]]] = defaultdict(list)
             parse = functools.partial(parse_score, column=name, score_values=score_values)
             parse_text = functools.cache(parse)
@@ -292,17 +316,21 @@ class _TableImport:
             tag_names={names[index] for index in tag_indexes},
             test_names=[header.names[index] for index in columns.tests],
             alias_names=[names[index] for index in columns.aliases if index in columns.others],
+            attempt_names=[header.names[index] for index in columns.attempt_numbers],
             is_export=header.is_export,
         )
 
-    def _select_tags(self) -> dict[str, dict[str, str]]:
+    def _read_tag_fields(self) -> TagFields:
         columns, header = self._columns, self._header
         automatic = {
             header.names[index]: index
             for index in ([] if self._options.tag_columns else columns.others)
             if index not in columns.models and header.names.count(header.names[index]) == 1
         }
-        fields_by_test: dict[str, dict[str, object]] = {test_id: {} for test_id in self._test_ids}
+        # `where` has selected every row, also those whose cell is empty.
+        fields_by_test: dict[str, dict[str, object]] = {
+            test_id: dict(self._options.where) for test_id in self._test_ids
+        }
         for name, index in (automatic | columns.tags).items():
             pairs = {
                 pair
@@ -313,8 +341,14 @@ class _TableImport:
             if len(texts_by_test := dict(pairs)) == len(pairs) or name in columns.tags:
                 for test_id, text in texts_by_test.items():
                     fields_by_test[test_id][name] = self._options.where.get(name, text)
-        # A column is a category only if its values repeat.
-        return select_tags(fields_by_test, columns.tags, len(fields_by_test) // 2)
+        # Another file may have one of these as a tag, and `--where` on a run would omit this one.
+        other_names = [
+            names[index]
+            for index in ([] if header.is_export else [*columns.others, *columns.attempts])
+            if any(self._read_texts(index))
+            for names in (header.names, header.normalized_names)
+        ]
+        return TagFields(fields_by_test, columns.tags, other_names=other_names)
 
 
 def _read_export_marks(table: Table, name: str) -> list[str]:
@@ -328,7 +362,7 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     `file_label` is the value of `FILE_COLUMN`.
     """
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
-    selected = _select_rows(table, options, file_label)
+    selected = select_rows(table, options, file_label)
     gaps = _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
     if options.where and table.positions and not (selected.positions or gaps):
         return []  # Another file may have the rows.

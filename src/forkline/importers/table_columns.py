@@ -4,6 +4,7 @@ A column is chosen by its name only if it is the one candidate for its role.
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
@@ -38,7 +39,7 @@ _ENTITY_NAME = re.compile(
 )
 _RANDOM_ID = re.compile(r"[\da-f-]{8,}")
 _ATTEMPT_NAME = re.compile(
-    r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|rollout|execution)"
+    r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|retry|try|rollout|execution)"
     r"(_(id|name|idx|index|number|num|no))?"
 )
 _INDEX_NAME = re.compile(r"|index|unnamed:_0|_index_level_0_")  # the row labels of pandas and R
@@ -164,9 +165,14 @@ def _find_score_columns(
     return indexes
 
 
-def _count_values(table: Table, *indexes: int | None) -> int:
+def read_row_keys(table: Table, *indexes: int | None) -> list[tuple[str | None, ...]]:
+    """Return the normalized cells of each row, in those of the columns `indexes` that exist."""
     columns = (map(normalize_cell, table.read_column(item)) for item in indexes if item is not None)
-    return len(set(zip(*columns, strict=True)))
+    return list(zip(*columns, strict=True))
+
+
+def _count_values(table: Table, *indexes: int | None) -> int:
+    return len(set(read_row_keys(table, *indexes)))
 
 
 def _find_aliases(table: Table, header: TableHeader, test: int, excluded: set[int]) -> list[int]:
@@ -212,6 +218,19 @@ def _check_test_has_repeats(
                 f"{header.names[test]!r} has several rows, so it may name attempts; pass "
                 "--test-column with the column that names the test"
             )
+
+
+def _is_attempt_counter(table: Table, tests: list[int | None], index: int) -> bool:
+    """Return whether a column counts most tests' rows from 0 or 1, as a latency does not."""
+    cells_by_test = defaultdict(list)
+    for *test, cell in read_row_keys(table, *tests, index):
+        cells_by_test[tuple(test)].append(cell)
+    repeated = [cells for cells in cells_by_test.values() if len(cells) > 1]
+    return any(
+        2 * sum(set(cells) == set(map(str, range(start, start + len(cells)))) for cells in repeated)
+        > len(repeated)
+        for start in (0, 1)
+    )
 
 
 def _find_index_column(table: Table, header: TableHeader) -> list[int]:
@@ -275,6 +294,11 @@ def find_columns(table: Table, options: ImportOptions) -> TableColumns:
         index
         for index in attempts
         if index not in used and "seed" not in header.normalized_names[index]
+    ]
+    attempt_numbers += [
+        index
+        for index in repeats
+        if index not in {*used, *attempts} and _is_attempt_counter(table, [*tests, metric], index)
     ]
     attempts = sorted({*attempts, *repeats, *(models if options.allow_mixed_models else ())} - used)
     used |= {*attempts, *_find_index_column(table, header)}

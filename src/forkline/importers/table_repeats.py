@@ -2,17 +2,15 @@
 
 import re
 import unicodedata
-from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import combinations
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
 from forkline.importers.table_columns import FILE_COLUMN
 
-_NUMBERED_ID = re.compile(r"(\D*)\d+")
+NUMBERED_ID = re.compile(r"(\D*)(\d+)")
 # Columns that say which set of tests a number belongs to. Any other may describe a run.
 _TEST_SET_NAME = re.compile(
     r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
@@ -32,6 +30,7 @@ class TableRows:
     tag_names: set[str]  # of the columns in which an empty cell agrees with any other
     test_names: list[str]  # of the test columns
     alias_names: list[str]  # of the columns that could have been chosen as the test
+    attempt_names: list[str]  # of the columns that number a test's attempts
     is_export: bool
     content: object = None  # equal for copies of a table
     file_name: str = ""
@@ -45,19 +44,15 @@ class TableRows:
     def counter_prefix(self) -> str | None:
         """The text before the number, if every test ID is that text and a number."""
         prefixes = {
-            (match := _NUMBERED_ID.fullmatch(item)) and match[1] for item in self.distinct_ids
+            (match := NUMBERED_ID.fullmatch(item)) and match[1] for item in self.distinct_ids
         }
         return prefixes.pop() if len(prefixes) == 1 else None
 
     def may_renumber(self, other: "TableRows") -> bool:
-        """Return whether this table and `other` may give the same ID to different tests."""
-        # `check_aliases` compares the tests of tables that name them twice.
-        is_identified = any(table.is_export or table.alias_names for table in (self, other))
-        if is_identified or self.content == other.content:
-            return False
-        prefix = self.counter_prefix
-        is_counter = prefix is not None and prefix == other.counter_prefix
-        return is_counter and (not prefix or self.distinct_ids != other.distinct_ids)
+        """Return whether `other`, with the same `counter_prefix`, may number other tests."""
+        if self.counter_prefix:
+            return self.distinct_ids != other.distinct_ids
+        return self.content != other.content
 
     def format_position(self, index: int, other: "TableRows") -> str:
         """Return the position of a row, for a message that begins with the file of `other`."""
@@ -106,19 +101,33 @@ def _check_columns(tables: Sequence[TableRows]) -> None:
 
 def _check_numbering(tables: Sequence[TableRows]) -> None:
     """Refuse rows that only their file tells apart, if the files may each count their own tests."""
-    tables_by_row: dict[Hashable, dict[TableRows, None]] = defaultdict(dict)
+    first_tables: dict[Hashable, TableRows] = {}
     for table in tables:
-        for key in zip(table.test_ids, table.metrics, table.attempts, strict=True):
-            tables_by_row[key][table] = None
-    for group in dict.fromkeys(map(tuple, tables_by_row.values())):
-        for first, second in combinations(group, 2):
-            if first.may_renumber(second):
+        # `check_aliases` compares the tests of tables that name them twice.
+        if table.counter_prefix is None or table.is_export or table.alias_names:
+            continue
+        keys = zip(table.test_ids, table.metrics, table.attempts, strict=True)
+        # Tables that agree with the first holder of a row agree with each other.
+        for first in dict.fromkeys(first_tables.setdefault(key, table) for key in keys):
+            if first.may_renumber(table):
                 raise ConflictError(
-                    f"{first.file_name} and {second.file_name} use the same numbers in column "
+                    f"{first.file_name} and {table.file_name} use the same numbers in column "
                     f"{first.test_names[-1]!r}. If each file numbers its own tests, pass "
                     f"{format_options('--test-column', [FILE_COLUMN, *first.test_names])}; if they "
                     f"repeat the same tests, pass --repeat-column {FILE_COLUMN}"
                 )
+
+
+def _check_attempt_numbers(table: TableRows) -> None:
+    """Refuse two rows of one attempt, as a table has whose rows were appended twice."""
+    first_indexes: dict[Hashable, int] = {}
+    for index, key in enumerate(zip(table.test_ids, table.metrics, table.attempts, strict=True)):
+        if (first_index := first_indexes.setdefault(key, index)) != index:
+            raise InvalidRecordError(
+                f"{table.file_name}: {table.positions[first_index]} and {table.positions[index]} "
+                f"have the same test {key[0]!r:.100} and {format_names(table.attempt_names)}; "
+                "delete one if it is a copy, or number the attempts apart"
+            )
 
 
 def _check_spellings(tables: Sequence[TableRows]) -> None:
@@ -141,6 +150,9 @@ def check_repeats(tables: Sequence[TableRows]) -> None:
     test_ids = [test_id for table in tables for test_id in table.test_ids]
     if len(set(test_ids)) < len(test_ids):
         _check_columns(tables)
+        for table in tables:
+            if table.attempt_names and not table.is_export:
+                _check_attempt_numbers(table)
         if len(tables) > 1:
             _check_numbering(tables)
     if len(inexact_tables := [table for table in tables if not table.is_export]) > 1:

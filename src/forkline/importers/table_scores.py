@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from forkline.errors import InvalidRecordError
 from forkline.importers.imported_log import BOOLEAN_WORDS, convert_score
@@ -16,6 +16,7 @@ _WORDS: dict[str, float] = {
 }
 _COMMA_NUMBER = re.compile(r"[-+]?\d+,\d+([eE][-+]?\d+)?")
 _THOUSANDS_NUMBER = re.compile(r"[-+]?[1-9]\d{0,2},\d{3}")
+_THOUSANDS_POINT = re.compile(r"[-+]?[1-9]\d{0,2}\.\d{3}")
 _SUMMARY_WORD = r"(sub|grand)?totals?|average|avg|mean|overall|summary"
 SUMMARY_LABEL = re.compile(
     rf"\W*((\S+ ){{0,2}}({_SUMMARY_WORD})( \S+){{0,2}}|({_SUMMARY_WORD})_(score|accuracy|rate)"
@@ -60,6 +61,39 @@ def is_score(cell: object, score_values: Mapping[str, float | None]) -> bool:
     return True
 
 
+def is_missing_score(cell: object, score_values: Mapping[str, float | None]) -> bool:
+    """Return whether `cell` is empty, or a word that stands for no score."""
+    return is_score(cell, score_values) and math.isnan(parse_score(cell, "", score_values))
+
+
+def check_decimal_marks(cells: Iterable[object], column: str) -> None:
+    """Refuse a number such as 2.100 in a column whose other cells have decimal commas."""
+    texts = {cell.removesuffix("%").strip() for cell in cells if type(cell) is str}
+    comma_text = min(filter(_COMMA_NUMBER.fullmatch, texts), default=None)
+    if comma_text and (text := min(filter(_THOUSANDS_POINT.fullmatch, texts), default=None)):
+        raise InvalidRecordError(
+            f"{column} {text!r} may have a thousands separator, because {comma_text!r} has a "
+            "decimal comma; save the table with decimal points and without thousands separators"
+        )
+
+
+def _find_subtotal_row(scores: list[float]) -> int | None:
+    """Return the first row that is not pass/fail, if each such row aggregates the rows above it."""
+    indexes = [
+        index for index, item in enumerate(scores) if item not in (0, 1) and not math.isnan(item)
+    ]
+    for start, index in zip([-1, *indexes], indexes, strict=False):
+        block = [item for item in scores[start + 1 : index] if not math.isnan(item)]
+        if len(block) < _MIN_SUMMARIZED_ROW_COUNT:
+            return None
+        aggregates = (sum(block), sum(block) / len(block), 100 * sum(block) / len(block))
+        tolerance = 0.051 if scores[index] > 1 else 0.0051
+        if not any(abs(scores[index] - item) < tolerance for item in aggregates):
+            return None
+    # Half credit equals the mean of the rows above it too often by chance.
+    return indexes[0] if any(scores[index] != 0.5 for index in indexes) else None
+
+
 def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset: int) -> bool:
     """Return whether `score`, `offset` rows from the table's edge, is an aggregate of `others`."""
     others = [item for item in others if not math.isnan(item)]
@@ -99,4 +133,4 @@ def find_summary_row(test_ids: Sequence[str], scores: list[float]) -> int | None
                 return index
             if not is_unusual and (scores[index] in (0, 1) or not plain_ids):
                 break  # Summary rows are adjacent to the edge.
-    return None
+    return _find_subtotal_row(scores)

@@ -34,12 +34,17 @@ def convert_raw_scores(scores: Any, evidence: Any, score_range: object) -> dict[
     if is_pandas and scores.ndim == 2:
         rows = zip(scores.index, scores.to_dict("records"), strict=True)
         return {"scores": _merge_repeats(rows), "evidence": evidence}
-    if (
-        is_pandas
-        and not names_test_cases
-        and (evidence is None or all(isinstance(label, str) for label in scores.index))
-    ):
+    if is_pandas and not names_test_cases:
         return {"scores": _merge_repeats(scores.items()), "evidence": evidence}
+    # A mean keeps no index, so the evidence must name its tests.
+    has_own_index = is_pandas and list(scores.index) != list(range(len(scores)))
+    if (
+        has_own_index
+        and not isinstance(evidence, Mapping)
+        and len(evidence) < len(set(scores.index))
+    ):
+        requirement = "an object of kinds other than test_case, or a list with each score's test"
+        raise build_field_error("evidence", requirement, evidence)
     return _summarize_list(scores, evidence, get_metric_range(score_range, DEFAULT_METRIC))
 
 
