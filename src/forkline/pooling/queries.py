@@ -80,11 +80,12 @@ class OwnerQuery:
     """answer[r] = IDs whose holders' highest rank is r. answer[-1] = number of distinct IDs.
 
     Records of rank -1 are left out. With `is_exclusive`, an ID counts for r only if it has no
-    other holder.
+    other holder. It covers the IDs in `view`.
     """
 
     ranks: Integers  # (record_count,), below record_count
     is_exclusive: bool
+    view: int = ALL_KINDS_MASK
 
 
 T = TypeVar("T")

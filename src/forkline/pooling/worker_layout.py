@@ -67,7 +67,8 @@ def describe_mean_workers(
     sizes, discounts = fit.units.sample_counts, fit.design.discounts
     # Further workers can change weights by precision into weights by count.
     weights = np.maximum(fit.moments.weights, normalize_weights(discounts * sizes))
-    effects = [*fit.kind_effects.values(), fit.sample_effect]
+    effects = [each for kind in fit.kind_effects.values() for each in (kind.overlap, *kind.factors)]
+    effects.append(fit.sample_effect)
     return _build_layout(
         columns,
         options,

@@ -19,6 +19,8 @@ def load_kernels() -> None:
     # The method for means asks a grouped query only of branches.
     query = OverlapQuery(ALL_KINDS_MASK, np.ones((1, 1), np.int64), np.zeros(1, np.int64))
     LocalReduction(stored_records).snapshots[0].answer_query(query)
+    # Only IDs that some of the workers share form factors.
+    explain(record | {"worker_id": str(i), "evidence": [str(i), "ab"[i % 2]]} for i in range(4))
     holder_lists.load_kernels()
     read_ranges([])
     runs = [

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "cc25c4e8105c0626e63303aa669fcd05adbcfcea83264f6efd44ba6b1b7db424"
+    "forkline/4": "04fff17c8ed3faa20f90db79724d8104a8982e5ed11e9dbb534e79b28c679881"
 }
 
 

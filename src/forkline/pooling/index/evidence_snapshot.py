@@ -15,7 +15,9 @@ from forkline.pooling.index.evidence_index import (
 )
 from forkline.pooling.index.holder_lists import MAX_ENTRY_COUNT, HolderLists
 from forkline.pooling.index.replay import LogReplay
+from forkline.pooling.means.holder_queries import SET_HASH_BITS, LargestSetsQuery, SetMembersQuery
 from forkline.pooling.queries import DistinctQuery, Integers, OverlapQuery, OwnerQuery, Query
+from forkline.pooling.scores.score_queries import KeyedSums
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 _Layout: TypeAlias = LogReplay | HolderLists
@@ -49,7 +51,7 @@ class EvidenceSnapshot:
         if isinstance(query, DistinctQuery):  # the method for scores asks no other
             return self._count_distinct_ids(self._layouts.get(query.view, self._replay), query)
         if isinstance(query, OwnerQuery):
-            return self._count_owned_ids(self._get_layout(ALL_KINDS_MASK), query)
+            return self._count_owned_ids(self._get_layout(query.view), query)
         assert isinstance(query, OverlapQuery)
         layout = self._get_layout(query.view)
         positions, groups = self._get_view_positions(query.view), query.groups
@@ -62,6 +64,29 @@ class EvidenceSnapshot:
                     groups = np.unique(groups, return_inverse=True)[1]
                 sums[:] = layout.sum_within_groups(positions, weights, self._check_column(groups))
         return answer
+
+    def list_largest_sets(self, query: LargestSetsQuery) -> KeyedSums:
+        """Return this partition's part of the answer to `query`. Thread-safe."""
+        _, keys = self._compute_set_keys(query)
+        classes = np.flatnonzero(keys >> SET_HASH_BITS >= query.min_holder_count)
+        id_counts = self._replay.class_sizes[classes, None].astype(np.int64)
+        return query.merge_answers([KeyedSums.from_rows(keys[classes], id_counts)])
+
+    def list_set_members(self, query: SetMembersQuery) -> Integers:
+        """Return this partition's part of the answer to `query`. Thread-safe."""
+        positions, keys = self._compute_set_keys(query.sets)
+        is_selected = np.isin(keys, query.keys)
+        offsets = np.where(is_selected, np.searchsorted(query.keys, keys) * self._record_count, -1)
+        pair_count = int((keys[is_selected] >> SET_HASH_BITS).sum())
+        return query.merge_answers([self._replay.list_holders(positions, offsets, pair_count)])
+
+    def _compute_set_keys(self, query: LargestSetsQuery) -> tuple[Array, Integers]:
+        """Return the positions of the segments that `query` covers, and the key of each class."""
+        hashes, positions = self._check_column(query.hashes), self._get_view_positions(query.view)
+        positions = np.where(hashes[positions] != 0, positions, -1)
+        sums = self._replay.scatter_weights(positions, hashes % 2**SET_HASH_BITS)
+        sizes = self._replay.scatter_weights(positions, np.ones_like(hashes))
+        return positions, sizes << SET_HASH_BITS | sums % 2**SET_HASH_BITS
 
     def count_holders(self) -> Array:
         """Return the number of records that hold each class."""
@@ -100,14 +125,14 @@ class EvidenceSnapshot:
         return np.array([sizes.sum(), (sizes * maxima).sum()], np.int64)
 
     def _count_owned_ids(self, layout: _Layout, query: OwnerQuery) -> Integers:
-        ranks = self._check_column(query.ranks)
+        ranks, positions = self._check_column(query.ranks), self._get_view_positions(query.view)
         if query.is_exclusive:
             # Each holder adds a number between 1 and 2 times `base`, so only one stays below 2.
             base = self._record_count
             weights = np.where(ranks < 0, 0, base + ranks)
-            owners = layout.scatter_weights(self._positions, weights) - base
+            owners = layout.scatter_weights(positions, weights) - base
         else:
-            owners = layout.scatter_maxima(self._positions, ranks)
+            owners = layout.scatter_maxima(positions, ranks)
         bins = np.clip(owners, -1, self._record_count) + 1
         counts = np.bincount(bins, layout.class_sizes, self._record_count + 2).astype(np.int64)
         counts[-1] = counts[1:].sum()

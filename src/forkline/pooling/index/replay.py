@@ -65,6 +65,16 @@ class LogReplay:
         _sum_within_groups(self.log, self._links, sizes, segments, weights, scratch, sums)
         return sums
 
+    def list_holders(self, positions: Array, offsets: Array, pair_count: int) -> Array:
+        """Return offsets[c] plus each holder's position, for the classes c with offsets[c] >= 0.
+
+        `pair_count` is the sum of those classes' holder counts.
+        """
+        classes = np.empty(int(self.log[0][:, ID_COUNT].max()), np.uint32)
+        pairs = np.empty(pair_count, np.int64)
+        _list_holders(self.log, self._links, positions, offsets, classes, pairs)
+        return pairs
+
     @cached_property
     def _links(self) -> tuple[Array, Array]:
         last_children, previous_siblings = np.zeros((2, len(self.class_sizes)), np.uint32)
@@ -176,6 +186,23 @@ def _expand_segment(log: Any, links: Any, segment: Any, classes: Any, end: Any) 
 @compile_subroutine
 def _get_singles(segments: Any, segment: Any) -> Any:
     return np.uint64(segments[segment - 1, HELD_END]), np.uint64(segments[segment, SINGLES_END])
+
+
+@compile_kernel
+def _list_holders(
+    log: Any, links: Any, positions: Any, offsets: Any, classes: Any, pairs: Any
+) -> None:
+    segments, held_classes, _ = log
+    pair_count = 0
+    for segment in range(1, len(segments)):
+        if positions[segment] >= 0:
+            end = _expand_segment(log, links, segment, classes, np.uint64(0))
+            for entry in range(*_get_singles(segments, segment)):
+                classes[end], end = held_classes[entry], end + _ONE
+            for entry in range(end):
+                if offsets[classes[entry]] >= 0:
+                    pairs[pair_count] = offsets[classes[entry]] + positions[segment]
+                    pair_count += 1
 
 
 @compile_kernel

@@ -16,6 +16,7 @@ from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks
 from forkline.pooling.index.score_index import ScoreIndex
 from forkline.pooling.index.score_snapshot import ScoreSnapshot
+from forkline.pooling.means.holder_queries import LargestSetsQuery, SetMembersQuery
 from forkline.pooling.queries import MergedQuery, Query, RecordColumns
 from forkline.pooling.record_table import RecordTable
 from forkline.pooling.scores.metric_columns import build_metric_columns
@@ -51,6 +52,10 @@ class RunSnapshot:
 
     def answer_query(self, query: Query) -> Any:
         """Return this partition's answer to `query`. Thread-safe."""
+        if isinstance(query, LargestSetsQuery):
+            return self.evidence.list_largest_sets(query)
+        if isinstance(query, SetMembersQuery):
+            return self.evidence.list_set_members(query)
         if isinstance(query, MergedQuery):
             return self.scores.answer_query(query)
         return self.evidence.answer_query(query)

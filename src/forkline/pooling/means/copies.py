@@ -17,7 +17,6 @@ from forkline.pooling.means.units import Units, build_units, rank_names, select_
 from forkline.pooling.queries import (
     Floats,
     Integers,
-    OwnerQuery,
     RecordColumns,
     Rounds,
     gather_rounds,
@@ -45,7 +44,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     sets, nodes = columns.evidence_set_indexes, columns.node_indexes
     rows = np.arange(len(sets))
     view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
-    private_counts, id_count = yield from _count_owned_ids(view, np.arange(len(view.rows)), True)
+    private_counts, id_count = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
     is_repeated = np.bincount(sets)[sets] > 1
     outcomes, may_be_chance = _find_clones(columns, np.flatnonzero(is_repeated))
     clone_counts = np.bincount(outcomes)[outcomes]
@@ -173,21 +172,9 @@ def _drop_clones(outcomes: Integers, order: Integers) -> Mask:
     return is_kept
 
 
-def _count_owned_ids(
-    sets: View, order: Integers, is_exclusive: bool
-) -> Rounds[tuple[Integers, int]]:
-    """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
-    ranks = np.full(sets.record_count, -1)
-    ranks[sets.rows[order]] = np.arange(len(order))
-    [answer] = yield [OwnerQuery(ranks, is_exclusive)]
-    counts = np.zeros(len(sets.rows), np.int64)
-    counts[order] = answer[: len(order)]
-    return counts, int(answer[-1])
-
-
 def _check_partition(sets: View, is_kept: Mask) -> Rounds[tuple[bool, int]]:
     """Return whether the sets share only IDs that all of them hold, and their ID count."""
-    counts, id_count = yield from _count_owned_ids(sets, np.flatnonzero(is_kept), True)
+    counts, id_count = yield from sets.count_owned_ids(np.flatnonzero(is_kept), True)
     shared_counts, common_count = (sets.sizes - counts)[is_kept], id_count - counts.sum()
     # Any two sets share only what both hold.
     is_trivial = len(shared_counts) == 2 and common_count > 0
@@ -201,7 +188,7 @@ def _find_partition(sets: View, order: Integers, *preferred: Mask) -> Rounds[Mas
     """
     order = order[np.sort(np.unique(order, return_index=True)[1])]
     order = order[np.lexsort([~mask[order] for mask in preferred[::-1]])]
-    counts, _ = yield from _count_owned_ids(sets, order[::-1], False)
+    counts, _ = yield from sets.count_owned_ids(order[::-1], False)
     # In a partition, each set lacks only the common IDs, except the first.
     is_partition = len(np.unique((sets.sizes - counts)[counts > 0])) <= 2
     if is_partition:
@@ -223,7 +210,7 @@ def _list_layers(sets: View, order: Integers, is_original: Mask) -> Rounds[list[
         for _ in range(min(_MAX_STEP_COUNT, 2 + _MAX_READ_COUNT // id_count)):
             overlaps = np.rint((yield from sets.multiply_overlaps(is_member.astype(np.float64))))
             is_candidate &= is_member | (overlaps == overlaps[~is_member].min(initial=np.inf))
-            counts, _ = yield from _count_owned_ids(sets, np.flatnonzero(is_candidate), True)
+            counts, _ = yield from sets.count_owned_ids(np.flatnonzero(is_candidate), True)
             if not counts[~is_member].any():
                 break
             is_member |= counts > 0

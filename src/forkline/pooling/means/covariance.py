@@ -9,7 +9,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.means.arithmetic import compute_fixed_point_scale, sum_by_group, sum_ordered
-from forkline.pooling.queries import Floats, Integers, OverlapQuery, RecordColumns, Rounds
+from forkline.pooling.queries import (
+    Floats,
+    Integers,
+    OverlapQuery,
+    OwnerQuery,
+    RecordColumns,
+    Rounds,
+)
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 
@@ -23,6 +30,7 @@ class View:
     record_count: int
     max_size: int  # bounds the IDs of a row, in all views
     is_disjoint: bool = False  # no two rows share an ID, so products need no query
+    omitted_counts: Floats | float = 0.0  # private IDs of each row that `sizes` leaves out
 
     def multiply_overlaps(
         self, vector: Floats, factors: Floats | float = 1.0, groups: Integers | None = None
@@ -47,7 +55,8 @@ class View:
         weights = np.zeros((1, self.record_count), dtype=np.int64)
         weights[0, self.rows] = np.ceil(values / totals * scale)
         [answer] = yield [OverlapQuery(self.mask, weights, record_groups)]
-        image: Floats = answer[0][self.rows] * (factors * (totals / scale))
+        omitted = weights[0, self.rows] * np.asarray(self.omitted_counts, np.int64)
+        image: Floats = (answer[0][self.rows] - omitted) * (factors * (totals / scale))
         return image
 
     def multiply_covariances(
@@ -61,6 +70,15 @@ class View:
     ) -> Rounds[Floats]:
         """Multiply `vector` by the correlation matrix of the rows."""
         return self.multiply_overlaps(vector, 1 / np.sqrt(self.sizes), groups)
+
+    def count_owned_ids(self, order: Integers, is_exclusive: bool) -> Rounds[tuple[Integers, int]]:
+        """Give each ID to its last holder in `order`. Also return the number of distinct IDs."""
+        ranks = np.full(self.record_count, -1)
+        ranks[self.rows[order]] = np.arange(len(order))
+        [answer] = yield [OwnerQuery(ranks, is_exclusive, self.mask)]
+        counts = np.zeros(len(self.rows), np.int64)
+        counts[order] = answer[: len(order)]
+        return counts, int(answer[-1])
 
 
 def build_view(columns: RecordColumns, mask: int, rows: Integers) -> View:

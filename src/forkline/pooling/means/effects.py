@@ -4,6 +4,7 @@ The units of a branch may share an effect, and so may units that share evidence.
 are crossed, so their cluster-robust (CR2) variances add, less the part that both count.
 """
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -19,9 +20,10 @@ from forkline.pooling.means.arithmetic import (
 from forkline.pooling.means.branches import is_stray_count
 from forkline.pooling.means.cluster_design import DOMINANT_WEIGHT, compute_cluster_design
 from forkline.pooling.means.covariance import View, build_view
-from forkline.pooling.means.moments import Design, Moments
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
-from forkline.records.record_layout import KIND_MASKS
+from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.setting_factors import find_setting_factors
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
@@ -38,11 +40,17 @@ class Effect:
     # The part of `observed` that the branch effect also counts, at its own degrees of freedom.
     repeated: float = 0.0
 
+    @property
+    def is_evident(self) -> bool:
+        """Whether `observed` is over twice what it would be without an effect."""
+        return self.observed > 2 * (self.expected + self.repeated)
+
     def compute_term(self, confidence: float, evidence_value: float, branch_value: float) -> float:
         """Return the squared margin, of either sign, beyond that of `evidence_value`."""
         value = compute_critical_value(confidence, self.degrees_of_freedom)
         counted = evidence_value * evidence_value * self.expected
-        counted += branch_value * branch_value * self.repeated
+        repeated_value = min(value, branch_value)
+        counted += repeated_value * repeated_value * self.repeated
         return value * value * self.observed - counted
 
 
@@ -95,13 +103,73 @@ def _is_negligible(design: Design, moments: Moments, residuals: Floats) -> Round
     return inflation * sum_ordered(terms * image) <= _NEGLIGIBLE_FRACTION * moments.variance
 
 
-def measure_kind_effect(
-    columns: RecordColumns, kind: str, design: Design, moments: Moments
+@dataclass(frozen=True)
+class KindEffects:
+    """Two measures of how far the holders of one kind of IDs deviate together."""
+
+    overlap: Effect | None  # units are together as far as their IDs overlap
+    factors: list[Effect]  # units are together if they hold one setting
+    is_sample_kind: bool  # the effect of the samples counts these IDs too
+
+    def compute_term(self, values: tuple[float, float, float], sample_term: float) -> float:
+        """Return the larger measure's squared margin. `values` are as in `Effect.compute_term`."""
+        terms = sorted(
+            (max(0.0, each.compute_term(*values)), each.is_evident) for each in self.factors
+        )
+        # Many factors without effects must not add up their noise.
+        term = terms.pop()[0] if terms else 0.0
+        term += math.fsum(other for other, is_evident in terms if is_evident)
+        overlap_term = self.overlap.compute_term(*values) if self.overlap else 0.0
+        return max(0.0, overlap_term, term - sample_term * self.is_sample_kind)
+
+
+def measure_kind_effects(
+    columns: RecordColumns, mask: int, sample_mask: int, design: Design, moments: Moments
+) -> Rounds[KindEffects]:
+    """Return how far units deviate together where they share an ID of the kind `mask`."""
+    residuals = design.estimates - moments.mean
+    factors = yield from find_setting_factors(
+        columns, moments.view.rows, mask, sample_mask, residuals
+    )
+    overlap, *effects = yield from gather_rounds(
+        [
+            _measure_overlap_effect(columns, mask, design, moments),
+            *(_measure_factor_effect(clusters, design, moments) for clusters in factors),
+        ]
+    )
+    return KindEffects(overlap, list(filter(None, effects)), bool(mask & moments.view.mask))
+
+
+def _measure_factor_effect(
+    clusters: Integers, design: Design, moments: Moments
 ) -> Rounds[Effect | None]:
-    """Return how far units of different branches deviate together where they share a `kind` ID."""
-    mask = KIND_MASKS[kind]
+    """Return the spread of `clusters`. The branches also count that of their intersections."""
+
+    def measure_spread(groups: Integers) -> Rounds[Effect | None]:
+        grouped = replace(design, branches=groups, views=[moments.view])
+        return measure_branch_effect((yield from compute_moments(grouped, moments.weights)))
+
+    if not (branch_effect := measure_branch_effect(moments)):
+        return (yield from measure_spread(clusters))
+    cells = np.unique(clusters * len(clusters) + design.branches, return_inverse=True)[1]
+    if cells.max() == clusters.max():
+        return None
+    effect, cell_effect = yield from gather_rounds(map(measure_spread, (clusters, cells)))
+    assert effect
+    assert cell_effect
+    return replace(
+        effect,
+        expected=max(0.0, effect.expected - cell_effect.expected),
+        repeated=min(cell_effect.observed, branch_effect.observed),
+    )
+
+
+def _measure_overlap_effect(
+    columns: RecordColumns, mask: int, design: Design, moments: Moments
+) -> Rounds[Effect | None]:
     holders = np.flatnonzero(columns.view_sizes[mask][moments.view.rows])
-    if len(holders) < 3 or len(moments.branch_weights) == 1:
+    is_sample_effect = mask in (moments.view.mask, UNSPECIFIED_KIND_MASK)
+    if is_sample_effect or len(holders) < 3 or len(moments.branch_weights) == 1:
         return None
     view = build_view(columns, mask, moments.view.rows[holders])
     weights = normalize_weights(moments.weights[holders])

@@ -18,8 +18,9 @@ from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
 from forkline.pooling.means.effects import (
     Effect,
+    KindEffects,
     measure_branch_effect,
-    measure_kind_effect,
+    measure_kind_effects,
     measure_sample_effect,
 )
 from forkline.pooling.means.leveling import level_branches
@@ -35,10 +36,10 @@ from forkline.pooling.means.score_model import (
 )
 from forkline.pooling.means.undeclared import Agreement, measure_agreement
 from forkline.pooling.means.units import Units
-from forkline.pooling.means.views import GROUPING_KINDS, list_sample_masks, select_views
+from forkline.pooling.means.views import FLAT_KIND, GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.means.weighting import choose_weights
 from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, gather_rounds
-from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS
+from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence
 from forkline.schema import MethodOptions
@@ -61,7 +62,7 @@ class Fit:
     relevance: float  # of the effects; below 1 if one branch has all but a few samples
     branch_effect: Effect | None
     sample_effect: Effect | None
-    kind_effects: dict[str, Effect]
+    kind_effects: dict[str, KindEffects]
     suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
@@ -96,11 +97,14 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
     design = Design(units.estimates, variances, discounts, branches, views)
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
-    kinds = [kind for kind in GROUPING_KINDS if KIND_MASKS[kind] != moments.view.mask]
+    kinds = {kind: KIND_MASKS[kind] for kind in GROUPING_KINDS} | {FLAT_KIND: UNSPECIFIED_KIND_MASK}
     tasks: list[Rounds[Any]] = [
         _count_distinct_evidence(columns, units.records, score_variances, scale.width, masks[0]),
         measure_sample_effect(design, leveled),
-        *(measure_kind_effect(columns, kind, design, leveled) for kind in kinds),
+        *(
+            measure_kind_effects(columns, mask, masks[0], design, leveled)
+            for mask in kinds.values()
+        ),
     ]
     distinct_evidence, sample_effect, *kind_effects = yield from gather_rounds(tasks)
     branch_effect = measure_branch_effect(leveled)
@@ -133,7 +137,7 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
         relevance=relevance if branch_effect else 1.0,
         branch_effect=branch_effect,
         sample_effect=sample_effect,
-        kind_effects={kind: item for kind, item in zip(kinds, kind_effects, strict=True) if item},
+        kind_effects=dict(zip(kinds, kind_effects, strict=True)),
         suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,

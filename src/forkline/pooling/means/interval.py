@@ -88,12 +88,13 @@ def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, 
         excess = max(0.0, excess)
         if fit.scale.model != "pass_fail" and fit.score_variances.has_spread:
             excess += max(0.0, between) / max(1.0, fit.score_variance / agreement.total_variance)
-        return value * value * excess, {}
-    branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
-    values = confidence, value, branch_value
-    sample_term = fit.sample_effect.compute_term(*values) if fit.sample_effect else 0.0
-    fork_term = max(0.0, fit.branch_effect.compute_term(*values) + max(0.0, sample_term))
-    kinds = {kind: max(0.0, each.compute_term(*values)) for kind, each in fit.kind_effects.items()}
+        values, sample_term, fork_term = (confidence, value, value), 0.0, value * value * excess
+    else:
+        branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
+        values = confidence, value, branch_value
+        sample_term = max(0.0, fit.sample_effect.compute_term(*values) if fit.sample_effect else 0)
+        fork_term = max(0.0, fit.branch_effect.compute_term(*values) + sample_term)
+    kinds = {kind: x.compute_term(values, sample_term) for kind, x in fit.kind_effects.items()}
     return fork_term + sum(kinds.values()), kinds
 
 

@@ -6,6 +6,7 @@ from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.attribution import name_fork_cause
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.views import FLAT_KIND
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.records.record_layout import KIND_MASKS
 from forkline.results import Action, Recommendation, VarianceShares
@@ -35,20 +36,24 @@ def list_recommendations(
         ),
         _describe_fork_change(fit, shares.fork_effects),
     ]
-    candidates += [
-        (
-            "fix_kinds",
-            share,
-            f"Workers share {kind} IDs. If the run measures these and no others, add"
-            f" {kind} to fixed_kinds. Otherwise vary them.",
-        )
-        for kind, share in kind_shares.items()
-    ]
+    candidates += [("fix_kinds", x, _describe_kind_change(kind)) for kind, x in kind_shares.items()]
     return [
         Recommendation(action=action, variance_share=share, message=message)
         for action, share, message in sorted(candidates, key=lambda item: -item[1])
         if share >= _MIN_VARIANCE_SHARE
     ]
+
+
+def _describe_kind_change(kind: str) -> str:
+    if kind == FLAT_KIND:
+        return (
+            "Workers share IDs that may be prompts or models. If the run measures these and no"
+            " others, list the evidence by kind, and add their kind to fixed_kinds."
+        )
+    return (
+        f"Workers share {kind} IDs. If the run measures these and no others, add"
+        f" {kind} to fixed_kinds. Otherwise vary them."
+    )
 
 
 def _describe_fork_change(fit: Fit, share: float) -> tuple[Action, float, str]:

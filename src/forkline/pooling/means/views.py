@@ -15,9 +15,10 @@ from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_round
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 
 # Fewer IDs in a record, such as a system prompt, are settings of the worker and not its samples.
-_MIN_SAMPLE_ID_COUNT = 4
+MIN_SAMPLE_ID_COUNT = 4
 _LOAD_TOLERANCE = 1e-6
 GROUPING_KINDS = ("observation", "prompt", "base_model")
+FLAT_KIND = "flat"  # stands for the IDs of a flat list
 
 
 def list_sample_masks(columns: RecordColumns, units: Units) -> list[int]:
@@ -30,7 +31,7 @@ def list_sample_masks(columns: RecordColumns, units: Units) -> list[int]:
     masks = [KIND_MASKS[kind] for kind in GROUPING_KINDS]
     medians = {mask: np.sort(sizes[mask])[middle] for mask in masks if sizes[mask].any()}
     for mask, median in medians.items():
-        if mask != KIND_MASKS["base_model"] and median >= _MIN_SAMPLE_ID_COUNT:
+        if mask != KIND_MASKS["base_model"] and median >= MIN_SAMPLE_ID_COUNT:
             kinds.append(mask)
             if 2 * median >= np.sort(units.sample_counts)[middle]:
                 single_kinds.append(mask)
@@ -43,6 +44,21 @@ def list_sample_masks(columns: RecordColumns, units: Units) -> list[int]:
     return [ALL_KINDS_MASK & ~sum(mask for mask in medians if mask not in kinds), *single_kinds]
 
 
+def _list_undiluted_views(columns: RecordColumns, view: View) -> Rounds[list[View]]:
+    """Return `view` without the private IDs by which flat lists exceed their sample counts."""
+    sample_counts = columns.sample_counts[view.rows]
+    excess_counts = columns.view_sizes[UNSPECIFIED_KIND_MASK][view.rows] - sample_counts
+    if excess_counts.max() < MIN_SAMPLE_ID_COUNT:
+        return []
+    private_counts, _ = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
+    # A few shared IDs are settings, and far more than the samples are not the samples either.
+    shared_counts = view.sizes - private_counts
+    is_diluted = (shared_counts >= MIN_SAMPLE_ID_COUNT) & (shared_counts <= 2 * sample_counts)
+    omitted = (np.clip(excess_counts, 0, private_counts) * is_diluted).astype(np.float64)
+    undiluted = dataclasses.replace(view, sizes=view.sizes - omitted, omitted_counts=omitted)
+    return [undiluted] if omitted.any() else []
+
+
 def select_views(
     columns: RecordColumns, units: Units, masks: list[int]
 ) -> Rounds[tuple[list[View], Floats]]:
@@ -51,6 +67,7 @@ def select_views(
     The load of a unit is the mean number of units that hold one of its IDs.
     """
     views = [build_view(columns, mask, units.rows) for mask in masks]
+    views += yield from _list_undiluted_views(columns, views[0])
     ones = np.ones(len(views[0].rows))
     overlaps = yield from gather_rounds(view.multiply_overlaps(ones) for view in views)
     loads = [np.rint(overlap) / view.sizes for view, overlap in zip(views, overlaps, strict=True)]

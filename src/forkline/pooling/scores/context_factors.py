@@ -47,7 +47,7 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
     labels = id_sets.keys
     if is_listed_by_test and len(labels):
         [test_sets] = yield [HolderSetsQuery(metric, branches, TEST_CASE_MASK, min_holder_count)]
-        labels = _omit_test_inputs(id_sets, test_sets)
+        labels = omit_test_inputs(id_sets, test_sets)
     if not len(labels):
         return []
     [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts)]
@@ -66,7 +66,7 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
     return factors
 
 
-def _omit_test_inputs(id_sets: KeyedSums, test_sets: KeyedSums) -> Integers:
+def omit_test_inputs(id_sets: KeyedSums, test_sets: KeyedSums) -> Integers:
     """Return the labels of the sets of records whose common IDs are not those of common tests."""
     _, id_rows, test_rows = np.intersect1d(id_sets.keys, test_sets.keys, return_indices=True)
     if not len(id_rows):

@@ -1,0 +1,40 @@
+"""Queries about the holder sets of a view: the sets of records that hold some evidence ID."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from forkline.pooling.queries import Integers, MergedQuery, register_query_type
+from forkline.pooling.scores.score_queries import KeyedSums
+
+# The key of a set is its size, followed by this many bits of the sum of its records' hashes.
+SET_HASH_BITS = 40
+MAX_SET_COUNT = 2**14
+
+
+@register_query_type
+@dataclass(frozen=True)
+class LargestSetsQuery(MergedQuery):
+    """The number of IDs of each of the MAX_SET_COUNT largest holder sets, by key."""
+
+    view: int
+    hashes: Integers  # (record_count,); a record with 0 is left out
+    min_holder_count: int
+
+    def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
+        merged = KeyedSums.merge(answers)
+        return KeyedSums(merged.keys[-MAX_SET_COUNT:], merged.sums[-MAX_SET_COUNT:])
+
+
+@register_query_type
+@dataclass(frozen=True)
+class SetMembersQuery(MergedQuery):
+    """The sorted values i * record_count + j, for each record j of the set with `keys[i]`."""
+
+    sets: LargestSetsQuery
+    keys: Integers  # sorted
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Integers:
+        pairs = np.sort(np.concatenate(answers))
+        return pairs[np.diff(pairs, prepend=-1) > 0]

@@ -1,0 +1,128 @@
+"""Step 8: find the factors of settings, the divisions of the units by IDs that are no samples.
+
+A system prompt shifts all scores of its holders, however many other IDs they list. Its holders
+are therefore a cluster, whatever fraction of their IDs they share.
+"""
+
+import math
+
+import numpy as np
+
+from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.holder_queries import (
+    MAX_SET_COUNT,
+    SET_HASH_BITS,
+    LargestSetsQuery,
+    SetMembersQuery,
+)
+from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
+from forkline.pooling.scores.context_factors import omit_test_inputs
+from forkline.pooling.scores.score_queries import SETTING_KINDS
+from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
+
+# These bound the search, for each kind: the factors, the sets that may start one, and the
+# memberships that it reads in all, or for each unit if that is more.
+_MAX_FACTOR_COUNT, _MAX_SEED_COUNT = 16, 1024
+_MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT = 2**20, 8
+# Among IDs that may be samples, the sets of a setting cover this fraction, and none does so alone.
+_MIN_DIVIDED_FRACTION = 0.9
+
+
+def find_setting_factors(
+    columns: RecordColumns, rows: Integers, kind: int, sample_mask: int, residuals: Floats
+) -> Rounds[list[Integers]]:
+    """Return the cluster of each of `rows` in each factor of `kind`, numbered without gaps."""
+    id_counts, sample_counts = columns.view_sizes[kind][rows], columns.sample_counts[rows]
+    holder_count, test_counts = np.count_nonzero(id_counts), columns.view_sizes[TEST_CASE_MASK]
+    has_tests = kind != UNSPECIFIED_KIND_MASK and test_counts[rows].any()
+    has_samples = bool(kind & sample_mask) and not has_tests
+    if holder_count < 2 or (has_samples and (id_counts == sample_counts)[id_counts > 0].all()):
+        return []
+    is_listed_by_test = has_tests and 2 * id_counts.sum() > test_counts[rows].sum()
+    hashes = np.zeros(len(columns.estimates), np.int64)
+    hashes[rows] = (columns.record_ids[rows].view("<i8")[:, 0] | 1) * (id_counts > 0)
+    counts_private_ids = kind & SETTING_KINDS and not (has_samples or is_listed_by_test)
+    query = LargestSetsQuery(kind, hashes, 1 if counts_private_ids else 2)
+    keys, set_id_counts = yield from _select_sets(query, bool(is_listed_by_test), len(rows))
+    if not len(keys):
+        return []
+    [pairs] = yield [SetMembersQuery(query, keys)]
+    units = np.zeros(len(hashes), np.int64)
+    units[rows] = np.arange(len(rows))
+    sets, members = pairs // len(hashes), units[pairs % len(hashes)]
+    sizes = np.bincount(sets)
+    # Ties go by the estimates, because a key depends on the workers' names.
+    ranks = np.unique(np.abs(residuals), return_inverse=True)[1]
+    order = np.lexsort((np.bincount(sets, np.square(ranks)[members]), -sizes))
+    members = members[np.argsort(np.argsort(order)[sets], kind="stable")]
+
+    # An ID that only a few units lack is common to the run, unless those share another.
+    min_covered, max_size, max_lone_size = 0, len(rows), len(rows) - math.isqrt(len(rows) // 2)
+    is_lone = sizes > max_lone_size
+    held_counts = np.bincount(pairs % len(hashes), (set_id_counts * ~is_lone)[sets])
+    if (has_samples and held_counts.max() >= MIN_SAMPLE_ID_COUNT) or (
+        is_listed_by_test and kind == KIND_MASKS["observation"]
+    ):
+        min_covered = math.ceil(_MIN_DIVIDED_FRACTION * holder_count)
+        max_size = min_covered - 1
+    factors = np.empty((_MAX_FACTOR_COUNT, len(rows)), np.int64)
+    starts, limits = np.r_[0, np.cumsum(sizes[order])], (min_covered, max_size, max_lone_size)
+    count = _arrange_factors(members, starts, limits, np.zeros((2, len(sizes)), np.bool_), factors)
+    return [np.unique(labels, return_inverse=True)[1] for labels in factors[:count]]
+
+
+def _select_sets(
+    query: LargestSetsQuery, is_listed_by_test: bool, unit_count: int
+) -> Rounds[tuple[Integers, Integers]]:
+    """Return the keys and the ID counts of the sets that divide the units most evenly."""
+    [sets] = yield [query]
+    keys = sets.keys
+    if is_listed_by_test and len(keys):
+        [test_sets] = yield [LargestSetsQuery(TEST_CASE_MASK, query.hashes, 2)]
+        keys = omit_test_inputs(sets, test_sets)
+    # Each limit omits all sets of one size, so that their hashes do not matter.
+    min_size = sets.keys[0] >> SET_HASH_BITS if len(sets.keys) == MAX_SET_COUNT else 0
+    sizes = keys >> SET_HASH_BITS
+    balances = np.minimum(sizes, unit_count - sizes)
+    member_counts = np.cumsum(np.bincount(balances, sizes)[::-1])[::-1][balances]
+    is_affordable = member_counts <= max(_MAX_MEMBER_COUNT, _MAX_SETS_PER_UNIT * unit_count)
+    keys = keys[is_affordable & (balances > 0) & (sizes > min_size)]
+    return keys, sets.sums[np.searchsorted(sets.keys, keys), 0]
+
+
+@compile_kernel
+def _arrange_factors(
+    members: Array, starts: Array, limits: tuple[int, int, int], flags: Array, factors: Array
+) -> int:
+    """Extend each unused set by all later ones that are disjoint. Return the number of factors.
+
+    A unit's label is the first member of its set, or the unit itself if it is in none.
+    """
+    min_covered, max_size, max_lone_size = limits
+    is_used, is_chosen, count = flags[0], flags[1], 0
+    for seed in range(min(len(is_used), _MAX_SEED_COUNT)):
+        seed_size = starts[seed + 1] - starts[seed]
+        if is_used[seed] or seed_size > max_size or count == len(factors):
+            continue
+        labels, covered_count, shared_count = factors[count], 0, 0
+        for unit in range(len(labels)):
+            labels[unit] = -1
+        for index in range(seed, len(is_used)):
+            entry, end = starts[index], starts[index + 1]
+            while not is_used[index] and entry < end and labels[members[entry]] < 0:
+                entry += 1
+            is_chosen[index] = entry == end
+            if is_chosen[index]:
+                covered_count += end - starts[index]
+                shared_count += end - starts[index] > 1
+                for entry in range(starts[index], end):
+                    labels[members[entry]] = members[starts[index]]
+        if covered_count >= min_covered and (shared_count > 1 or seed_size <= max_lone_size):
+            for index in range(seed, len(is_used)):
+                is_used[index] |= is_chosen[index]
+            for unit in range(len(labels)):
+                labels[unit] = unit if labels[unit] < 0 else labels[unit]
+            count += 1
+    return count
