@@ -74,12 +74,34 @@ def draw_best_scores_so_far(rng):
     return records, pool(records[::2]).estimate
 
 
+def draw_passes_carried_over_on_a_shared_suite(rng):
+    passes, records = np.maximum.accumulate(rng.random((20, 2, 60)) < 0.5, axis=1).tolist(), []
+    for shard, attempt in np.ndindex(20, 2):
+        row = passes[shard][attempt]
+        scores = name_scores(row[:30]) | name_scores(row[30:], 30 + 30 * shard)
+        records.append(build_record(f"{shard}-{attempt}", scores, "s"))
+    return records, pool(records[::2]).estimate
+
+
+def draw_graded_passes_carried_over(rng):
+    scores, counts = draw_graded_attempts(rng)
+    records = [
+        build_record(f"{start}-{attempt}", name_scores(row[start : start + 50], start), "s")
+        for attempt in range(4)
+        for row in [scores[range(500), np.minimum(attempt, counts - 1)].tolist()]
+        for start in range(0, 500, 50)
+    ]
+    return records, scores[:, 0].mean()
+
+
 ORDERED_DESIGNS = [draw_retried_errors, draw_retries_on_a_shared_suite]
 DESIGNS = [
     draw_speculative_copies,
     draw_merged_attempts,
     draw_one_test_retries,
     draw_best_scores_so_far,
+    draw_graded_passes_carried_over,
+    draw_passes_carried_over_on_a_shared_suite,
     *ORDERED_DESIGNS,
 ]
 

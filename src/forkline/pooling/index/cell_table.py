@@ -286,7 +286,7 @@ class SelectedScores:
         is_metric = self._find_metric_segments(query.metric)
         log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
         segments, counts, _ = self._compare_reexecutions(log_arrays, is_metric, query.records)
-        answer = np.zeros((2, self._record_count), np.int64)
+        answer = np.zeros((3, self._record_count), np.int64)
         answer[:, self.positions[segments]] = counts
         return answer
 
@@ -296,7 +296,7 @@ class SelectedScores:
         segments, groups, _ = self._sort_segments(is_metric, records)
         sizes = self.log.segments[segments, KEY_COUNT]
         scratch = np.empty(sizes.max(initial=0)), allocate_empty((self.key_count, 5), float)
-        counts, extremes = np.zeros((2, len(segments)), np.int64), np.empty((2, sizes.sum()))
+        counts, extremes = np.zeros((3, len(segments)), np.int64), np.empty((2, sizes.sum()))
         kernels.compare_reexecutions(log_arrays, (segments, groups), scratch, counts, extremes)
         return segments, counts, extremes
 

@@ -428,6 +428,7 @@ def compare_reexecutions(log: Any, order: Any, scratch: Any, counts: Any, extrem
                         tie_count = state[2] if mean == state[0] else tie_count
                         counts[0, index] += int(state[4] - tie_count)
                         counts[1, index] += mean > state[0]
+                        counts[2, index] += int(state[2]) * (mean > state[0])
                         extremes[0, score_index], extremes[1, score_index] = state[0], state[1]
                         score_index += 1
         start = end

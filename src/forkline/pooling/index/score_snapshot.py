@@ -20,6 +20,7 @@ from forkline.pooling.scores.fill_queries import FilledQuery, MissingCountsQuery
 from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_point_scale
 
 _EXPONENT_COUNT = 2048
+_CHUNK_TEST_COUNT = 2**14  # bounds the memory of temporary arrays
 _NO_CLUSTERS = np.empty(0, np.int32)
 _NO_GROUPS = np.empty(0, np.int64)
 
@@ -264,14 +265,18 @@ class ScoreSnapshot:
         attempts, firsts = (
             self.selection.get_table(query.metric, item) for item in (query.attempts, query.firsts)
         )
-        tests = np.flatnonzero(attempts.is_held)
-        keys = firsts.holders[tests, kernels.WORKER_COUNT].astype(np.int64) << 32
-        keys += attempts.holders[tests, kernels.WORKER_COUNT]
-        residuals = (attempts.means[tests] - query.center) / query.unit
-        shifts = (firsts.means - attempts.means)[tests] * firsts.is_held[tests] / query.unit
-        terms = residuals, np.square(residuals), shifts, np.square(shifts)
-        columns = [(term * query.scale).astype(np.int64) for term in terms]
-        return KeyedSums.from_rows(keys, np.column_stack([np.ones_like(keys), *columns]))
+        parts = []
+        for tests in np.array_split(
+            np.flatnonzero(attempts.is_held), 1 + len(attempts.means) // _CHUNK_TEST_COUNT
+        ):
+            keys = firsts.holders[tests, kernels.WORKER_COUNT].astype(np.int64) << 32
+            keys += attempts.holders[tests, kernels.WORKER_COUNT]
+            residuals = (attempts.means[tests] - query.center) / query.unit
+            shifts = (firsts.means - attempts.means)[tests] * firsts.is_held[tests] / query.unit
+            terms = residuals, np.square(residuals), shifts, np.square(shifts)
+            columns = [(term * query.scale).astype(np.int64) for term in terms]
+            parts.append(KeyedSums.from_rows(keys, np.column_stack([np.ones_like(keys), *columns])))
+        return KeyedSums.merge(parts)
 
     def _count_attempts(self, sample: Sample) -> KeyedSums:
         counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T

@@ -69,8 +69,10 @@ def analyze_attempt_counts(
     majority = len(np.unique(originals.workers)) // 2 + 1
     suite_count = min(max(majority, _MIN_SUITE_HOLDER_COUNT), _MAX_SUITE_HOLDER_COUNT)
     sums = yield from sum_attempts(grouping, originals)
-    slope_z_score = _compute_slope_z_score(sums, suite_count)
-    limit = compute_critical_value(1 - SIGNIFICANCE)
+    # Retried tests can average as much as the others, but then they differ among themselves.
+    slope_z_score = max((_compute_slope_z_score(sums, suite_count, n) for n in (1, 2)), key=abs)
+    value = compute_critical_value(1 - SIGNIFICANCE, free_count := max(1, totals.test_count - 2))
+    limit = value * math.sqrt((free_count + 2) / (free_count + value * value))  # as a z score
     if not has_retries and abs(slope_z_score) <= limit:
         return None, []
 
@@ -90,9 +92,10 @@ def analyze_attempt_counts(
     return None, extremes if has_retries or is_predictive else []
 
 
-def _compute_slope_z_score(sums: _AttemptSums, suite_count: int) -> float:
+def _compute_slope_z_score(sums: _AttemptSums, suite_count: int, min_attempt_count: int) -> float:
     """Correlate the tests' means with their attempts, apart from the differences between suites."""
     suites = sums.first_counts * (sums.first_counts >= suite_count)
+    suites[sums.attempt_counts < min_attempt_count] = -1
     strata, counts = np.unique(suites, return_inverse=True)[1], sums.test_counts
     stratum_counts, stratum_totals = sum_by_group(strata, counts), sum_by_group(strata, sums.totals)
     min_counts = np.full(len(stratum_counts), queries.NO_HOLDER_COUNT)

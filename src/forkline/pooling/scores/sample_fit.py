@@ -358,8 +358,9 @@ def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> Fac
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
     factor, sums, group_size = effects.factor, effects.sums, 1.0
     relevance = factor.relevance * factor.relevance
-    if not factor.is_flat and np.count_nonzero(effects.exposures) > 1:
-        weights = effects.weights if factor.kind == "branches" else exposures
+    is_flat_difference = factor.is_flat and sums.query.sample.other_grouping
+    if not is_flat_difference and np.count_nonzero(effects.exposures) > 1:
+        weights = effects.weights if factor.kind in ("branches", "workers") else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
     term = FactorTerm(effects, 0.0, group_size)
     if not effects.degrees_of_freedom:

@@ -266,7 +266,8 @@ class NewScoresQuery(MergedQuery):
 class DifferingScoresQuery(MergedQuery):
     """Compares each record with the others of its group, test by test.
 
-    Row 0 counts their scores that differ from its own, and row 1 its scores above their lowest.
+    Row 0 counts their scores that differ from its own, row 1 its scores above their lowest, and
+    row 2 their lowest scores on those tests.
     """
 
     metric: str

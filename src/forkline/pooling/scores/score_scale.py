@@ -17,6 +17,7 @@ from forkline.schema import PoolingOptions
 # The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
 # has the coverage at other values.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
+_MAX_MARGIN_GROWTH = 0.75  # at which the upper margin of non-negative scores is four times t's
 
 
 @dataclass(frozen=True)
@@ -95,6 +96,12 @@ class ScoreScale:
             return _compute_bounded_margins(*design, self.bounds)
         below, above = _compute_unbounded_margins(fit, square)
         lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
+        if self.unseen_low == 0 and self.unseen_high is None and lowest >= 0 and center > 0:
+            # The spread of costs grows faster than their mean, and the bound uses the margin that
+            # scores would have there: distance = margin + ratio * distance.
+            margin = math.sqrt(fit.floor_square) * fit.unit
+            ratio = min(_MAX_MARGIN_GROWTH, margin / center * (1 + margin / center))
+            above = max(above, math.sqrt(square) * fit.unit + margin * ratio / (1 - ratio))
         if self.unseen_low is not None and self.unseen_low < highest:
             bounds = min(lowest, self.unseen_low), highest
             below = max(below, _compute_bounded_margins(*design, bounds)[0])
@@ -158,14 +165,12 @@ def _compute_pseudo_weight(
     """Return the design effect of a cluster or group that is unlike any that was drawn.
 
     The fewer failures (or passes) there are, the less they show about the correlation within one.
-    With none, a declared cluster may fail whole. A fork is less likely to: it counts at most as
-    the geometric mean of one test and all of its tests, and failures rule it out sooner.
+    With none, a cluster or group may fail whole. Failures rule that out sooner for a group.
     """
     weight = 1 + (cluster_size - 1) / (1 + test_count * variance)
     for term in terms:
         evidence = 1 + int(term.effects.sums.totals.cell_counts.sum()) * variance
-        design_effect = 1 + (term.group_size - 1) / (evidence * evidence)
-        weight = max(weight, min(design_effect, math.sqrt(term.group_size)))
+        weight = max(weight, 1 + (term.group_size - 1) / (evidence * evidence))
     return weight
 
 

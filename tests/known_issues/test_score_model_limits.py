@@ -1,0 +1,66 @@
+"""Designs on which the per-test method's 95% interval undercovers."""
+
+import numpy as np
+
+from calibration.score_designs import Effects, ScoreDesign
+from forkline import pool
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.scores.score_builders import build_record, name_scores
+
+
+def assert_coverage(draw_records, true_value, **options):
+    rng = np.random.default_rng(0)
+    intervals = [pool(draw_records(rng), **options).interval for _ in range(100)]
+    coverage = np.mean([item.lower <= true_value <= item.upper for item in intervals])
+    assert_correct(coverage >= 0.88, coverage)
+
+
+@xfail_with_trigger("scattered failures hide that a fork can fail whole")
+def test_rarely_broken_forks_are_covered(has_trigger):
+    pass_rate = 0.98 if has_trigger else 1
+
+    def draw_records(rng):
+        passes = (rng.random((16, 1)) > 0.1) & (rng.random((16, 100)) < pass_rate)
+        rows = enumerate(passes.tolist())
+        return [build_record(n, name_scores(row, 100 * n), "s", f"f{n}") for n, row in rows]
+
+    assert_coverage(draw_records, 0.9 * pass_rate)
+
+
+@xfail_with_trigger("a tag is a cluster only if cluster_by names it")
+def test_tagged_clusters_are_covered(has_trigger):
+    tags = name_scores([{"repo": str(index % 20)} for index in range(500)])
+
+    def draw_records(rng):
+        scores = rng.normal(np.resize(rng.normal(0, 0.6, 20), 500))
+        return [build_record(0, name_scores(scores.tolist()), tags=tags)]
+
+    assert_coverage(draw_records, 0, cluster_by=None if has_trigger else "repo")
+
+
+@xfail_with_trigger("clones of every record in every fork erase the forks")
+def test_uneven_forks_with_clones_are_covered(has_trigger):
+    design = ScoreDesign(Effects(branch=0.5, noise=0.5), (12, 3, 1), own_count=40)
+
+    def draw_records(rng):
+        records = design.draw_records(rng, design.draw_test_effects(rng))
+        clones = [
+            item | {"lineage": ["snapshot", "setup", f"branch{fork}"]}
+            for item in records
+            for fork in range(3)
+        ]
+        return clones if has_trigger else records
+
+    assert_coverage(draw_records, 0)
+
+
+@xfail_with_trigger("over four workers on the same tests are taken for replicates")
+def test_passes_that_many_workers_carry_over_are_covered(has_trigger):
+    def draw_records(rng):
+        passes = np.maximum.accumulate(rng.random((8, 2, 200)) < 0.5, axis=1)
+        return [
+            build_record(f"{seed}-{n * has_trigger}", name_scores(passes[seed, n].tolist()), "s")
+            for seed, n in np.ndindex(8, 2)
+        ]
+
+    assert_coverage(draw_records, 0.5)

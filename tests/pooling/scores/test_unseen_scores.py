@@ -1,0 +1,26 @@
+"""The interval allows for a broken fork, and for a long tail, that the run happened to miss."""
+
+import numpy as np
+import pytest
+from scipy import stats
+
+from forkline import pool
+from tests.pooling.scores.score_builders import build_record, name_scores
+
+
+@pytest.mark.parametrize("depth", [0, 1, 2])
+def test_no_failure_in_few_branches_is_as_certain_as_that_many_tests(depth):
+    records = [
+        build_record(n, name_scores([1] * 50, 50 * n), *["s", f"f{n}"][:depth]) for n in range(16)
+    ]
+
+    result, as_shards = pool(records), pool(records, branch_depth=0)
+
+    assert result.interval.lower == pytest.approx(stats.binomtest(16, 16).proportion_ci().low)
+    assert as_shards.interval.lower == pytest.approx(stats.binomtest(800, 800).proportion_ci().low)
+
+
+def test_interval_covers_the_mean_of_few_log_normal_costs():
+    runs = np.random.default_rng(0).lognormal(0, 1.5, (600, 30)).tolist()
+    intervals = [pool([build_record(0, name_scores(costs))]).interval for costs in runs]
+    assert np.mean([item.lower < np.exp(1.5**2 / 2) < item.upper for item in intervals]) >= 0.92
