@@ -133,7 +133,7 @@ def test_null_failures_give_the_bound_of_reported_failures(missing_count):
     scores = {f"t{index}": None if index < missing_count else 1 for index in range(1000)}
     expected = stats.binomtest(1000 - missing_count, 1000).proportion_ci().low
 
-    interval = gate_result(forkline.pool(build_records(scores))).interval
+    interval = gate_result(forkline.pool(build_records(scores), branch_depth=0)).interval
 
     assert expected - 0.002 < interval.lower <= expected
     assert interval.upper == 1

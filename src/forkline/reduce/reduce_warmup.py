@@ -37,6 +37,13 @@ def load_kernels() -> None:
     ]
     explain(runs[0], cluster_by="tag")
     compare(runs[0], runs[1])
+    repeats = {"scores": {"a": [0, 1], "b": [0, 1, 1]}, "tags": {"a": {"tag": "a"}}}
+    explain([{"worker_id": "w", **repeats}])
+    # The even tests fail, and are retried twice.
+    explain(
+        {"worker_id": "w", "scores": {str(n): n % 2 + gain for n in range(0, 40, 1 + bool(gain))}}
+        for gain in (0, 0.25, 0.5)
+    )
     # Only runs whose branches differ are asked which branches share their tests.
     runs = [
         [
