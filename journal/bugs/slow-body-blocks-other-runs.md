@@ -9,8 +9,9 @@ a reply from that ingress.
 
 **Fix.** Each run parses one body at a time, and runs take turns for each slice and each subprocess. Releasing the lock only for a
 subprocess would have missed bodies of unusual records that are small enough to be parsed in the event loop. The lock had also bounded
-the parsed records in memory, so those now have a budget of 128 MiB, of which one run can hold half.
+the parsed records in memory, so those now have a budget of 128 MiB, of which one run can hold half. A run's waiting bodies are
+limited to 64 MiB, or they would fill the buffers that other runs need.
 
-**Cost.** Large bodies of several runs can now get 429 for that budget. A slow body still delays the large bodies of its own run.
+**Cost.** Large bodies can now get 429 for those two budgets. A slow body still delays the large bodies of its own run.
 
 **Test.** `tests/server/test_run_isolation.py`.

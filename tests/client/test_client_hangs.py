@@ -171,17 +171,22 @@ def test_upload_that_progresses_is_not_aborted(tls_settings, monkeypatch):
     assert min(sizes) == len(batch.body)
 
 
-def test_async_client_sends_the_batches_of_a_slow_iterable(start_node):
+@pytest.mark.parametrize(("batch_count", "max_concurrency"), [(1, 200), (8, 1)])
+def test_async_client_sends_the_batches_of_a_slow_iterable(
+    start_node, batch_count, max_concurrency
+):
     def iterate_batches():
-        yield from encode_batches([RECORD])
+        yield from [*encode_batches([RECORD])] * batch_count
         time.sleep(timeout_seconds + 0.5)
 
     async def submit_batches():
-        async with AsyncClient(url, timeout_seconds=timeout_seconds) as client:
+        async with AsyncClient(
+            url, timeout_seconds=timeout_seconds, max_concurrency=max_concurrency
+        ) as client:
             return await client.submit_batches("r1", iterate_batches())
 
     url, timeout_seconds = start_node(acknowledge).url, 4
-    assert asyncio.run(submit_batches()) == [RECORD.record_id]
+    assert asyncio.run(submit_batches()) == [RECORD.record_id] * batch_count
 
 
 def test_submission_survives_two_silently_dropped_connections(start_node, monkeypatch):
@@ -303,3 +308,25 @@ def test_expiry_is_final_only_if_the_clock_of_the_client_agrees(
     with client, pytest.raises(UnauthenticatedError, match="expired"):
         client.submit("r1", RECORD)
     assert sum(node.count_submissions() for node in nodes) == expected_attempt_count
+
+
+@pytest.mark.parametrize("warnings", [[], ["later_warning"]])
+def test_gate_refuses_a_warning_of_a_later_release(start_node, warnings):
+    result = msgspec.to_builtins(RESULT) | {"warnings": warnings, "state": "sealed"}
+    run = build_run_document(state="sealed", sealed_at=2.0)
+    documents = {"r1": run, "result": result, "records": b""}
+    node = start_node(
+        lambda request: encode_reply(200, documents[request.path.partition("?")[0].split("/")[-1]])
+    )
+    command = [
+        sys.executable,
+        "-m",
+        "forkline",
+        "check",
+        "r1",
+        "--at-least=-1e9",
+        "--url",
+        node.url,
+    ]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+    assert process.returncode == (4 if warnings else 0), process.stderr

@@ -104,3 +104,13 @@ def test_records_of_unfinished_bodies_have_a_budget(server, hold_slow_body, monk
         assert client.read_response()[0] == 429
     client.send(request_bytes)
     assert client.read_response()[0] == 200
+
+
+def test_backlog_of_one_run_leaves_buffers_for_other_runs(server, hold_slow_body, monkeypatch):
+    monkeypatch.setattr(body_parser, "MAX_QUEUED_BYTES_PER_RUN", MIB // 2)
+    records, client = [make_record(index, id_count=200) for index in range(20)], server.connect()
+    body = gzip.compress(json.dumps(records).encode())
+    with hold_slow_body(server, [SLOW_RECORD]):
+        for run_id, expected_status in [(b"r1", 429), (b"r2", 200)]:
+            client.send(encode_head(len(body), b"Content-Encoding: gzip\r\n", run_id) + body)
+            assert client.read_response()[0] == expected_status

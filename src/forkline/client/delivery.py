@@ -247,10 +247,11 @@ class _Delivery:
     async def _run_admitted(self, timeout_seconds: float) -> ApiReply | None:
         """Hold a slot of both windows for as long as any attempt is in flight."""
         reply_seconds = max(self._hedges.unusual_seconds, MIN_REMAINING_SECONDS)
-        latest_start = self._started_at + timeout_seconds - min(reply_seconds, timeout_seconds / 4)
-        await self._run_window.acquire(latest_start)
+        started_at = self._started_at
+        latest_start = started_at + timeout_seconds - min(reply_seconds, timeout_seconds / 4)
+        await self._run_window.acquire(latest_start, lambda: self._started_at - started_at)
         try:
-            await self._cluster_window.acquire(latest_start)
+            await self._cluster_window.acquire(latest_start, lambda: self._started_at - started_at)
             try:
                 reply = await self._run_round()
                 while reply is None and self._attempts:

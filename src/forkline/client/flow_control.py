@@ -5,6 +5,7 @@ import math
 import random
 import time
 from collections import deque
+from collections.abc import Callable
 
 from forkline.errors import ForklineError
 
@@ -44,18 +45,20 @@ class CongestionWindow:
         self._max_size = self._size = max(1.0, max_size)
         self._halved_at = -math.inf
         self._holder_count = 0
-        self._waiters: deque[tuple[asyncio.Future[None], float]] = deque()
+        self._waiters: deque[tuple[asyncio.Future[None], Callable[[], float]]] = deque()
         self._max_pause_seconds = max_pause_seconds
         self._pause_count = 0
         self._pause: asyncio.TimerHandle | None = None
 
-    async def acquire(self, latest_start: float) -> None:
+    async def acquire(
+        self, latest_start: float, get_extension_seconds: Callable[[], float] = lambda: 0.0
+    ) -> None:
         """Wait for a slot. Past `latest_start` none is granted, and the caller must time out."""
         if self._has_free_slot() and not self._waiters:
             self._holder_count += 1
             return
         waiter = asyncio.get_running_loop().create_future()
-        self._waiters.append((waiter, latest_start))
+        self._waiters.append((waiter, lambda: latest_start + get_extension_seconds()))
         try:
             await waiter
         except asyncio.CancelledError:
@@ -96,10 +99,10 @@ class CongestionWindow:
 
     def _grant_slots(self) -> None:
         while self._waiters:
-            waiter, latest_start = self._waiters[0]
+            waiter, get_latest_start = self._waiters[0]
             # A request that is sent just before its deadline costs the cluster work and the client
             # a connection. In a long queue that would be every request.
-            if not waiter.done() and time.monotonic() < latest_start:
+            if not waiter.done() and time.monotonic() < get_latest_start():
                 if not self._has_free_slot():
                     return
                 self._holder_count += 1

@@ -8,11 +8,12 @@ import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from statistics import NormalDist
+from typing import get_args
 
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 from forkline.pooling.repeated_looks import compute_sequential_interval
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.results import Comparison, Interval, Result, WorkerLayout
+from forkline.results import Comparison, Interval, Result, ResultWarning, WorkerLayout
 from forkline.run_gaps import check_metric_of_means, count_missing_workers
 
 _Range = tuple[float, float]
@@ -133,6 +134,10 @@ def _check_inputs(runs: Sequence[GateInput], assumptions: Assumptions) -> None:
         name, result = run.name, run.result
         check_gaps(run.gaps, assumptions.allow_incomplete)
         check_metric_of_means(result, run.declared_metric, assumptions.metric)
+        if unknown := sorted({*result.warnings} - {*get_args(ResultWarning)}):
+            raise ConflictError(
+                f"{name} has the warnings {unknown} of a later release; upgrade Forkline here"
+            )
         if "ambiguous_metric" in result.warnings:
             metrics = f"the metrics {', '.join(result.metrics)}" if result.metrics else "several"
             raise InvalidRequestError(f"{name} has {metrics}; choose a metric with --metric")
