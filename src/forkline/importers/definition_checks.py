@@ -18,7 +18,9 @@ def _iterate_related_pairs(
         task = part.definition.kind, part.definition.task
         related = {first_by_task.setdefault(task, part): False}
         related |= {first_by_test.setdefault(test_id, part): True for test_id in part.test_ids}
-        yield from ((first, part, flag) for first, flag in related.items() if first is not part)
+        for first, has_shared_tests in related.items():
+            if first.metric != part.metric or first.definition != part.definition:
+                yield first, part, has_shared_tests
 
 
 def _check_reducers(first: DefinedScores, second: DefinedScores) -> None:

@@ -27,6 +27,8 @@ _DIGIT = re.compile(r"\d")
 _MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known label
 _MAX_UNUSUAL_SHARE = 0.2
 _MIN_SUMMARIZED_ROW_COUNT = 5
+_MIN_SUBTOTAL = 5
+_HALF_CREDIT = 0.5  # a common score, which the mean of pass/fail rows often equals by chance
 
 
 def parse_score(cell: object, column: str, score_values: Mapping[str, float | None]) -> float:
@@ -84,14 +86,14 @@ def _find_subtotal_row(scores: list[float]) -> int | None:
     ]
     for start, index in zip([-1, *indexes], indexes, strict=False):
         block = [item for item in scores[start + 1 : index] if not math.isnan(item)]
-        if len(block) < _MIN_SUMMARIZED_ROW_COUNT:
+        # Among small counts, a 2 or 3 often equals the sum of a few rows above it.
+        if len(block) < 2 * _MIN_SUMMARIZED_ROW_COUNT or 1 < scores[index] < _MIN_SUBTOTAL:
             return None
         aggregates = (sum(block), sum(block) / len(block), 100 * sum(block) / len(block))
         tolerance = 0.051 if scores[index] > 1 else 0.0051
         if not any(abs(scores[index] - item) < tolerance for item in aggregates):
             return None
-    # Half credit equals the mean of the rows above it too often by chance.
-    return indexes[0] if any(scores[index] != 0.5 for index in indexes) else None
+    return indexes[0] if any(scores[index] != _HALF_CREDIT for index in indexes) else None
 
 
 def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset: int) -> bool:
@@ -100,7 +102,7 @@ def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset:
     values = set(others)
     if len(others) < _MIN_SUMMARIZED_ROW_COUNT or score in values or score in (0, 1):
         return False
-    total, is_pass_fail = sum(others), values <= {0, 1}
+    total, is_pass_fail = sum(others), values <= {0, 1} and (score != _HALF_CREDIT)
     decimal_count = len(repr(score).partition(".")[2].rstrip("0"))
     tolerance = 0.51 * 10.0**-decimal_count
     if abs(score - total) < tolerance and score > max(values) + 2 * tolerance and min(values) >= 0:
