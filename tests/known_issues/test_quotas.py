@@ -5,11 +5,8 @@ import itertools
 from types import SimpleNamespace
 from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
-from forkline.errors import RunSealedError
-from forkline.service.background import maintenance
 from forkline.service.open_run_limit import OpenRunLimit
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
@@ -17,7 +14,6 @@ from tests.simulator.test_recovery_faults import (
     submit_records,
 )
 from tests.simulator.unchecked_steps import (
-    create_sealed_run,
     get_outcome,
     move_run,
     simulate,
@@ -50,28 +46,6 @@ def test_run_stays_within_its_quota_on_each_node_when_it_moves(has_trigger):
         assert_correct(archive_bytes <= 2 * QUOTA_BYTES, f"{archive_bytes=}, {count=}")
 
     simulate(steps, node_count=4, run_quota_bytes=QUOTA_BYTES)
-
-
-@xfail_with_trigger("a slow clock closes each late stream at once, and later ones get less quota")
-def test_wrong_clock_does_not_shrink_the_quota_of_late_records(has_trigger):
-    async def steps(cluster):
-        first = cluster.machines[0]
-        await create_sealed_run(first)
-        with mock.patch.multiple(maintenance, **lifetimes):
-            first.clock_offset_seconds = -2 * 86_400 if has_trigger else 0
-            for number in range(1, 9):
-                with pytest.raises(RunSealedError):
-                    await submit_records(first, [number])
-                await asyncio.sleep(3)
-            first.clock_offset_seconds = 0
-            for start in range(100, 400, 50):
-                outcome = await get_outcome(submit_records(first, range(start, start + 50)))
-                assert_correct(outcome.startswith("run_sealed"), outcome)
-
-    # Production's values, which a simulation reduces.
-    names = "LATE_STREAM_SECONDS", "MAX_LATE_STREAM_SECONDS"
-    lifetimes = {name: getattr(maintenance, name) for name in names}
-    simulate(steps, run_quota_bytes=QUOTA_BYTES)
 
 
 @xfail_with_trigger("recent runs are counted twice, and a slow listing suppresses the recount")

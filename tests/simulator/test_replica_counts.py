@@ -148,6 +148,15 @@ def test_roster_stays_on_the_nodes_of_its_open_run():
     run_script(steps)
 
 
+def test_scrub_fails_while_a_node_does_not_answer():
+    async def steps(script: Script) -> None:
+        script.block("StartScrub", targets=script.list_replicas()[:1])
+        outcome = await progress.run_operation(script.cluster, ClusterService.start_scrub)
+        assert outcome == "unavailable"
+
+    run_script(steps)
+
+
 def test_damage_of_every_archive_outlives_a_restart_until_a_file_is_put_back():
     async def steps(script: Script) -> None:
         cluster, machines = script.cluster, script.list_replicas()

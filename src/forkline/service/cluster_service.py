@@ -139,10 +139,12 @@ class ClusterService:
         await self._change_membership(name, "removed", request)
 
     async def start_scrub(self) -> None:
-        """Have every reachable node verify its checksums and repair what fails."""
+        """Have every node verify its checksums and repair what fails. Raise if one is silent."""
         await self._context.directory.refresh()
         names = [node.name for node in self._list_nodes()]
-        await broadcast(self._context, names, StartScrub(), object)
+        replies = await broadcast(self._context, names, StartScrub(), object)
+        if silent_names := [name for name in names if name not in replies]:
+            raise UnavailableError(f"the scrub has not started on {advise_start(silent_names)}")
 
     async def _require_contact(self, _: None) -> None:
         context = self._context

@@ -109,10 +109,8 @@ class Maintenance:
         if run.state == "sealed":
             lifetime_seconds = LATE_STREAM_SECONDS * 2 ** min(len(run.late_streams) - 1, 32)
             now = asyncio.get_running_loop().time()
-            age_seconds = max(
-                self._context.get_unix_time() - stream.opened_at,  # counts across restarts
-                now - self._seen_since.setdefault(stream.stream_id, now),
-            )
+            # Not since `opened_at`: one wrong wall clock would close every stream at once.
+            age_seconds = now - self._seen_since.setdefault(stream.stream_id, now)
             return bool(age_seconds > min(lifetime_seconds, MAX_LATE_STREAM_SECONDS))
         return self._is_due_for_seal(run, stream)
 
