@@ -61,12 +61,14 @@ def list_uncounted_gaps(
     return [f"run {result.run_id!r} {gap}" for gap in gaps]
 
 
-def describe_gap(run_id: str, run: RunInfo | Result | None, labels: dict[str, str]) -> str | None:
+def describe_gap(
+    run_id: str, run: RunInfo | Result | None, labels: dict[str, str], is_late: bool = False
+) -> str | None:
     """Return a sentence on what the records of a run lack. `run` is None without a result."""
     if run is None or run.state != "sealed":
         return f"run {run_id!r} was not sealed"
     gaps = list_unbounded_gaps(run.lost_disks, labels)
-    if isinstance(run, RunInfo):
+    if isinstance(run, RunInfo) and not is_late:  # An export of late records does not omit them.
         gaps += list_late_gaps(run.has_late_records, run.expected_workers)
     missing_count = (
         count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
@@ -81,11 +83,10 @@ def describe_run_gap(run: RunInfo) -> str | None:
     return describe_gap(run.run_id, run, run.labels)
 
 
-def build_export_marks(run: RunInfo) -> dict[str, str]:
+def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
     """Return what the records of `run` do not say, and a gate on its export must know."""
-    gap, arguments = describe_run_gap(run), get_run_arguments(run)
+    gap, arguments = describe_gap(run.run_id, run, run.labels, is_late), get_run_arguments(run)
     marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
-    del arguments["fixed_kinds"]  # Without this declaration, the interval allows for more.
     if arguments.get("metric") == DEFAULT_METRIC:
         del arguments["metric"]
     if (options := MethodOptions(**arguments)) != MethodOptions():

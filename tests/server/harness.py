@@ -10,12 +10,13 @@ from types import SimpleNamespace
 from typing import ClassVar
 
 import h11
+import msgspec
 import uvloop
 
 from forkline.errors import RunNotFoundError
 from forkline.records.encoding import encode_record, split_records
 from forkline.records.score_policy import ScorePolicy
-from forkline.schema import ClusterStatus
+from forkline.schema import ClusterStatus, RunConfig
 from forkline.server.application import Application
 from forkline.server.http.http_limits import ConnectionLimits
 from forkline.server.http.http_server import HttpServer
@@ -115,7 +116,11 @@ class ScriptedServices:
         if self.export_chunks is None:
             raise RunNotFoundError("get_run found no run")
         return SimpleNamespace(
-            run_id=run_id, state="sealed", lost_disks=[], labels={}, missing_worker_count=0
+            **msgspec.structs.asdict(RunConfig()),
+            run_id=run_id,
+            state="sealed",
+            lost_disks=[],
+            missing_worker_count=0,
         )
 
     async def select_export(self, run_id, late):

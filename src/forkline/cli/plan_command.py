@@ -30,7 +30,12 @@ def plan_runs(
     as_json: JsonFlag = False,
 ) -> None:
     """Say how many tests, repeats and branches two runs need for `compare` to find a difference."""
-    from forkline.cli.sources import FileSource, open_sources, resolve_arguments
+    from forkline.cli.sources import (
+        FileSource,
+        check_export_options,
+        open_sources,
+        resolve_arguments,
+    )
     from forkline.cli.terminal import build_table, print_sections
     from forkline.pooling.planning import plan
 
@@ -39,6 +44,8 @@ def plan_runs(
         arguments = resolve_arguments(given, [source])
         if isinstance(source, FileSource):
             explanation = source.compute_explanation(arguments)
+            check_export_options(source, explanation.result, given, arguments)
+            source.check_complete(allow_incomplete=True)  # A pilot may be partial.
         else:
             explanation = source.client.get_explanation(source.name, **arguments)
     document = plan(explanation, difference, power=power, correlation=correlation)

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import json
 import os
+import re
 import sys
 from contextlib import nullcontext
 
@@ -11,8 +12,8 @@ from forkline.cli.reporting import run_command
 from forkline.cli.text import format_count, print_json
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
-from forkline.errors import InvalidRecordError, LimitExceededError
-from forkline.records.record_limits import MAX_BODY_SIZE
+from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE
 
 
 def main(arguments: list[str] | None = None) -> None:
@@ -42,7 +43,14 @@ def _build_parser() -> argparse.ArgumentParser:
 
 
 async def _submit_file(arguments: argparse.Namespace) -> None:
-    batch = RequestBatch(_read_body(arguments.file), record_count=None)
+    body = _read_body(arguments.file)
+    # Within a JSON string, the quotes would be escaped.
+    if re.search(rb'"%b"\s*:\s*"' % INCOMPLETE_EXPORT_FIELD.encode(), body):
+        raise RunIncompleteError(
+            f"{arguments.file} is marked with {INCOMPLETE_EXPORT_FIELD}; submit it with "
+            "`forkline runs submit --allow-incomplete`, which marks the run too"
+        )
+    batch = RequestBatch(body, record_count=None)
     async with AsyncClient(
         arguments.url,
         token=arguments.token,

@@ -37,9 +37,7 @@ from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.score_definition import DefinedScores
 from forkline.records.export_mark import (
-    INCOMPLETE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
-    read_export_marks,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
@@ -117,9 +115,8 @@ class FileSource:
         self.files = FileSet(
             paths, options, self._print_diagnostic_once, allow_unused_options=allow_unused_options
         )
-        self._run_gaps: dict[str, None] = {}  # of archives and exports; an ordered set
+        self._run_gaps: dict[str, None] = {}  # of archives; an ordered set
         self._configs: list[RunConfig] = []
-        self._run_options = {text for log in self.files.logs for text in log.run_options}
         if self.files.archive_paths:
             self._add_archive_descriptions()
 
@@ -162,7 +159,7 @@ class FileSource:
         They are known once the records have been read.
         """
         omitted: dict[str, Any] = {}
-        for text in sorted(self._run_options):
+        for text in sorted(self.files.run_options):
             try:
                 options = msgspec.json.decode(text, type=MethodOptions)
             except msgspec.DecodeError as error:
@@ -181,11 +178,6 @@ class FileSource:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
-                marks = read_export_marks(stored)
-                if gap := marks.get(INCOMPLETE_EXPORT_FIELD):
-                    self._run_gaps[gap] = None
-                if options := marks.get(OPTIONS_EXPORT_FIELD):
-                    self._run_options.add(options)
                 yield stored
         if not count:
             raise InvalidRecordError(f"no records in {self.name}")

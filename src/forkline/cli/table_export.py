@@ -3,16 +3,20 @@
 import csv
 import gzip
 import io
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import Any, BinaryIO
 
 import msgspec
 
-from forkline.errors import InvalidRequestError
+from forkline.errors import ConflictError, InvalidRequestError
+from forkline.importers.definition_checks import check_pooled_scores
+from forkline.importers.export_details import DETAILS_COLUMN, ExportDetails
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.score_definition import ImportedRecords
 from forkline.importers.table_cells import FORMULA_PATTERN
-from forkline.importers.table_columns import EXPORT_COLUMNS
+from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_role
 from forkline.records.export_mark import EXPORT_FIELDS, INCOMPLETE_EXPORT_FIELD
 from forkline.records.record_layout import DEFAULT_METRIC
 
@@ -26,6 +30,7 @@ class _ScoredFields(msgspec.Struct):
     scores: dict[str, Any] = {}
     tags: dict[str, dict[str, str]] = {}
     metadata: dict[str, Any] = {}
+    evidence: dict[str, list[str]] | list[str] = {}
 
 
 _DECODER = msgspec.json.Decoder(_ScoredFields)
@@ -37,7 +42,16 @@ def _format_lineage(lineage: list[str]) -> str | None:
     return "/".join(lineage) or None
 
 
-def _iterate_rows(lines: Iterable[bytes], tag_names: list[str]) -> Iterator[tuple[object, ...]]:
+def _list_other_evidence(record: _ScoredFields) -> dict[str, list[str]] | list[str]:
+    if isinstance(record.evidence, list):
+        return [item for item in record.evidence if item not in record.scores]
+    return {kind: ids for kind, ids in record.evidence.items() if kind != "test_case"}
+
+
+def _iterate_rows(
+    lines: Iterable[bytes], tag_names: list[str], declared_tags: dict[str, str] | None
+) -> Iterator[tuple[object, ...]]:
+    """Unless `declared_tags` is None, the last column is `DETAILS_COLUMN`."""
     execution_counts: Counter[str] = Counter()
     for record in map(_DECODER.decode, lines):
         worker = (
@@ -46,14 +60,26 @@ def _iterate_rows(lines: Iterable[bytes], tag_names: list[str]) -> Iterator[tupl
             execution_counts[record.worker_id],
         )
         execution_counts[record.worker_id] += 1
-        for test_id, value in record.scores.items():
+        if not record.scores:
+            continue
+        details: list[str | None] = []
+        if declared_tags is not None:
+            fields = ExportDetails(_list_other_evidence(record), declared_tags)
+            details = [msgspec.json.encode(fields).decode()]
+        # A test that is only evidence has a missing score, in any metric of its record.
+        first = next(iter(record.scores.values()))
+        missing = {min(first): None} if isinstance(first, dict) else None
+        named = record.evidence.get("test_case", []) if isinstance(record.evidence, dict) else []
+        unscored = {test_id: missing for test_id in named if test_id not in record.scores}
+        for test_id, value in (record.scores | unscored).items():
             tags = list(map(record.tags.get(test_id, {}).get, tag_names))
             for metric, item in (
                 value if isinstance(value, dict) else {DEFAULT_METRIC: value}
             ).items():
                 for repeat, score in enumerate(item if isinstance(item, list) else [item]):
                     cell = None if score is None else float(score)
-                    yield *worker, test_id, metric, repeat, cell, *tags
+                    yield *worker, test_id, metric, repeat, cell, *tags, *details
+                    details = [None] * len(details)
 
 
 def _guard_formula(cell: object) -> object:
@@ -80,32 +106,72 @@ def _write_parquet(header: list[str], rows: Iterator[tuple[object, ...]], stream
     write_parquet(RecordBatchReader.from_batches(schema, batches), stream, compression="zstd(3)")
 
 
+class _ExportSummary:
+    """What the header of a table depends on, from one pass over the records."""
+
+    def __init__(self, lines: Iterable[bytes]) -> None:
+        self.tag_values: dict[str, dict[str, str]] = defaultdict(dict)  # by name and test
+        self.conflicting_tags: set[str] = set()
+        self.counts: Counter[bool] = Counter()  # of the records with and without scores
+        self.marks: dict[str, str] = {}
+        self.has_other_evidence = self._has_altered_text = False
+        self._imports = ImportedRecords("the run")
+        for record in map(_DECODER.decode, lines):
+            self._add_record(record)
+
+    def _add_record(self, record: _ScoredFields) -> None:
+        metadata, texts = record.metadata, [record.worker_id, *record.scores]
+        for test_id, tags in record.tags.items():
+            for name, value in tags.items():
+                texts += name, value
+                if self.tag_values[name].setdefault(test_id, value) != value:
+                    self.conflicting_tags.add(name)
+        self.counts[bool(record.scores)] += 1
+        self.marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
+        self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
+        self._has_altered_text |= any(not text or text != text.strip() for text in texts)
+        self._imports.add_record(record.worker_id, record.scores, metadata)
+
+    def list_omissions(self) -> list[str]:
+        """Return a sentence for each thing that a gate would see in the run, and not in a table."""
+        omissions = self._imports.list_gaps(None)
+        if count := self.counts[False]:
+            omissions.append(f"{count:,} records have no scores, and have no row in the table")
+        if self._has_altered_text:
+            omissions.append(
+                "an ID or tag is empty or has outer spaces, which a table does not keep"
+            )
+        try:
+            check_pooled_scores(self._imports.list_scores(DEFAULT_METRIC), ImportOptions())
+        except (ConflictError, InvalidRequestError) as error:
+            omissions.append(f"the table does not say what its scores mean: {error}")
+        return omissions
+
+
 def write_score_table(
     export: BinaryIO, stream: BinaryIO, file_name: str, on_notice: Callable[[str], None]
 ) -> None:
     """Write the scores in the JSON Lines file `export` in the format that `file_name` implies."""
     export.seek(0)
-    tag_names: set[str] = set()
-    counts: Counter[bool] = Counter()
-    marks: dict[str, str] = {}
-    for record in map(_DECODER.decode, export):
-        tag_names.update(*record.tags.values())
-        counts[bool(record.scores)] += 1
-        marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := record.metadata.get(name))}
-    if not counts[True]:
+    summary = _ExportSummary(export)
+    marks, tag_names = summary.marks, sorted(summary.tag_values)
+    if not summary.counts[True]:
         raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
-    if counts[False]:
-        omission = f"{counts[False]:,} records have no scores, and have no row in the table"
+    for omission in summary.list_omissions():
         on_notice(omission)
         marks.setdefault(INCOMPLETE_EXPORT_FIELD, omission)
-    header = list(EXPORT_COLUMNS)
-    for name in sorted(tag_names):
-        column = name
-        while column in (*header, *EXPORT_FIELDS) or (column != name and column in tag_names):
+    header, declared_tags = list(EXPORT_COLUMNS), {}
+    for name in tag_names:
+        column, used_names = name, (*header, *EXPORT_FIELDS, DETAILS_COLUMN)
+        while column in used_names or (column != name and column in tag_names):
             column = f"tag_{column}"
         header.append(column)
+        if column != name or name in summary.conflicting_tags or has_conventional_role(name):
+            declared_tags[column] = name
+    has_details = bool(declared_tags) or summary.has_other_evidence
+    header += [DETAILS_COLUMN] * has_details
     export.seek(0)
-    rows = _iterate_rows(export, sorted(tag_names))
+    rows = _iterate_rows(export, tag_names, declared_tags if has_details else None)
     if marks:
         header += marks
         rows = ((*row, *marks.values()) for row in rows)

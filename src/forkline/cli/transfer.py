@@ -1,13 +1,14 @@
 """`forkline runs submit` and `forkline runs export`."""
 
 import contextlib
+import gzip
 import json
 import os
 import sys
 import tempfile
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, BinaryIO
+from typing import TYPE_CHECKING, Annotated, Any, BinaryIO, cast
 
 import typer
 
@@ -32,6 +33,7 @@ from forkline.errors import (
     UnavailableError,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 
 if TYPE_CHECKING:
     from forkline.cli.sources import FileSource
@@ -78,6 +80,9 @@ def submit_files(
         _name_worker(source, worker_id, run)
         if run is not None or not create:
             _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
+        # A log that arrives after the seal labels no run, so `runs amend` reads this mark.
+        for log in filter(lambda log: log.gaps, source.files.logs):
+            log.metadata[INCOMPLETE_EXPORT_FIELD] = log.gaps[0][:MAX_LABEL_LENGTH]
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
         source.check_complete(allow_incomplete)
@@ -257,7 +262,7 @@ def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[l
     from forkline.records.export_mark import add_export_marks
     from forkline.run_gaps import build_export_marks
 
-    marks = build_export_marks(run)
+    marks = build_export_marks(run, late)
     for lines in download_ndjson(client, run, late=late):
         yield [add_export_marks(line, marks) for line in lines]
 
@@ -305,6 +310,9 @@ def _export_to_file(client: "Client", run: "RunInfo", late: bool, output: Path) 
                         with tempfile.TemporaryFile(dir=target.parent) as export:
                             count = _write_stream(chunks, export)
                             write_score_table(export, stream, output.name, print_diagnostic)
+                    elif output.name.lower().endswith(".gz"):
+                        with gzip.GzipFile("", "wb", 3, stream, mtime=0) as compressed:
+                            count = _write_stream(chunks, cast(BinaryIO, compressed))
                     else:
                         count = _write_stream(chunks, stream)
                     stream.flush()

@@ -44,6 +44,11 @@ from forkline.importers.table_repeats import check_repeats
 from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    read_export_marks,
+)
 from forkline.records.ingest import encode_mapping
 from forkline.records.record_layout import DEFAULT_METRIC
 
@@ -88,6 +93,8 @@ class FileSet:
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
+        # Of the exported records that `iterate_records` has read: each mark's distinct values.
+        self._marks: dict[str, dict[str, None]] = defaultdict(dict)
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
         self.imported_records = ImportedRecords(format_names(self.paths))
@@ -121,8 +128,18 @@ class FileSet:
 
     @property
     def gaps(self) -> list[str]:
-        """Why the logs are incomplete, other than by the samples whose score is null."""
-        return [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+        """Why the files are incomplete, other than by the samples whose score is null.
+
+        The gaps of a JSON Lines export are known once `iterate_records` has ended.
+        """
+        gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+        return [*gaps, *self._marks[INCOMPLETE_EXPORT_FIELD]]
+
+    @property
+    def run_options(self) -> set[str]:
+        """The options of each exported run, as JSON. They are known when the `gaps` are."""
+        texts = {text for log in self.logs for text in log.run_options}
+        return texts.union(self._marks[OPTIONS_EXPORT_FIELD])
 
     @property
     def is_split_evaluation(self) -> bool:
@@ -196,8 +213,10 @@ class FileSet:
                 if (first_record := next(content, None)) is not None:
                     for stored in chain([first_record], content):
                         self.imported_records.add_stored_record(stored)
+                        for name, mark in read_export_marks(stored).items():
+                            self._marks[name][mark] = None
                         yield stored
-                elif len(self.paths) > 1:
+                elif len(self.paths) > 1 and not _is_part_of_run(content):
                     self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
 
@@ -330,6 +349,17 @@ def _build_file_labels(paths: list[str | Path], directories: list[Path]) -> list
     ]
 
 
+def _is_part_of_run(records: Iterator[bytes]) -> bool:
+    """Return whether `records` are one of the archives of a moved run, which may be empty."""
+    if not isinstance(records, ArchiveRecords):
+        return False
+    from forkline.records.formats.archive import read_description  # loads Numba
+    from forkline.records.formats.archive_description import decode_description
+
+    description = decode_description(read_description(records.path))
+    return description is not None and description.part_count > 1
+
+
 def _build_fields(
     log: ImportedLog, test_ids: list[str], description: dict[str, Any]
 ) -> dict[str, Any]:
@@ -339,12 +369,13 @@ def _build_fields(
         column = log.scores[name]
         for test_id in filter(column.__contains__, test_ids):
             scores.setdefault(test_id, {})[name] = column[test_id]
+    evidence = {"observation": [log.observation_id]} if log.observation_id else log.evidence
     return {
         "worker_id": log.worker_id,
         "lineage": list(log.lineage),
         "metadata": log.metadata | {IMPORT_FIELD: description},
         "scores": scores,
-        "evidence": {"observation": [log.observation_id]} if log.observation_id else None,
+        "evidence": evidence or None,
         "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,
     }
 
@@ -394,7 +425,7 @@ def read_records(
     """
     report_diagnostic = on_notice or warnings.warn
     with FileSet([path], options, report_diagnostic) as file_set:
-        for gap in file_set.gaps:
+        for gap in (gaps := file_set.gaps):
             report_diagnostic(gap)
         if (cluster_by := file_set.get_pooling_arguments().get("cluster_by")) and not (
             options and options.cluster_by
@@ -402,3 +433,7 @@ def read_records(
             report_diagnostic(f"{path}: the log declares clusters; pool it with {cluster_by=}")
         file_set.remove_other_metrics()
         yield from file_set.iterate_records()
+        for gap in file_set.gaps[len(gaps) :]:
+            report_diagnostic(gap)
+        for text in sorted(file_set.run_options):
+            report_diagnostic(f"{path} is the export of a run with options; pool it with {text}")

@@ -75,6 +75,8 @@ class ImportedLog:
     cluster_by: str | None = None
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
+    execution: str | None = None  # in a table export: which of the worker's records this is
+    evidence: dict[str, list[str]] | list[str] = field(default_factory=list)  # other than tests
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
     diagnostics: list[str] = field(default_factory=list)
     test_names: dict[str, str] = field(default_factory=dict)  # for people, by test ID

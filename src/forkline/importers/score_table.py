@@ -12,6 +12,7 @@ from types import NoneType
 from typing import TypeAlias
 
 from forkline.errors import InvalidRecordError
+from forkline.importers.export_details import DetailedExport
 from forkline.importers.import_options import ImportOptions, format_names, select_choice
 from forkline.importers.imported_log import (
     AttemptRank,
@@ -106,7 +107,7 @@ class _TableImport:
             replicate_key.append(hash_content(sorted(texts)))
         logs = []
         for key, worker_scores in workers.items():
-            worker_id, lineage, model, _ = key
+            worker_id, lineage, model, execution = key
             content = [lineage, model, worker_scores, *replicate_key]
             log = ImportedLog(
                 # Named by content, so that a copy of the file counts once.
@@ -124,6 +125,7 @@ class _TableImport:
                 source_metrics={metric: score_name} if self._columns.metric is None else {},
                 offered_metrics=offered_metrics,
                 rows=rows,
+                execution=execution,
             )
             logs.append(log)
         if positions := unscored_positions[metric]:
@@ -362,11 +364,14 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
     `file_label` is the value of `FILE_COLUMN`.
     """
     table = dataclasses.replace(table, read_column=functools.cache(table.read_column))
+    export = DetailedExport(table, options)
+    table, options = export.table, export.options
     selected = select_rows(table, options, file_label)
     gaps = _read_export_marks(table, INCOMPLETE_EXPORT_FIELD)
     if options.where and table.positions and not (selected.positions or gaps):
         return []  # Another file may have the rows.
     logs = _TableImport(selected, options).read_logs()
+    export.complete_logs(logs)
     logs[0].gaps += gaps
     logs[0].run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
     return logs

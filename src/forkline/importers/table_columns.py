@@ -83,6 +83,12 @@ def count_known_columns(cells: list[str], options: ImportOptions) -> int:
     )
 
 
+def has_conventional_role(name: str) -> bool:
+    """Return whether a column `name` is taken for a model or for the number of an attempt."""
+    normalized = normalize_column_name(name)
+    return any(item.fullmatch(normalized) for item in (_MODEL_NAME, _ATTEMPT_NAME, _INDEX_NAME))
+
+
 class TableHeader:
     """Looks up columns by name, whatever their case and spaces."""
 

@@ -8,11 +8,9 @@ import msgspec
 
 from forkline.records import canonical
 from forkline.records.record_layout import ENVELOPE
-
-# Metadata keys, or columns of a table.
-INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks
-OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
-EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD)
+from forkline.records.record_limits import EXPORT_FIELDS as EXPORT_FIELDS
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD as INCOMPLETE_EXPORT_FIELD
+from forkline.records.record_limits import OPTIONS_EXPORT_FIELD as OPTIONS_EXPORT_FIELD
 
 _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'

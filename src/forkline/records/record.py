@@ -8,6 +8,7 @@ import msgspec
 from forkline.records import canonical
 from forkline.records.raw_scores import RawScores, ScoreRange, convert_raw_scores
 from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.record_limits import EXPORT_FIELDS
 from forkline.records.score_columns import decode_columns
 
 Evidence: TypeAlias = Collection[str] | Mapping[str, Collection[str]]
@@ -182,7 +183,14 @@ class Record:
         return canonical.split_sections(self._stored)
 
     def __eq__(self, other: object) -> bool:
-        return self._stored == other._stored if isinstance(other, Record) else NotImplemented
+        """Compare all fields, except the marks that an export adds to the metadata."""
+        if not isinstance(other, Record):
+            return NotImplemented
+        marks = dict.fromkeys(EXPORT_FIELDS)
+        return self._stored == other._stored or (
+            self.record_id == other.record_id
+            and (self.metadata or {}) | marks == (other.metadata or {}) | marks
+        )
 
     def __hash__(self) -> int:
         return hash(self._stored[:RECORD_ID_SIZE])

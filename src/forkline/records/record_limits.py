@@ -10,6 +10,11 @@ MAX_ID_LENGTH = 1024  # characters of an evidence ID, a worker ID or a lineage e
 MAX_COMBINING_MARKS = 30  # consecutive, in a name that must be normalized
 MAX_LINEAGE_DEPTH = 256
 MAX_METADATA_SIZE = 64 * 2**10  # bytes of compact JSON
+# The marks of an export, which are metadata keys or columns of a table.
+INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks
+OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
+EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD)
+MAX_MARKED_METADATA_SIZE = 2 * MAX_METADATA_SIZE  # the marks count only toward this limit
 MAX_METADATA_DEPTH = 32
 MAX_METRICS_PER_RECORD = 64
 MAX_REPEATS = 10_000  # scores of one test case and metric

@@ -270,5 +270,10 @@ def encode_metadata(metadata: object) -> bytes:
     if not isinstance(metadata, dict | Mapping):
         raise build_field_error("metadata", "an object", metadata)
     encoded = _METADATA_ENCODER.encode(_convert_json_value("metadata", metadata, depth=1))
-    check_limit("metadata", len(encoded), record_limits.MAX_METADATA_SIZE, "bytes")
+    unmarked = {key: metadata[key] for key in metadata if key not in record_limits.EXPORT_FIELDS}
+    max_size = record_limits.MAX_METADATA_SIZE
+    if len(encoded) > max_size and len(unmarked) < len(metadata):
+        encode_metadata(unmarked)
+        max_size = record_limits.MAX_MARKED_METADATA_SIZE
+    check_limit("metadata", len(encoded), max_size, "bytes")
     return encoded

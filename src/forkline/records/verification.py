@@ -22,7 +22,7 @@ def _check_sizes(sections: canonical.Sections) -> None:
     )
     validation.check_limit("lineage", len(sections.path), _MAX_PATH_SIZE, "bytes")
     validation.check_limit(
-        "metadata", len(sections.metadata), record_limits.MAX_METADATA_SIZE, "bytes"
+        "metadata", len(sections.metadata), record_limits.MAX_MARKED_METADATA_SIZE, "bytes"
     )
 
 

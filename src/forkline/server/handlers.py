@@ -14,7 +14,7 @@ from forkline.errors import ForklineError, OverloadedError, RunSealedError, Unav
 from forkline.records.export_mark import add_export_marks
 from forkline.records.ingest import parse_body
 from forkline.replication.reducers import Selection
-from forkline.run_gaps import build_export_marks, describe_run_gap
+from forkline.run_gaps import build_export_marks
 from forkline.schema import (
     NDJSON_TYPE,
     REQUEST_ID_HEADER,
@@ -320,7 +320,7 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
     if not request.query.raw and user_agent != _UNMARKED_EXPORT_USER_AGENT:
         # Read before the records: a run that is sealed in between is still marked as open.
         run = await backend.runs.get_run(request.resource_id)
-        marks = build_export_marks(run) if describe_run_gap(run) else {}
+        marks = build_export_marks(run, is_late)
     selections = await backend.runs.select_export(request.resource_id, is_late)
     size = None
     if request.head.is_http_10:

@@ -1,0 +1,105 @@
+"""The column of a table export that holds what the other columns cannot say about a record."""
+
+import dataclasses
+from collections.abc import Sequence
+
+import msgspec
+
+from forkline.errors import InvalidRecordError
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import ImportedLog
+from forkline.importers.table_cells import Table, format_cell
+from forkline.importers.table_columns import EXPORT_COLUMNS, TableHeader, has_conventional_role
+
+DETAILS_COLUMN = "forkline_details"  # JSON, in the first row of each record
+Evidence = dict[str, list[str]] | list[str]
+
+
+class ExportDetails(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A cell of `DETAILS_COLUMN`."""
+
+    evidence: Evidence = {}  # other than the tests, which have rows
+    tags: dict[str, str] = {}  # the tag of each column that would not be read as that tag
+
+
+class DetailedExport:
+    """Turns an export into a plain `table` and its `options`. Any other table stays as it is."""
+
+    def __init__(self, table: Table, options: ImportOptions) -> None:
+        self.table, self.options = table, options
+        self._evidence: dict[tuple[str | None, ...], Evidence] = {}
+        self._tags: dict[str, str] = {}  # by the column's name in `self.table`
+        self._slice_tags: list[str] = []
+        if TableHeader(table.header).is_export:
+            if DETAILS_COLUMN in table.header:
+                self._apply_details()
+            self._defer_slice()
+
+    def _defer_slice(self) -> None:
+        """Keep the rows outside a slice, because the method finds copies and retries in all."""
+        table, where = self.table, self.options.where
+        tests = table.read_column(table.header.index("test_id"))
+        for name in sorted(where.keys() & set(table.header) - {*EXPORT_COLUMNS}):
+            rows = zip(tests, table.read_column(table.header.index(name)), strict=True)
+            pairs = {(test_id, format_cell(cell)) for test_id, cell in rows if cell is not None}
+            if len(dict(pairs)) == len(pairs) and not has_conventional_role(name):
+                self._slice_tags.append(name)
+        self.options = dataclasses.replace(
+            self.options,
+            where={name: value for name, value in where.items() if name not in self._slice_tags},
+            tag_columns=self.options.tag_columns and [*self.options.tag_columns, *self._slice_tags],
+        )
+
+    def _apply_details(self) -> None:
+        table, options = self.table, self.options
+        columns = {name: table.read_column(index) for index, name in enumerate(table.header)}
+        tags: dict[str, str] = {}
+        for index, cell in enumerate(columns.pop(DETAILS_COLUMN)):
+            if cell is None:
+                continue
+            try:
+                details = msgspec.json.decode(str(cell), type=ExportDetails)
+            except msgspec.DecodeError as error:
+                message = f"{table.positions[index]}: {DETAILS_COLUMN} is invalid: {error}"
+                raise InvalidRecordError(message) from None
+            key = tuple(format_cell(columns[name][index]) for name in ("worker_id", "execution"))
+            self._evidence[key] = details.evidence
+            tags |= details.tags
+        for name in sorted(tags.keys() & columns.keys() - {"test_id"}):
+            # As in a run, a test has the smallest value that any record gives it.
+            values: dict[object, str] = {}
+            for test_id, cell in zip(columns["test_id"], columns.pop(name), strict=True):
+                if (text := format_cell(cell)) is not None:
+                    values[test_id] = min(text, values.get(test_id, text))
+            # No rule of the importer gives a role to a column with such a name.
+            self._tags[f"tag:{tags[name]}"] = tags[name]
+            columns[f"tag:{tags[name]}"] = list(map(values.get, columns["test_id"]))
+        self.table = Table(list(columns), table.positions, list(columns.values()).__getitem__)
+        names = {tag: name for name, tag in self._tags.items()}
+        self.options = dataclasses.replace(
+            options,
+            cluster_by=names.get(options.cluster_by or "", options.cluster_by),
+            where={names.get(tag, tag): value for tag, value in options.where.items()},
+            tag_columns=[names.get(tag, tag) for tag in options.tag_columns],
+        )
+
+    def complete_logs(self, logs: Sequence[ImportedLog]) -> None:
+        """Give the `logs` of `table` their evidence, and their tags' own names."""
+        for log in logs:
+            log.evidence = self._evidence.get((log.worker_id, log.execution), {})
+        if not (self._tags or self._slice_tags):
+            return
+        source = logs[0].tag_fields
+        renamed = dataclasses.replace(
+            source,
+            fields_by_test={
+                test_id: {self._tags.get(name, name): value for name, value in fields.items()}
+                for test_id, fields in source.fields_by_test.items()
+            },
+            required_names=[
+                self._tags.get(name or "", name)
+                for name in (*source.required_names, *self._slice_tags)
+            ],
+        )
+        for log in logs:
+            log.tag_fields = renamed
