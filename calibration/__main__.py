@@ -26,7 +26,11 @@ def run_scenario(name: str, trial_count: int, seed: int) -> tuple[list[Measureme
         trial_count //= SLOW_TRIAL_DIVISOR
     measurements = measure_scenario(scenario, trial_count, seed, CONFIDENCES)
     failure = "; ".join(filter(None, (find_failure(scenario, item) for item in measurements)))
-    return measurements, f"FAIL: {failure}" if failure else scenario.unidentifiable, bool(failure)
+    if scenario.expected_failure:
+        if any(item.coverage < item.min_coverage for item in measurements):
+            return measurements, f"EXPECTED FAILURE: {scenario.expected_failure}", False
+        failure = "the expected failure did not occur"
+    return measurements, failure and f"FAIL: {failure}", bool(failure)
 
 
 def run_pair(name: str, trial_count: int, seed: int) -> Measurement:
@@ -86,7 +90,7 @@ def main() -> int:
         plot_measurements({name: outcome[0] for name, outcome in outcomes.items()}, args.plot)
     failure_count = sum(outcome[2] for outcome in outcomes.values())
     failure_count += sum(item.coverage < item.min_coverage for item in pairs)
-    print(f"\n{failure_count} of {len(outcomes) + len(pairs)} outside their bounds")
+    print(f"\n{failure_count} of {len(outcomes) + len(pairs)} unexpectedly outside their bounds")
     return int(failure_count > 0)
 
 

@@ -62,7 +62,7 @@ class Scenario:
     clone_jitter: float = 0.0  # standard deviation of a clone around its original
     score_range: tuple[float, float] | None = None  # as declared to the method
     max_bias: float = np.inf  # of the estimate, in its standard errors
-    unidentifiable: str = ""  # why no method can have nominal coverage and a useful width
+    expected_failure: str = ""  # why the coverage is known to be below its bound
 
     @cached_property
     def incidence(self) -> sparse.csr_array:

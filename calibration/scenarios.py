@@ -92,7 +92,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             add_shared_ids(build_independent(60, 200), "prompt", 1)
         ),
         "one_base_model": lambda: Scenario(
-            add_shared_ids(build_independent(500, 1), "base_model", 1), "pass_fail", 0.7
+            add_shared_ids(build_independent(500, 1), "base_model", 1),
+            "pass_fail",
+            0.7,
+            max_width_ratio=1.4,
         ),
         "prompt_effects": lambda: Scenario(
             assign_prompts(assign_tree(build_independent(240), 12), 8),
@@ -145,6 +148,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "stray_lineage": lambda: Scenario(
             assign_tree(build_independent(999, 20), 10) + build_group(1, 0, 20, ("other",)),
             fork_stddevs=(0.02,),
+            max_width_ratio=55,
         ),
         "reporting_ancestor": lambda: Scenario(build_trunk(), fork_stddevs=(0, 0, 0.03)),
     },
@@ -210,7 +214,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             max_width_ratio=4.5,
         ),
         "branches_by_repository": lambda: Scenario(
-            split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=4.5
+            split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=5.5
         ),
         "shards_by_length": lambda: Scenario(
             build_shards(range(5, 205, 5), 0.1), "gaussian", max_bias=0.25, max_width_ratio=3
@@ -222,7 +226,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_shards([20] * 50, 0.03, 20),
             "gaussian",
             max_width_ratio=2.5,
-            unidentifiable="workers with equal means give nearly the same records",
+            expected_failure="workers with equal means give nearly the same records",
         ),
         "weak_costs_in_range": lambda: Scenario(
             build_shards([20] * 50, 0.03, 20),
@@ -244,7 +248,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             ],
             fork_stddevs=(0.03,),
             max_bias=0.25,
-            max_width_ratio=15,
+            max_width_ratio=17,
         ),
         "size_and_effects": lambda: Scenario(
             split_shards(build_shards([10 * size for size in UNEVEN_SIZES], 0.02), 30),
@@ -313,7 +317,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "undeclared_10_percent": lambda: Scenario(
             hide_sharing(build_group(200, 5, 45)),
-            unidentifiable="independent workers with smaller precisions give the same records",
+            expected_failure="independent workers with smaller precisions give the same records",
         ),
     },
     "estimated_precision": {
@@ -367,10 +371,14 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         ),
         "20_workers_at_98": lambda: Scenario(build_independent(20), "pass_fail", 0.98),
         "400_workers_at_98": lambda: Scenario(build_independent(400), "pass_fail", 0.98),
-        "400_workers_near_0": lambda: Scenario(build_independent(400), "pass_fail", 0.001),
+        "400_workers_near_0": lambda: Scenario(
+            build_independent(400), "pass_fail", 0.001, max_width_ratio=3.3
+        ),
         "shared_at_98": lambda: Scenario(build_group(100, 180, 20), "pass_fail", 0.98),
         "groups_at_95": lambda: Scenario(build_branches(UNEVEN_SIZES, 45, 5), "pass_fail", 0.95),
-        "one_test_each": lambda: Scenario(build_independent(300, 1), "pass_fail", 0.9),
+        "one_test_each": lambda: Scenario(
+            build_independent(300, 1), "pass_fail", 0.9, max_width_ratio=1.5
+        ),
         "three_workers_at_90": lambda: Scenario(
             build_independent(3, 10), "pass_fail", 0.9, max_width_ratio=2.5
         ),

@@ -95,7 +95,7 @@ def measure_scenario(
 
 def find_failure(scenario: Scenario, measurement: Measurement) -> str:
     """Return which bound of `scenario` the `measurement` misses, or an empty string."""
-    if measurement.coverage < measurement.min_coverage and not scenario.unidentifiable:
+    if measurement.coverage < measurement.min_coverage:
         return f"coverage {measurement.coverage:.1%} is below {measurement.min_coverage:.1%}"
     if measurement.confidence == 0.95 and measurement.width_ratio > scenario.max_width_ratio:
         return f"width ratio {measurement.width_ratio:.2f} is above {scenario.max_width_ratio}"

@@ -25,5 +25,5 @@ shared tests.
 
 **Rejected.** Dropping only private and common IDs from the overlap: tests that are sampled from a pool would still dilute it.
 
-**Test.** `tests/pooling/means/test_setting_factors.py`. One of its 42 designs is exempt from the upper bound on the width, which
-it missed before the fix too.
+**Test.** `tests/pooling/means/test_setting_factors.py`. One of its 42 designs failed the upper bound on the width, and is exempt from
+it: a flat list with 90% shared tests and 20 setup IDs that single workers lack. It was too narrow, and is now 4.5 times too wide.

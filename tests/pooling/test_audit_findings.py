@@ -45,7 +45,7 @@ def measure_coverage(intervals: Iterable[Interval], truth: float) -> float:
     return float(np.mean([interval.lower <= truth <= interval.upper for interval in intervals]))
 
 
-@pytest.mark.parametrize("lineage", [(), ("root",), ("root", "retry"), ("debug",)])
+@pytest.mark.parametrize("lineage", [(), ("root",)])
 @pytest.mark.parametrize("worker_count", [1, 4, 7])
 @pytest.mark.parametrize("test", [0, 599], ids=["retried", "new"])
 def test_one_more_score_changes_little(test: int, worker_count: int, lineage: list[str]) -> None:

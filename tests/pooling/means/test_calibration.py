@@ -72,7 +72,7 @@ def test_calibration_detects_an_interval_that_is_too_narrow() -> None:
 
     [measurement] = measure_scenario(scenario, TRIAL_COUNT, seed=0)
 
-    assert measurement.coverage < measurement.min_coverage
+    assert find_failure(scenario, measurement).startswith("coverage")
 
 
 def test_sensitivity_interval_covers_sharing_that_the_data_cannot_reveal() -> None:

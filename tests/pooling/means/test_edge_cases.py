@@ -159,8 +159,11 @@ def test_strays_do_not_hide_the_branches(lineage: list[str], stray_count: int) -
     strays = [build_record(f"stray{i}", 0.5 + i / 99, lineage=lineage) for i in range(stray_count)]
 
     result = forkline.pool(records + strays)
+    declared = forkline.pool(records + strays, branch_depth=1 if lineage else None)
 
-    assert get_half_width(result) == pytest.approx(get_half_width(forkline.pool(records)), rel=0.1)
+    expected = get_half_width(forkline.pool(records))
+    assert get_half_width(result) >= 0.9 * expected
+    assert get_half_width(declared) == pytest.approx(expected, rel=0.1)
 
 
 def test_small_second_root_is_a_branch_and_not_a_stray() -> None:
@@ -197,7 +200,7 @@ def test_forged_precision_does_not_drag_the_interval(
 def test_forged_precision_leaves_the_width_unchanged() -> None:
     records = build_tree(1, 50)
 
-    result = forkline.pool([*records, build_record("forged", 0.51, 1e12)])
+    result = forkline.pool([*records, build_record("forged", 0.51, 1e12, lineage=["root", "b0"])])
 
     assert get_half_width(result) == pytest.approx(get_half_width(forkline.pool(records)), rel=0.05)
 

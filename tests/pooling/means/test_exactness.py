@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "04fff17c8ed3faa20f90db79724d8104a8982e5ed11e9dbb534e79b28c679881"
+    "forkline/4": "f8b96ae891d6d7cc45e532880641be170f22886021db8d307523bfa854125127"
 }
 
 

@@ -136,9 +136,7 @@ def test_interval_is_never_narrower_than_the_distinct_evidence(
     result = forkline.pool(records, confidence)
 
     floor = result.distinct_evidence.standard_error
-    # The precision of a record whose scores are all equal is a placeholder, and may be replaced.
-    if not any(record["estimate"] in (0, 0.5, 1) for record in records):
-        assert floor == pytest.approx(compute_floor(records), rel=1e-9, abs=0)
+    assert floor == pytest.approx(compute_floor(records), rel=1e-9, abs=0)
     width = result.evidence_interval.upper - result.evidence_interval.lower
     assert width >= 2 * stats.norm.ppf((1 + confidence) / 2) * floor
 
@@ -165,8 +163,9 @@ def test_clones_under_new_worker_ids_buy_no_precision(seed: int) -> None:
 @given(seeds)
 def test_reexecutions_with_fresh_ids_add_no_weight(seed: int) -> None:
     records = generate_ordinary_records(seed)
-    # Without an ID of its own, the worker may be a copy until it is re-executed.
-    assume(records[0]["evidence"]["observation"])
+    # Without a test of its own, the worker may be a copy until it is re-executed.
+    own_tests, *other_tests = (set(record["evidence"]["test_case"]) for record in records)
+    assume(own_tests.difference(*other_tests))
     repeats = [records[0] | {"evidence": list_ids(f"fresh-{index}", 9)} for index in range(5)]
 
     expected, result = forkline.pool(records), forkline.pool(records + repeats)

@@ -48,7 +48,7 @@ def test_grades_that_tie_at_zero_stay_in_the_estimate(decimal_count: int) -> Non
     rng = np.random.default_rng(0)
     grades = rng.random((100, 20)).round(decimal_count) * (rng.random((100, 20)) < 0.2)
     records = [
-        forkline.Record.from_scores([float(grade)], [f"t{test}"], worker_id=f"{test}-{index}")
+        build_record(f"{test}-{index}", grade, 1 / grades.var(), evidence=[f"t{test}"])
         for (test, index), grade in np.ndenumerate(grades)
     ]
 

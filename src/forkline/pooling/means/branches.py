@@ -7,7 +7,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import sum_by_group, sum_ordered
 from forkline.pooling.queries import Floats, Integers
 
-# A named fork of several workers is a stray only beside a subtree this many times as large.
+# A subtree dominates a named fork of several workers if it is this many times as large.
 _MIN_TRUNK_TO_FORK_RATIO = 30
 # A worker with this many samples can show an effect.
 _REPLICATE_SAMPLE_COUNT = 30
@@ -18,6 +18,7 @@ def find_branch_nodes(
     parents: Integers,
     branch_depth: int | None = None,
     sample_counts: Floats | None = None,
+    passes_small_forks: bool = False,
 ) -> Integers:
     """Return the tree node that roots the branch of each of `nodes`, one for each worker.
 
@@ -25,6 +26,7 @@ def find_branch_nodes(
     depth 0 the workers without a lineage are one branch, node 0. Otherwise the trunk runs from the
     root to the first fork, and a branch is a subtree that leaves it or a worker on it.
     `sample_counts` has an element for each of `nodes`; with it, a few samples are strays too.
+    With `passes_small_forks`, the trunk continues into a subtree that dominates a declared fork.
     """
     is_trunk = np.zeros(len(parents), dtype=np.bool_)
     is_trunk[0] = True
@@ -34,6 +36,9 @@ def find_branch_nodes(
             subtree_samples = _sum_subtrees(nodes, parents, np.rint(sample_counts))
         trunk_end = 0
         while child := _find_trunk_child(trunk_end, parents, subtree_sizes, subtree_samples):
+            siblings = np.flatnonzero((parents == trunk_end) & (subtree_sizes > 0))
+            if not passes_small_forks and is_declared_fork(siblings, parents):
+                break
             is_trunk[child] = True
             trunk_end = child
     for _ in range(branch_depth or 0):
@@ -43,6 +48,12 @@ def find_branch_nodes(
     if branch_depth == 0:
         roots[np.bincount(parents[1:], minlength=len(parents))[roots] == 0] = 0
     return roots[nodes]
+
+
+def is_declared_fork(nodes: Integers, parents: Integers) -> bool:
+    """Return whether a lineage names one of `nodes`, and another has a lineage too."""
+    is_named = np.isin(nodes, parents)
+    return bool(is_named.any() and np.count_nonzero(is_named | (parents[nodes] > 0)) > 1)
 
 
 def is_stray_count(count: float, other_count: float) -> bool:

@@ -21,7 +21,7 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
 )
-from forkline.records.record_layout import ALL_KINDS_MASK
+from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
 
 Mask = NDArray[np.bool_]
 
@@ -41,37 +41,30 @@ _MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
 
 def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[list[Units]]:
     """Return the units of the estimate, then those of each reading that differs from them."""
-    sets, nodes = columns.evidence_set_indexes, columns.node_indexes
-    rows = np.arange(len(sets))
-    view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
-    private_counts, id_count = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
-    is_repeated = np.bincount(sets)[sets] > 1
-    outcomes, may_be_chance = _find_clones(columns, np.flatnonzero(is_repeated))
-    clone_counts = np.bincount(outcomes)[outcomes]
-    is_cloned, is_original = clone_counts > 1, private_counts > 0
-
-    covers: list[Mask] = []
-    if not is_original.all():
-        is_partition, covered_count = yield from _check_partition(view, is_original)
-        is_pool = view.sizes.sum() > _MAX_HOLDER_COUNT * id_count
-        if covered_count == id_count and _is_negligible(columns, ~is_original[sets]):
-            rows = rows[is_original[sets]]
-        elif covered_count == id_count:
-            covers = [is_original]
-        elif not is_pool and (is_partition or is_original.sum() < 3):
-            orders = [sets[order] for order in _list_orders(columns, rows, branch_depth)]
-            covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
-            covers += yield from _list_layers(view, orders[-1], is_original)
+    # A copy has the tests of its original, and may have other IDs of its own.
+    views, sizes = {ALL_KINDS_MASK: columns.evidence_set_indexes}, columns.view_sizes
+    if ((sizes[TEST_CASE_MASK] > 0) & (sizes[TEST_CASE_MASK] < sizes[ALL_KINDS_MASK])).any():
+        views[TEST_CASE_MASK] = columns.test_set_indexes
+    searches = yield from gather_rounds(
+        _list_covers(columns, mask, sets, branch_depth) for mask, sets in views.items()
+    )
+    rows, covers = searches[0][0], [cover for _, covers in searches for cover in covers]
+    groupings = [_find_clones(columns, sets) for sets in views.values()]
+    outcomes, may_be_chance = groupings[0 if groupings[-1][1].any() else -1]
+    clone_counts, nodes = np.bincount(outcomes)[outcomes], columns.node_indexes
+    is_cloned = clone_counts > 1
+    is_tied = np.any([np.bincount(each)[each] > 1 for each, _ in groupings], axis=0)
 
     readings = [rows]
-    if covers or is_cloned.any():
-        orders = _list_orders(columns, np.flatnonzero(is_cloned), branch_depth)
+    if covers or is_tied.any():
+        orders = _list_orders(columns, np.flatnonzero(is_tied), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
         # branch. If any replicates differ, all ties stay, because dropping them would bias it.
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
         order = order[np.argsort(~np.isin(forks[order], forks[~is_cloned]), kind="stable")]
-        readings = [rows[_drop_clones(outcomes, each)[rows]] for each in (order, *orders)]
-        readings += [rows[cover[sets[rows]]] for cover in covers for rows in readings[1:]]
+        choices = [(outcomes, order), *((each, x) for each, _ in groupings for x in orders)]
+        readings = [rows[_drop_clones(*choice)[rows]] for choice in choices]
+        readings += [rows[cover[rows]] for cover in covers for rows in readings[1:]]
         # Readings that differ only in the names of workers have the same interval.
         workers = columns.worker_indexes
         is_named = np.isin(nodes, columns.node_parents) | (np.bincount(workers)[workers] > 1)
@@ -84,6 +77,29 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     return (yield from gather_rounds(build_units(columns, r, clone_counts) for r in readings))
 
 
+def _list_covers(
+    columns: RecordColumns, mask: int, sets: Integers, branch_depth: int | None
+) -> Rounds[tuple[Integers, list[Mask]]]:
+    """Return the rows that matter, and each choice of records that hold all IDs of `mask`."""
+    rows = np.arange(len(sets))
+    view = build_view(columns, mask, select_one_row(sets, rows))
+    private_counts, id_count = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
+    if (is_original := private_counts > 0).all():
+        return rows, []
+    is_partition, covered_count = yield from _check_partition(view, is_original)
+    is_pool = view.sizes.sum() > _MAX_HOLDER_COUNT * id_count
+    if covered_count == id_count and _is_negligible(columns, ~is_original[sets]):
+        return rows[is_original[sets]], []
+    covers: list[Mask] = []
+    if covered_count == id_count:
+        covers = [is_original]
+    elif not is_pool and (is_partition or is_original.sum() < 3):
+        orders = [sets[order] for order in _list_orders(columns, rows, branch_depth)]
+        covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
+        covers += yield from _list_layers(view, orders[-1], is_original)
+    return rows, [cover[sets] for cover in covers]
+
+
 def _is_negligible(columns: RecordColumns, is_omitted: Mask) -> bool:
     weights = normalize_weights(columns.sample_counts.astype(np.float64))
     shifts = weights * (columns.estimates - compute_mean(weights, columns.estimates))
@@ -94,12 +110,12 @@ def _is_negligible(columns: RecordColumns, is_omitted: Mask) -> bool:
     )
 
 
-def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask]:
-    """Group the `rows` that agree in evidence and statistics, unless chance explains that.
+def _find_clones(columns: RecordColumns, sets: Integers) -> tuple[Integers, Mask]:
+    """Group the records that agree in `sets` and statistics, unless chance explains that.
 
     Returns the first row of each record's group, and whether its ties may still be chance.
     """
-    sets = columns.evidence_set_indexes
+    rows = np.flatnonzero(np.bincount(sets)[sets] > 1)
     outcomes, may_be_chance = np.arange(len(sets)), np.zeros(len(sets), np.bool_)
     if not len(rows):
         return outcomes, may_be_chance
@@ -111,7 +127,7 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
     steps = np.max([step * _is_multiple(estimates, step) for step in _ROUNDING_STEPS], axis=0)
     rounding_step = np.sort(steps)[(len(steps) - 1) // 2]
     is_point_count = np.abs(totals - np.rint(totals)) <= counts * rounding_step / 2
-    is_point_count |= _is_multiple(totals, _SCORE_STEP)
+    is_point_count |= are_discrete(estimates, counts)
     is_discrete = is_point_count | (steps > 0)
     if np.bincount(sets, is_first).max() > 1:
         may_be_chance[rows] = True
@@ -133,6 +149,11 @@ def _find_clones(columns: RecordColumns, rows: Integers) -> tuple[Integers, Mask
             is_first[:] = True
     outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
     return outcomes, may_be_chance
+
+
+def are_discrete(estimates: Floats, sample_counts: Array) -> Mask:
+    """Return which `estimates` may be means of whole points or of their common fractions."""
+    return _is_multiple(estimates * sample_counts, _SCORE_STEP)
 
 
 def _is_multiple(values: Floats, step: float) -> Mask:

@@ -12,7 +12,11 @@ from forkline.pooling.means.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.means.branches import compute_sample_relevance, find_branch_nodes
+from forkline.pooling.means.branches import (
+    compute_sample_relevance,
+    find_branch_nodes,
+    is_declared_fork,
+)
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
@@ -24,6 +28,7 @@ from forkline.pooling.means.effects import (
     measure_sample_effect,
 )
 from forkline.pooling.means.leveling import level_branches
+from forkline.pooling.means.merged_attempts import bound_merged_attempts
 from forkline.pooling.means.moments import Design, Moments, compute_moments
 from forkline.pooling.means.score_model import (
     NamedModel,
@@ -31,18 +36,27 @@ from forkline.pooling.means.score_model import (
     count_degrees_of_freedom,
     estimate_score_variances,
     estimate_variance_slope,
-    find_derived_precisions,
     select_score_model,
 )
 from forkline.pooling.means.undeclared import Agreement, measure_agreement
-from forkline.pooling.means.units import Units
+from forkline.pooling.means.units import Units, list_worker_identities
 from forkline.pooling.means.views import FLAT_KIND, GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.means.weighting import choose_weights
-from forkline.pooling.queries import DistinctQuery, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.queries import (
+    DistinctQuery,
+    Floats,
+    Integers,
+    RecordColumns,
+    Rounds,
+    gather_rounds,
+)
+from forkline.pooling.scores.fork_sizes import SiblingFit, fit_siblings
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence
 from forkline.schema import MethodOptions
+
+_SIZE_CONFIDENCE = 0.9
 
 
 @dataclass(frozen=True)
@@ -66,17 +80,36 @@ class Fit:
     suspected_bias: float  # to be added to the estimate, if precisions depend on estimates
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
-    readings: tuple["Fit", ...] = ()  # of the records that the others may be copies of
+    floor_error: float  # that of the distinct evidence of `units`
+    siblings: SiblingFit | None  # if the weights of sibling forks may predict their scores
+    attempt_shifts: tuple[float, float]  # by which merged attempts may lower and raise the mean
+    readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     """Fit the method to at least one record."""
-    unit_sets = yield from list_readings(columns, options.branch_depth)
-    fit, *readings = yield from gather_rounds(_fit_units(columns, u, options) for u in unit_sets)
-    return replace(fit, readings=tuple(readings))
+    tasks, depth = [], options.branch_depth
+    for workers in list_worker_identities(columns):
+        for units in (yield from list_readings(replace(columns, worker_indexes=workers), depth)):
+            tree = columns.node_indexes[units.rows], columns.node_parents
+            # The forks within a dominant subtree count too, so that a small fork cannot hide them.
+            outer, inner = (
+                find_branch_nodes(*tree, depth, units.sample_counts, passes_small_forks)
+                for passes_small_forks in (False, True)
+            )
+            for unit_nodes in [outer] if (outer == inner).all() else [outer, inner]:
+                tasks.append(_fit_units(columns, units, unit_nodes, options))
+    fit, *readings = yield from gather_rounds(tasks)
+    # A clone that the estimate leaves out may have IDs of its own.
+    sets, distinct_evidence = columns.test_set_indexes, fit.distinct_evidence
+    if len(rows := np.flatnonzero(np.isin(sets, sets[fit.units.records]))) > len(fit.units.records):
+        distinct_evidence = yield from _count_distinct_evidence(columns, rows)
+    return replace(fit, readings=tuple(readings), distinct_evidence=distinct_evidence)
 
 
-def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> Rounds[Fit]:
+def _fit_units(
+    columns: RecordColumns, units: Units, unit_nodes: Integers, options: MethodOptions
+) -> Rounds[Fit]:
     scale = select_score_model(columns, get_estimate_range(options.score_range, options.metric))
     masks = list_sample_masks(columns, units)
     views, loads = yield from select_views(columns, units, masks)
@@ -87,19 +120,19 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
     variances = score_variances.used / units.sample_counts
     weights, suspected_bias = choose_weights(units, variances, discounts)
 
-    nodes, parents = columns.node_indexes[units.rows], columns.node_parents
-    unit_nodes = find_branch_nodes(nodes, parents, options.branch_depth, units.sample_counts)
     is_branch_node = np.bincount(unit_nodes) > 0
     branches = (np.cumsum(is_branch_node) - 1)[unit_nodes]
     relevance = compute_sample_relevance(
         np.bincount(branches).astype(np.float64), sum_by_group(branches, units.sample_counts)
     )
+    if is_declared_fork(np.flatnonzero(is_branch_node), columns.node_parents):
+        relevance = 1.0
     design = Design(units.estimates, variances, discounts, branches, views)
     moments = yield from compute_moments(design, weights)
     leveled = yield from level_branches(design, moments)
     kinds = {kind: KIND_MASKS[kind] for kind in GROUPING_KINDS} | {FLAT_KIND: UNSPECIFIED_KIND_MASK}
     tasks: list[Rounds[Any]] = [
-        _count_distinct_evidence(columns, units.records, score_variances, scale.width, masks[0]),
+        _count_distinct_evidence(columns, units.records),
         measure_sample_effect(design, leveled),
         *(
             measure_kind_effects(columns, mask, masks[0], design, leveled)
@@ -141,36 +174,32 @@ def _fit_units(columns: RecordColumns, units: Units, options: MethodOptions) -> 
         suspected_bias=suspected_bias,
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,
+        floor_error=distinct_evidence.standard_error,
+        siblings=(
+            None if options.branch_depth == 0 else _fit_predictive_siblings(columns, units, weights)
+        ),
+        attempt_shifts=bound_merged_attempts(columns, units, weights),
     )
 
 
-def _count_distinct_evidence(
-    columns: RecordColumns,
-    rows: Integers,
-    score_variances: ScoreVariances,
-    scale_width: float,
-    sample_mask: int,
-) -> Rounds[DistinctEvidence]:
-    """Give each ID the largest precision per ID of its holders, rounded down.
+def _fit_predictive_siblings(
+    columns: RecordColumns, units: Units, weights: Floats
+) -> SiblingFit | None:
+    """Return the fit with equal weights for sibling forks, if their weights may predict scores."""
+    parents = columns.node_parents
+    nodes, groups = np.unique(parents[columns.node_indexes[units.rows]], return_inverse=True)
+    sizes = sum_by_group(groups, weights)
+    residuals = units.estimates - compute_mean(weights, units.estimates)
+    fit = fit_siblings(parents, nodes, sizes, sum_by_group(groups, weights * residuals) / sizes)
+    return fit if fit.is_size_predictive(_SIZE_CONFIDENCE) else None
 
-    If most precisions are those that Forkline derives for equal scores, the pooled variance
-    replaces them where it gives a larger one. It is the variance of a sample, so the IDs of other
-    kinds then have no share in it.
-    """
-    precisions, mask = columns.precisions[rows], ALL_KINDS_MASK
-    is_derived = (
-        find_derived_precisions(columns, scale_width)[rows] & score_variances.is_placeholder
-    )
-    if 2 * np.count_nonzero(is_derived) > len(precisions):
-        pooled = columns.sample_counts[rows] / score_variances.pooled * is_derived
-        precisions, mask = np.maximum(precisions, pooled), sample_mask
-    view = build_view(columns, mask, rows)
-    # The sum over distinct IDs is at most the sum of all precisions, if the sizes are exact.
-    scale = compute_fixed_point_scale(
-        sum_ordered(precisions * (columns.view_sizes[ALL_KINDS_MASK][rows] / view.sizes))
-    )
+
+def _count_distinct_evidence(columns: RecordColumns, rows: Integers) -> Rounds[DistinctEvidence]:
+    """Give each ID the largest precision per ID of its holders, rounded down."""
+    precisions, view = columns.precisions[rows], build_view(columns, ALL_KINDS_MASK, rows)
+    # The sum over distinct IDs is at most the sum of all precisions.
+    scale = compute_fixed_point_scale(sum_ordered(precisions))
     values = np.full(view.record_count, -1)
     values[rows] = precisions / view.sizes * scale
-    answers = yield [DistinctQuery(values, each) for each in dict.fromkeys((ALL_KINDS_MASK, mask))]
-    count, total = int(answers[0][0]), int(answers[-1][1])
-    return DistinctEvidence(count=count, standard_error=math.sqrt(scale / total))
+    [(count, total)] = yield [DistinctQuery(values)]
+    return DistinctEvidence(count=int(count), standard_error=math.sqrt(scale / int(total)))

@@ -69,10 +69,14 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         leveled = _compute_margins(fit, confidence, fit.leveled.mean, variance, term)
         below = max(below, leveled.below - shift, _SHIFT_FACTOR * shift)
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
-    return Margins(
-        inner.below + fit.relevance * max(0.0, below - inner.below),
-        inner.above + fit.relevance * max(0.0, above - inner.above),
-    )
+    below = inner.below + fit.relevance * max(0.0, below - inner.below)
+    above = inner.above + fit.relevance * max(0.0, above - inner.above)
+    if siblings := fit.siblings:  # Cover the mean in which sibling forks have equal weights.
+        value = compute_critical_value(confidence, siblings.degrees_of_freedom)
+        margin = value * math.sqrt(siblings.variance)
+        below = max(below, max(below, margin) - siblings.shift)
+        above = max(above, max(above, margin) + siblings.shift)
+    return Margins(below + fit.attempt_shifts[0], above + fit.attempt_shifts[1])
 
 
 def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, float]]:
@@ -102,7 +106,7 @@ def _compute_margins(
     fit: Fit, confidence: float, mean: float, variance: float, effect_term: float
 ) -> Margins:
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
-    floor = compute_critical_value(confidence) * fit.distinct_evidence.standard_error
+    floor = compute_critical_value(confidence) * fit.floor_error
     floor *= _FLOOR_MARGIN
     if fit.scale.bounds:
         count = fit.score_variance / variance

@@ -39,7 +39,7 @@ def compute_mean_comparison(
         for side, columns in enumerate(runs)
     )
     counts_a, counts_b, union_counts = yield from gather_rounds(
-        route_queries(side, _count_ids(columns)) for side, columns in enumerate((*runs, union))
+        route_queries(_UNION_SIDE, _count_ids(union, columns)) for columns in (*runs, union)
     )
     common_id_count, common_test_count = (counts_a + counts_b - union_counts).tolist()
     confidence = options.confidence
@@ -110,10 +110,11 @@ def _bound_omitted_share(
     return min(1.0, sum_ordered((sums[::2] - sums[1::2]) / scale * np.diff(limits)))
 
 
-def _count_ids(columns: RecordColumns) -> Rounds[Integers]:
+def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]:
     """Return the number of distinct IDs, and that of test cases."""
-    zeros = np.zeros(len(columns.estimates), np.int64)
-    answers = yield [DistinctQuery(zeros), DistinctQuery(zeros, KIND_MASKS["test_case"])]
+    values = np.full(len(union.estimates), -1)
+    values[_find_union_rows(union, columns.record_ids)] = 0
+    answers = yield [DistinctQuery(values), DistinctQuery(values, KIND_MASKS["test_case"])]
     return np.array([count for count, _ in answers])
 
 

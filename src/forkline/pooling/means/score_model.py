@@ -40,7 +40,6 @@ class ScoreVariances:
 
     used: Floats  # positive
     observed: Floats  # from the unit alone; may be 0
-    pooled: float  # positive; replaces the placeholders
     is_placeholder: NDArray[np.bool_]  # of each record: its precision measures no spread
     has_spread: bool  # false if all scores are equal, so that no variance is measured
     is_unknown: bool = False  # the scores are unbounded and equal, so the placeholders are used
@@ -88,7 +87,7 @@ def estimate_score_variances(
     """Return the variances under `scale`. `sample_weights` are the discounted sample counts."""
     estimates, counts = units.estimates, units.sample_counts
     reported = units.variances * counts
-    is_placeholder = find_derived_precisions(columns, scale.width)
+    is_placeholder = _find_derived_precisions(columns, scale.width)
     if scale.bounds:
         is_placeholder |= np.isin(columns.estimates, scale.bounds)
     is_placeholder = is_placeholder[units.records]
@@ -112,15 +111,15 @@ def estimate_score_variances(
     if not has_spread:
         if not scale.bounds:
             is_replaced, is_unknown = np.zeros_like(is_placeholder), bool(lacks_spread.all())
-            return ScoreVariances(reported, reported, 1.0, is_replaced, False, is_unknown)
+            return ScoreVariances(reported, reported, is_replaced, False, is_unknown)
         pooled = max(1e-100, scale.width * scale.width * 0.5 / (sample_count + 1))
     # Where some workers' scores are all equal, the other workers' variances are selected upward.
     is_pooled = bool(scale.bounds or (lacks_spread & (counts > 1)).any())
     used = np.where(lacks_spread | is_pooled, pooled, reported)
-    return ScoreVariances(used, observed, pooled, is_placeholder, has_spread)
+    return ScoreVariances(used, observed, is_placeholder, has_spread)
 
 
-def find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:
+def _find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:
     """Return which precisions are those of `score_summary.compute_precision` for equal scores."""
     counts = columns.sample_counts.astype(np.float64)
     rates = 0.5 / (counts + 1)

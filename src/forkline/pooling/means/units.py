@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from forkline.pooling.means.arithmetic import sum_by_group
+from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK
@@ -25,11 +26,30 @@ class Units:
     record_shares: Floats  # each record's fraction of its unit's weight
 
 
+def list_worker_identities(columns: RecordColumns) -> list[Integers]:
+    """Return the worker of each record by its ID, and by its path if that differs.
+
+    An ID under several lineages is a re-execution, or is unique only within a fork. It is the
+    latter if the IDs of most records recur under other lineages, with other tests.
+    """
+    workers, paths = columns.worker_indexes, columns.node_indexes
+    rows = select_one_row(workers, np.arange(len(workers)))[workers]
+    has_other_path, has_other_tests = (
+        np.bincount(workers, keys != keys[rows])[workers] > 0
+        for keys in (paths, columns.test_set_indexes)
+    )
+    if not has_other_path.any():
+        return [workers]
+    is_local = 2 * np.count_nonzero(has_other_path & has_other_tests) > len(workers)
+    return [paths] if is_local else [workers, paths]
+
+
 def build_units(columns: RecordColumns, records: Integers, clone_counts: Integers) -> Rounds[Units]:
     """Average each worker's `records` as perfectly correlated, whatever their IDs say.
 
     `clone_counts` has an element for each row of `columns`. The record that shares the most IDs
-    with other workers stands for its worker, and among equals the one with the most samples.
+    with other workers stands for its worker, and among equals the one with the most samples, and
+    then the one in the largest branch.
     """
     workers = columns.worker_indexes[records]
     workers = (np.cumsum(np.bincount(workers) > 0) - 1)[workers]
@@ -44,8 +64,10 @@ def build_units(columns: RecordColumns, records: Integers, clone_counts: Integer
             view.multiply_overlaps(ones, groups=groups) for groups in (None, workers)
         )
         overlaps = np.rint(total) - np.rint(own)
+    branches = find_branch_nodes(columns.node_indexes[records], columns.node_parents)
+    branch_sizes = np.bincount(branches)[branches]
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
-    keys = columns.estimates[records], -sample_counts, -overlaps, workers
+    keys = columns.estimates[records], -branch_sizes, -sample_counts, -overlaps, workers
     order = np.lexsort([key[is_repeated] for key in keys])
     selected = order[np.diff(repeaters[order], prepend=-1) > 0]
     rows[repeaters[selected]] = repeats[selected]
