@@ -21,7 +21,8 @@ the data, and the check of a returning disk compared only metadata, in which an 
 
 **Wrong guesses.** Uniting the two lists of replicas when a returning copy is merged repairs only the second case, and only if the
 merge happens: the store's version number can be the higher one. Asking whether the replicas have a file is not enough either, since all
-of those files can be damaged unnoticed.
+of those files can be damaged unnoticed. The first version gave a verification the deadline of a reduce, and the simulator showed
+that one lost request then stalls the move for that long. The request now times out after 1 s, and a retry joins the running verification.
 
 **Cost.** Each move of an archive verifies it once more on every replica. A drained node keeps its archives while one of their new
 replicas is down. After an accepted loss, each affected node writes the stream's archive twice. A file under `salvaged/` can

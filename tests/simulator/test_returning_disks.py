@@ -9,6 +9,7 @@ from forkline.errors import RunSealedError
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.storage.archive_store import ArchiveStore
+from tests.simulator.network import Blockage
 from tests.simulator.reducers import create_record
 from tests.simulator.store_faults import restart_to_recover
 from tests.simulator.test_recovery_faults import (
@@ -61,7 +62,7 @@ async def assert_archive_is_replicated(cluster):
     assert await get_problems(cluster.machines[0]) == []
 
 
-@pytest.mark.parametrize("fault", [None, "empty", "corrupt", "down"])
+@pytest.mark.parametrize("fault", [None, "empty", "corrupt", "down", "dropped_request"])
 def test_removed_node_deletes_its_archive_only_after_the_replicas_have_verified_theirs(fault):
     async def steps(cluster):
         await archive_run(cluster)
@@ -78,6 +79,10 @@ def test_removed_node_deletes_its_archive_only_after_the_replicas_have_verified_
                 [path], record = list_paths(machine, ".archive"), create_record(RUN_ID, 4)
                 volume.files[path] = volume.files[path].replace(record, bytes(len(record)))
                 machine.file_system.mount_volume(volume)
+        if fault == "dropped_request":
+            names = frozenset(machine.replica_name for machine in cluster.machines)
+            cluster.network.blockages.append(Blockage(names, names, False, "ScrubArchive"))
+            cluster.controller.call_later(2, cluster.network.blockages.clear)
         if fault == "down":
             await start_machines(cluster.machines[:3])
             assert has_record(first, 4, "archives/")

@@ -39,6 +39,7 @@ from forkline.storage.log import CONGESTION_WINDOW_SECONDS
 COPY_CHUNK_BYTES = 2**20
 MIN_EVICTED_BYTES = 2**16
 CHECK_TIMEOUT_SECONDS = 1.0
+VERIFICATION_REUSE_SECONDS = 120.0
 # One replica builds and the others copy. The next by rank builds only after this delay.
 BUILD_TAKEOVER_SECONDS = 15.0
 # For this share of that delay, the others send nothing and wait for the builder's `ObtainArchive`.
@@ -90,6 +91,7 @@ class ArchiveManager:
         self._copy_slots = asyncio.Semaphore(MAX_CONCURRENT_COPIES)
         # A second check of a damaged file would count it again, and could mark its replacement.
         self._verification_lock = asyncio.Lock()
+        self._recent_verifications: dict[str, asyncio.Task[None]] = {}  # by stream ID
 
     def needs_work(self, run: Run, stream: Stream) -> bool:
         """Whether `reconcile_stream` would do anything."""
@@ -224,6 +226,21 @@ class ArchiveManager:
                 if not was_intact:
                     await self._archives.mark_intact(stream_id)
 
+    async def verify_for_peer(self, stream: Stream) -> None:
+        """Like `verify_archive`, but a peer's retry after a timeout gets the first outcome."""
+        stream_id, tasks = stream.stream_id, self._recent_verifications
+
+        def schedule_expiry(task: asyncio.Task[None]) -> None:
+            has_failed = task.cancelled() or task.exception()
+            delay_seconds = 0 if has_failed else VERIFICATION_REUSE_SECONDS
+            task.get_loop().call_later(delay_seconds, tasks.pop, stream_id)
+
+        if stream_id not in tasks:
+            self._archives.require_archive(stream_id)
+            tasks[stream_id] = asyncio.create_task(self.verify_archive(stream))
+            tasks[stream_id].add_done_callback(schedule_expiry)
+        await asyncio.shield(tasks[stream_id])
+
     async def _reverify_archive(self, stream: Stream) -> None:
         """A mark outlives its process, but a read error can end, and a file can be put back."""
         stream_id, archives = stream.stream_id, self._archives
@@ -281,9 +298,9 @@ class ArchiveManager:
         """
         holders = await self._find_holders(stream) if stream.is_final else []
         if len(holders) == len(stream.replicas):
-            context, requests = self._context, dict.fromkeys(holders, ScrubArchive(stream))
-            timeout_seconds = context.settings.reduce_timeout_seconds
-            replies = await call_replicas(context.transport, requests, QuorumReply, timeout_seconds)
+            transport = self._context.transport
+            requests = dict.fromkeys(holders, ScrubArchive(stream))
+            replies = await call_replicas(transport, requests, QuorumReply, CHECK_TIMEOUT_SECONDS)
             if replies and len(replies) == len(holders):
                 return
         if stream.is_final and not holders:

@@ -210,7 +210,7 @@ class Reconciler:
 
     async def scrub_archive(self, request: ScrubArchive) -> QuorumReply:
         replica, stream = self._replica, request.stream
-        await self._archiver.verify_archive(stream)
+        await self._archiver.verify_for_peer(stream)
         if not replica.archives.has_intact_archive(stream.stream_id):
             self._pending_versions.setdefault(get_run_id(stream.stream_id), 0)
         return await replica.check_archive(CheckArchive(stream))
