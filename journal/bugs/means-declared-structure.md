@@ -4,8 +4,8 @@
 
 | Design, 400 trials | Before | After |
 |---|--:|--:|
-| Two declared forks of 60 and 2 workers | 12% to 15% | 97.2% |
-| In each of 10 branches, the best of 6 subforks gets 6 workers | about 11% | 97.5% |
+| Two declared forks of 60 and 2 workers | 12.8% | 97.2% |
+| In each of 10 branches, the best of 6 subforks gets 6 workers | 11.5% | 97.5% |
 
 **Cause.** A small fork was taken for stray records, and sizes were compared with scores only at the top level, for a warning.
 

@@ -234,7 +234,7 @@ def test_one_pass_rate_gives_the_clopper_pearson_interval(pass_count: int) -> No
 def test_equal_pass_counts_on_different_test_cases_add_up() -> None:
     records = [score_worker(name, [index < 30 for index in range(50)]) for name in "ab"]
 
-    interval = forkline.pool(records).interval
+    interval = forkline.pool(records, branch_depth=0).interval
 
     assert (interval.lower, interval.upper) == pytest.approx(
         stats.binomtest(60, 100).proportion_ci()
@@ -243,7 +243,9 @@ def test_equal_pass_counts_on_different_test_cases_add_up() -> None:
 
 def test_workers_that_failed_everything_narrow_the_interval_together() -> None:
     one, many = (
-        forkline.pool([score_worker(f"w{index}", [0] * 20) for index in range(count)]).interval
+        forkline.pool(
+            [score_worker(f"w{index}", [0] * 20) for index in range(count)], branch_depth=0
+        ).interval
         for count in (1, 100)
     )
 

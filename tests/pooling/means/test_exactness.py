@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "f8b96ae891d6d7cc45e532880641be170f22886021db8d307523bfa854125127"
+    "forkline/4": "422fff08160b82d3dec287b92ee2dc7ab77da6776ec77b210e17a28d543fa481"
 }
 
 

@@ -16,6 +16,7 @@ from forkline.pooling.queries import Floats, Integers
 _QUANTILE_BITS = 32
 # Beyond this, Student's t is within 2e-6 of the normal distribution.
 _MAX_DEGREES_OF_FREEDOM = 1e6
+_MAX_MARGIN_GROWTH = 0.75  # at which the upper margin of non-negative scores is four times t's
 
 
 def sum_ordered(values: Floats) -> float:
@@ -81,6 +82,16 @@ def compute_inflation(degrees_of_freedom: float) -> float:
     """Return (t / z)^2 at one fixed level, for choices that must not depend on the confidence."""
     ratio = compute_critical_value(0.95, degrees_of_freedom) / compute_critical_value(0.95)
     return ratio * ratio
+
+
+def compute_long_tail_extension(margin: float, mean: float) -> float:
+    """Return what the upper `margin` of non-negative scores lacks if they missed a long tail.
+
+    The spread of costs grows faster than their mean, and the bound uses the margin that scores
+    would have there: distance = margin + ratio * distance.
+    """
+    ratio = min(_MAX_MARGIN_GROWTH, margin / mean * (1 + margin / mean))
+    return margin * ratio / (1 - ratio)
 
 
 def compute_chi_squared_ratio(probability: float, degrees_of_freedom: float) -> float:

@@ -8,6 +8,7 @@ import numpy as np
 from forkline.pooling.means.arithmetic import (
     compute_critical_value,
     compute_inflation,
+    compute_long_tail_extension,
     sum_ordered,
 )
 from forkline.pooling.means.bounded_interval import compute_bounded_interval
@@ -18,6 +19,8 @@ from forkline.results import Interval
 _FLOOR_MARGIN = 1 + 1e-12
 # The far bound is at least this many times as distant as the leveled mean.
 _SHIFT_FACTOR = 1.5
+_MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
+_MIN_SKEWNESS_UNIT_COUNT = 30
 
 
 @dataclass(frozen=True)
@@ -34,7 +37,7 @@ class Margins:
 
 def compute_evidence_margins(fit: Fit, confidence: float) -> Margins:
     """Return the margins for declared and undeclared sharing, no narrower than the floor."""
-    return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance, 0.0)
+    return _compute_margins(fit, confidence, fit.moments.mean, fit.agreement.total_variance)
 
 
 def compute_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
@@ -58,7 +61,7 @@ def compute_margins(fit: Fit, confidence: float, variance: float | None = None) 
 
 def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None = None) -> Margins:
     variance = variance or fit.agreement.total_variance
-    inner = _compute_margins(fit, confidence, fit.moments.mean, variance, 0.0)
+    inner = _compute_margins(fit, confidence, fit.moments.mean, variance)
     variance += max(0.0, fit.leveled.variance - fit.moments.variance)
     mean, term = fit.moments.mean, compute_effect_terms(fit, confidence)[0]
     margins = _compute_margins(fit, confidence, mean, variance, term)
@@ -103,8 +106,10 @@ def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, 
 
 
 def _compute_margins(
-    fit: Fit, confidence: float, mean: float, variance: float, effect_term: float
+    fit: Fit, confidence: float, mean: float, variance: float, effect_term: float | None = None
 ) -> Margins:
+    """Return the margins of the evidence alone if `effect_term` is None."""
+    has_branches, effect_term = effect_term is not None and fit.branch_effect, effect_term or 0.0
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
     floor = compute_critical_value(confidence) * fit.floor_error
     floor *= _FLOOR_MARGIN
@@ -113,7 +118,10 @@ def _compute_margins(
         width = fit.scale.width
         rate = min(1.0, max(0.0, (mean - fit.scale.bounds[0]) / width))
         variance += effect_term / (value * value) if value else 0.0
-        lower, upper = compute_bounded_interval(rate, variance / width / width, count, confidence)
+        weight = _compute_pseudo_weight(fit, count, rate) if has_branches else 1.0
+        lower, upper = compute_bounded_interval(
+            rate, variance / width / width, count, confidence, weight
+        )
         below, above = (rate - lower) * width, (upper - rate) * width
         # The rest of the floor goes where the range has room for it.
         shortfall = max(0.0, 2 * floor - below - above)
@@ -132,7 +140,7 @@ def _compute_margins(
     # One very imprecise worker can suggest any bias, so it adds at most one margin.
     bias = min(margin, max(-margin, fit.suspected_bias))
     shifts = (math.copysign(extension, fit.variance_slope), bias, 0.0)
-    below = margin - min(shifts)
+    below, above = margin - min(shifts), margin + max(shifts)
     if fit.degrees_of_freedom < math.inf and fit.units.estimates.min() >= 0 and mean > 0:
         # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
         highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
@@ -140,7 +148,34 @@ def _compute_margins(
         lower, _ = compute_bounded_interval(rate, error * error, count, confidence)
         reach = (rate - lower) * highest
         below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
-    return Margins(below, margin + max(shifts))
+        extension = compute_long_tail_extension(value * math.sqrt(variance), mean)
+        above = max(above, margin + _rate_long_tail(fit, mean, variance) * extension)
+    return Margins(below, above)
+
+
+def _rate_long_tail(fit: Fit, mean: float, variance: float) -> float:
+    """Return 0 up to a coefficient of variation of 0.5, and 1 from 1 on.
+
+    Also return 0 if some scores must be negative. Others have a standard error of at most their
+    mean, and a skewness of at least that coefficient minus its inverse.
+    """
+    stddev, unit_count = math.sqrt(fit.score_variance), len(fit.units.rows)
+    if 2 * stddev <= mean or math.sqrt(variance) > _MAX_RELATIVE_ERROR * mean:
+        return 0.0
+    max_skewness = fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
+    if unit_count >= _MIN_SKEWNESS_UNIT_COUNT and max_skewness < stddev / mean - mean / stddev:
+        return 0.0
+    return min(1.0, 2 * stddev / mean - 1)
+
+
+def _compute_pseudo_weight(fit: Fit, count: float, rate: float) -> float:
+    """Return how many of `count` scores an unseen branch may fail together.
+
+    Without a failure it is all of a branch's. Scattered failures make that less likely.
+    """
+    branch_size = max(1.0, count * sum_ordered(np.square(fit.leveled.branch_weights)))
+    evidence = 1 + sum_ordered(fit.units.sample_counts) * rate * (1 - rate)
+    return 1 + (branch_size - 1) / (evidence * evidence)
 
 
 def build_interval(estimate: float, margins: Margins, confidence: float) -> Interval:

@@ -53,7 +53,7 @@ def compute_mean_comparison(
     if covariance and a.half_width and b.half_width:
         critical_value = compute_critical_value(confidence)
         ratio = critical_value * critical_value * covariance / a.half_width
-        correlation = min(1.0, ratio / b.half_width)
+        correlation = max(-1.0, min(1.0, ratio / b.half_width))
     below = combine_margins(a.below, b.above, correlation)
     above = combine_margins(a.above, b.below, correlation)
     interval = build_interval(difference, Margins(below, above), confidence)

@@ -1,10 +1,11 @@
 """Measures how much of two runs' errors cancels in their difference.
 
-Two models' scores on one test case have an unknown correlation rho, taken to be at least 0. It
-can be estimated only if test cases vary between the workers of a run, and the other run's workers
-vary with them. The covariance uses a lower confidence bound on rho, which is otherwise 0.
+Two models' scores on one test case have an unknown correlation rho. It can be estimated only if
+test cases vary between the workers of a run, and the other run's workers vary with them. The
+covariance uses a lower confidence bound on rho, which is 0 unless the records show its sign.
 """
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -25,6 +26,7 @@ _ERROR_RATE_FRACTION = 0.2
 # Keeps rho below 1 - 4 / df: a few pass/fail pairs that all agree do not show perfect agreement.
 _PSEUDO_DISAGREEMENT = 4.0
 _MIN_DEGREES_OF_FREEDOM = 5.0
+_MIN_NEGATIVE_Z_SCORE = 1.645  # of the residuals' correlation, from which rho may be below 0
 # With less of the variation in common, the estimate of rho is mostly amplified noise.
 _MIN_COMMON_FRACTION = 0.25
 
@@ -81,6 +83,8 @@ def _bound_correlation(view: View, a: Side, b: Side, error_rate: float) -> Round
     products = 2 * sum_ordered(y * x_image[b.rows])
     difference = (squares - products) / compute_chi_squared_ratio(error_rate, degrees_of_freedom)
     difference += own * _PSEUDO_DISAGREEMENT / degrees_of_freedom
+    if products * math.sqrt(degrees_of_freedom) < -_MIN_NEGATIVE_Z_SCORE * squares:
+        return min(0.0, max(-1.0, (own - difference) / cross))
     # Overstated variances also shrink the difference, but they do not raise the products.
     agreement = min(own - difference, products * own / squares if squares else 0.0)
     return min(max(0.0, agreement / cross), 1 - _PSEUDO_DISAGREEMENT / degrees_of_freedom)

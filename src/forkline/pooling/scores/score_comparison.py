@@ -13,7 +13,7 @@ from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_overlap
 from forkline.pooling.scores.score_explanation import select_slices
 from forkline.pooling.scores.score_queries import ChangedTests, Sample
-from forkline.pooling.scores.score_scale import ScoreScale
+from forkline.pooling.scores.score_scale import ScoreScale, compute_unseen_step
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
 from forkline.results import (
     ChangedTest,
@@ -127,6 +127,9 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
     if not (a and b):
         return None
     unit = max(a.unit, b.unit)
+    cells = max(a, b, key=compute_unseen_step).sums.totals  # each fit has those of its own run
+    totals = replace(a.sums.totals, lowest_cell=cells.lowest_cell, highest_cell=cells.highest_cell)
+    a = replace(a, sums=replace(a.sums, totals=totals))
     a = replace(
         a.convert_unit(unit),
         shift_below=a.shift_below + b.shift_above,

@@ -6,7 +6,11 @@ from dataclasses import dataclass, replace
 
 from forkline.errors import InvalidRequestError
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
-from forkline.pooling.means.arithmetic import compute_critical_value, round_quantile
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    compute_long_tail_extension,
+    round_quantile,
+)
 from forkline.pooling.means.bounded_interval import compute_bounded_interval
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.metric_columns import MetricColumn
@@ -17,7 +21,6 @@ from forkline.schema import PoolingOptions
 # The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
 # has the coverage at other values.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
-_MAX_MARGIN_GROWTH = 0.75  # at which the upper margin of non-negative scores is four times t's
 
 
 @dataclass(frozen=True)
@@ -97,11 +100,8 @@ class ScoreScale:
         below, above = _compute_unbounded_margins(fit, square)
         lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
         if self.unseen_low == 0 and self.unseen_high is None and lowest >= 0 and center > 0:
-            # The spread of costs grows faster than their mean, and the bound uses the margin that
-            # scores would have there: distance = margin + ratio * distance.
-            margin = math.sqrt(fit.floor_square) * fit.unit
-            ratio = min(_MAX_MARGIN_GROWTH, margin / center * (1 + margin / center))
-            above = max(above, math.sqrt(square) * fit.unit + margin * ratio / (1 - ratio))
+            extension = compute_long_tail_extension(math.sqrt(fit.floor_square) * fit.unit, center)
+            above = max(above, math.sqrt(square) * fit.unit + extension)
         if self.unseen_low is not None and self.unseen_low < highest:
             bounds = min(lowest, self.unseen_low), highest
             below = max(below, _compute_bounded_margins(*design, bounds)[0])
@@ -174,13 +174,18 @@ def _compute_pseudo_weight(
     return weight
 
 
+def compute_unseen_step(fit: SampleFit) -> float:
+    """Return how far an unseen test may differ: as any two scores do, or by their magnitude."""
+    lowest, highest = fit.sums.totals.lowest_cell, fit.sums.totals.highest_cell
+    if _are_equal(lowest, highest):
+        return max(abs(highest), abs(fit.mean)) or 1.0
+    return highest - lowest
+
+
 def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, float]:
-    margin, totals, test_count = math.sqrt(square) * fit.unit, fit.sums.totals, fit.sums.test_count
+    margin, test_count = math.sqrt(square) * fit.unit, fit.sums.test_count
     if has_equal_values(fit) or not fit.test_variance:
-        # An unseen test may differ by as much as any two scores do, or else by their magnitude.
-        step = totals.highest_cell - totals.lowest_cell
-        if _are_equal(totals.lowest_cell, totals.highest_cell):
-            step = max(abs(totals.highest_cell), abs(fit.mean)) or 1.0
+        step = compute_unseen_step(fit)
         fraction = round_quantile(-math.expm1(math.log((1 - fit.confidence) / 2) / test_count))
         if test_count == 1:
             fraction = compute_critical_value(fit.confidence, 1)

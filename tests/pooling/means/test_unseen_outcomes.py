@@ -1,0 +1,47 @@
+"""The interval allows for a long tail, a broken fork and a negative correlation."""
+
+import numpy as np
+import pytest
+
+import forkline
+from tests.pooling.means.coverage import (
+    MIN_COVERAGE,
+    draw_broken_forks,
+    draw_opposed_comparison,
+    measure_mean_coverage,
+    summarize_rows,
+)
+
+
+def test_few_lognormal_costs_are_covered() -> None:
+    def draw_result(rng: np.random.Generator) -> forkline.Result:
+        return forkline.pool(summarize_rows(rng.lognormal(0, 1.5, (1, 30))))
+
+    assert measure_mean_coverage(draw_result, np.exp(1.5**2 / 2)) >= MIN_COVERAGE
+
+
+def test_symmetric_scores_with_positive_means_get_no_long_tail() -> None:
+    rng = np.random.default_rng(0)
+    shared = np.tile(rng.normal(0.4, 1, 180), (200, 1))
+    rows = np.c_[shared, rng.normal(0.4, 1, (200, 20))]
+
+    result = forkline.pool(summarize_rows(rows, shared_count=180))
+
+    assert result.interval.upper - result.estimate < 1.15 * 1.96 * 0.0671
+
+
+def test_rarely_broken_forks_are_covered() -> None:
+    assert measure_mean_coverage(lambda rng: draw_broken_forks(rng, 1), 0.9) >= MIN_COVERAGE
+
+
+@pytest.mark.parametrize(("branch_depth", "count"), [(None, 4), (0, 400)])
+def test_run_without_a_failure_has_the_bound_of_its_branches(
+    branch_depth: int | None, count: int
+) -> None:
+    result = forkline.pool(summarize_rows(np.ones((4, 100))), branch_depth=branch_depth)
+
+    assert result.interval.lower == pytest.approx(0.025 ** (1 / count), abs=0.01)
+
+
+def test_difference_of_negatively_correlated_shards_is_covered() -> None:
+    assert measure_mean_coverage(lambda rng: draw_opposed_comparison(rng, 20), 0) >= MIN_COVERAGE
