@@ -13,6 +13,8 @@ Tags are chosen over all files, and a gate refuses a slice by a field that some 
 A harness run without one of its files, and a samples file without its results file, are partial. A subtotal among pass/fail rows,
 a repeated attempt number and `2.100` beside decimal commas are refused.
 
+A shard whose samples all errored is imported as nulls.
+
 The property tests found two more cases: a sample whose epochs all errored became one null, and one worker's equal trials in two files merged.
 
 **Wrong guesses.** Keeping every row with an empty `--where` cell would merge a base model's rows into an adapter's. Ordering by any numeric

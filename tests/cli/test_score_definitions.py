@@ -16,7 +16,7 @@ from forkline.cli.run_imports import PROBED_RECORD_COUNT, read_run_imports
 from forkline.importers import FileSet
 from forkline.records import Record, record_limits
 from tests.importers.harness_files import write_harness_output
-from tests.importers.inspect_logs import make_sample, make_samples, read_score, write_log
+from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, write_log
 
 __all__ = ["write_log"]
 
@@ -139,6 +139,8 @@ def test_gate_refuses_models_that_no_submission_compared(run_on_cluster, run_id,
         submit_unchecked(write_table("a.csv", range(start, start + 20), model=model, score=1))
     run_on_cluster("runs", "seal", run_id)
     run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
+    run_on_cluster("runs", "export", run_id, "-o", "export.csv")
+    run_on_cluster("check", "export.csv", "--at-least", 0, exit_code=4)
     for name in (run_id, "export.jsonl"):
         gate = "check", name, "--at-least", 0
         assert "different models" in run_on_cluster(*gate, exit_code=4).stderr
@@ -216,6 +218,43 @@ def test_slice_is_refused_if_a_file_was_imported_without_its_tag(run_on_cluster,
     run_on_cluster("runs", "seal", run_id)
     outcome = run_on_cluster("check", run_id, "--where=language=go", "--at-least=0", exit_code=4)
     assert "--tag-column language" in outcome.stderr
+
+
+def test_log_is_compared_with_a_run_that_declares_the_metric_score(
+    run_on_cluster, run_id, write_log
+):
+    log = write_log(make_samples([1], [0])).location
+    run_on_cluster("runs", "create", run_id, "--metric=score")
+    run_on_cluster("runs", "submit", run_id, log, "--seal")
+    assert run_on_cluster("compare", log, run_id, "--json").parse_json()["difference"] == 0
+
+
+def test_sandbox_whose_samples_all_errored_can_submit(run_on_cluster, run_id, write_log):
+    run_on_cluster("runs", "create", run_id)
+    for name, value in (("a", ERROR), ("b", 1)):
+        log = write_log([make_sample([value], name, name)], fail_on_error=False)
+        run_on_cluster("runs", "submit", run_id, log.location)
+    result = run_on_cluster("runs", "seal", run_id, "--json").parse_json()
+    assert (result["estimate"], result["missing_scores"]["count"]) == (1, 1)
+
+
+def test_equal_trials_of_a_named_worker_are_kept(run_on_cluster, run_id):
+    tables = [write_table(f"{trial}.csv", trial=trial, score=1) for trial in range(3)]
+    outcome = run_on_cluster("runs", "submit", run_id, *tables, "--worker-id=w", "--create")
+    assert "3 distinct records" in outcome.stdout
+
+
+def test_empty_export_can_be_submitted(run_on_cluster, run_id):
+    run_on_cluster("runs", "create", run_id)
+    run_on_cluster("runs", "export", run_id, "-o", "empty.jsonl")
+    run_on_cluster("runs", "submit", run_id, "empty.jsonl", exit_code=2)
+    run_on_cluster("runs", "submit", run_id, "empty.jsonl", "--allow-incomplete")
+
+
+def test_gate_refuses_a_memory_limit_that_could_end_it_as_failed(run_command, monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (130_000 * 1024,) * 2)
+    outcome = run_command("check", write_table("a.csv", score=1), "--at-least=0", exit_code=2)
+    assert "ulimit -v" in outcome.stderr
 
 
 def test_run_without_imports_is_not_downloaded():

@@ -279,3 +279,8 @@ def test_tables_are_not_compared_in_all_pairs(monkeypatch, test_format):
 def test_series_does_not_lose_its_tests(index, evidence):
     with pytest.raises(InvalidRecordError, match=r"scores|evidence"):
         Record.from_scores(pd.Series([0, 1], index), evidence, worker_id="w")
+
+
+def test_half_credit_is_no_summary():
+    rows = [(f"{index}-case", score) for index, score in enumerate([0, 1] * 10 + [0.5])]
+    assert count_values(open_files(write_table("a.csv", ["task_id", "score"], rows)))[0.5] == 1

@@ -5,13 +5,18 @@ import json
 from types import SimpleNamespace
 
 import pandas as pd
+import pytest
 
 from forkline import Client
+from forkline.cli import main
 from forkline.cli.run_imports import PROBED_RECORD_COUNT, read_run_imports
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers import FileSet
 from forkline.records import Record
+from tests.cli.conftest import run_command, run_on_cluster
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+
+__all__ = ["run_command", "run_on_cluster"]
 
 TEST_IDS = [f"{index}-case" for index in range(20)]
 
@@ -79,3 +84,15 @@ def test_gate_finds_an_import_behind_other_records(tmp_path, has_trigger):
     run = SimpleNamespace(run_id="r", labels={})
     imports = read_run_imports(SimpleNamespace(export_ndjson=export_ndjson), run)
     assert_correct(imports, "the imported record is not read")
+
+
+@xfail_with_trigger("an export does not say how many workers its run expected")
+def test_export_of_a_run_with_a_rerun_is_refused(run_on_cluster, run_id, has_trigger):
+    run_on_cluster("runs", "create", run_id, "--expected-workers=2")
+    for score in (0, 1):
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", score))
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
+    with pytest.raises(SystemExit) as raised:
+        main(["check", "export.jsonl" if has_trigger else run_id, "--at-least=0"])
+    assert_correct(raised.value.code == 4, raised.value.code)

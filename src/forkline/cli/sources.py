@@ -1,10 +1,12 @@
 """The files and runs that commands read, and the settings with which they are pooled."""
 
 import contextlib
+import dataclasses
 import functools
 import gc
 import io
 import re
+import resource
 from collections.abc import Iterator, Sequence
 from itertools import chain
 from pathlib import Path
@@ -45,6 +47,7 @@ from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_ga
 from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
+MIN_MEMORY_LIMIT_BYTES = 2**28
 # Allocations between collections. By default they would scan a table's rows many times.
 GC_THRESHOLD = 1_000_000
 FILE_SUFFIXES = (
@@ -150,7 +153,7 @@ class FileSource:
     ) -> list[DefinedScores]:
         """Return what the scores mean. That of record files is known once they have been read."""
         imports = self.files.imported_records
-        check_gaps(imports.list_gaps(None), allow_incomplete)
+        check_gaps(imports.list_gaps(), allow_incomplete)
         return self.files.list_defined_scores() + imports.list_scores(metric or DEFAULT_METRIC)
 
     def describe_omitted_options(self, given: dict[str, Any], used: dict[str, Any]) -> str | None:
@@ -171,15 +174,15 @@ class FileSource:
         flags = " ".join(format_method_options(omitted))
         return f"{self.name} is the export of a run with options; pass {flags}" if flags else None
 
-    def iterate_records(self) -> Iterator[bytes]:
-        """Yield the stored records. It is an error if there is none."""
+    def iterate_records(self, allow_empty: bool = False) -> Iterator[bytes]:
+        """Yield the stored records. It is an error if there is none, unless `allow_empty`."""
         count = 0
         with show_progress("Reading") as set_progress:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
                 yield stored
-        if not count:
+        if not (count or allow_empty):
             raise InvalidRecordError(f"no records in {self.name}")
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
@@ -271,9 +274,9 @@ class RunSource:
         """Return what the imported scores mean. Refuse gaps that only their records show."""
         if not (self.result.metrics or self.result.unscored_record_count):
             return []  # No record has scores.
-        imports, expected_count = read_run_imports(self.client, self.run), self.run.expected_workers
-        surplus_count = self.result.worker_count - expected_count if expected_count else None
-        check_gaps(imports.list_gaps(surplus_count), allow_incomplete)
+        imports = read_run_imports(self.client, self.run)
+        gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
+        check_gaps(gaps, allow_incomplete)
         return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
 
     def iterate_records(self) -> Iterator[bytes]:
@@ -385,16 +388,13 @@ def _align_metrics(sources: Sequence[Source], given_metric: str | None) -> None:
     """Give the logs' selected metric the name under which the other side has its own."""
     logs = _list_logs(sources)
     names, source_names = {log.metric for log in logs}, {log.source_metric for log in logs}
-    results = [source.result for source in sources if isinstance(source, RunSource)]
-    run_names = {
-        next(
-            name
-            for name in (*sorted(source_names), *sorted(names), item.metric)
-            if name == item.metric or name in item.metrics
-        )
-        for item in results
-        if item.metric and given_metric not in item.metrics
-    }
+    run_names = set()
+    for source in sources:
+        if isinstance(source, RunSource) and given_metric not in (held := source.result.metrics):
+            # The logs were read with the metric of a run that declares one.
+            candidates = [] if source.run.metric else [*sorted(source_names), *sorted(names)]
+            if name := next(filter(held.__contains__, candidates), source.result.metric):
+                run_names.add(name)
     if not names or len(names | run_names) == 1:
         return
     all_names = sorted((source_names if run_names else names) | run_names)
@@ -418,6 +418,16 @@ def _check_definitions(sources: Sequence[Source], options: ImportOptions) -> Non
         check_pooled_scores(parts, options)
     if len(sides) > 1:
         check_compared_scores(list(chain.from_iterable(sides)), options)
+
+
+def _check_memory_limits() -> None:
+    """Refuse a limit under which OpenBLAS ends the process with 1, the code of a failed gate."""
+    for option, limit in (("-v", resource.RLIMIT_AS), ("-d", resource.RLIMIT_DATA)):
+        if 0 <= (size := resource.getrlimit(limit)[0]) < MIN_MEMORY_LIMIT_BYTES:
+            raise InvalidRequestError(
+                f"`ulimit {option}` must be at least {MIN_MEMORY_LIMIT_BYTES // 1024} KiB, "
+                f"got {size // 1024}"
+            )
 
 
 def _find_run(client: Client, name: str) -> RunInfo | None:
@@ -455,6 +465,7 @@ def open_sources(
     clusters of a run on the other side. Leaving the block checks what the records that it has read
     say about their scores, so print a decision only after it.
     """
+    _check_memory_limits()
     with contextlib.ExitStack() as stack:
         runs: dict[int, RunSource] = {}
         client = None
@@ -471,7 +482,12 @@ def open_sources(
             if index not in runs
         }
         sources = [runs.get(index) or files[index] for index in range(len(sides))]
-        options.check_options_used({kind for item in files.values() for kind in item.files.kinds})
+        kinds = {kind for item in files.values() for kind in item.files.kinds}
+        # --test-id content also settles the identities in records that were imported earlier.
+        is_used = options.test_id == "content" and (runs or "record file" in kinds)
+        (dataclasses.replace(options, test_id=None) if is_used else options).check_options_used(
+            kinds
+        )
         check_consistency(_list_logs(sources), options)
         _align_metrics(sources, arguments.get("metric"))
         yield sources

@@ -134,7 +134,7 @@ class _ExportSummary:
 
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""
-        omissions = self._imports.list_gaps(None)
+        omissions = self._imports.list_gaps()
         if count := self.counts[False]:
             omissions.append(f"{count:,} records have no scores, and have no row in the table")
         if self._has_altered_text:

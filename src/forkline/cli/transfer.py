@@ -1,6 +1,7 @@
 """`forkline runs submit` and `forkline runs export`."""
 
 import contextlib
+import dataclasses
 import gzip
 import json
 import os
@@ -75,16 +76,19 @@ def submit_files(
         run = _find_target_run(client, run_id, create)
         run_arguments = get_run_arguments(run) if run else {}
         options = selection.build_options(given, allow_incomplete, run_arguments)
+        is_existing_run = run is not None or not create
+        options = dataclasses.replace(options, allow_unscored=is_existing_run)
         source = stack.enter_context(FileSource(files, options))
         arguments = resolve_arguments(given, [source])
         _name_worker(source, worker_id, run)
-        if run is not None or not create:
+        if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
         # A log that arrives after the seal labels no run, so `runs amend` reads this mark.
         for log in filter(lambda log: log.gaps, source.files.logs):
             log.metadata[INCOMPLETE_EXPORT_FIELD] = log.gaps[0][:MAX_LABEL_LENGTH]
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
-        record_count, batches = stack.enter_context(spool_records(source.iterate_records()))
+        records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
+        record_count, batches = stack.enter_context(spool_records(records))
         source.check_complete(allow_incomplete)
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
             if run is None and create:
@@ -116,6 +120,8 @@ def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | 
 
 def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | None") -> None:
     """Give `worker_id` to the logs and tables, whose own IDs differ in each execution."""
+    from forkline.importers.table_attempts import distinguish_equal_attempts
+
     logs = [log for log in source.files.logs if not log.has_worker_column]
     if worker_id is not None:
         if not logs:
@@ -123,7 +129,9 @@ def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | No
                 f"--worker-id {worker_id!r} applies to none of the inputs; they name their workers"
             )
         for log in logs:
+            log.replicate_key = [log.worker_id, log.replicate_key]
             log.worker_id, log.has_worker_column = worker_id, True
+        distinguish_equal_attempts(logs)
     elif logs and run and run.expected_workers:
         print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
 

@@ -162,7 +162,7 @@ class FileSet:
                     f"the logs declare clusters by {format_names(sorted(names))}; "
                     "choose with --cluster-by"
                 )
-            arguments["cluster_by"] = min(names)
+            arguments["cluster_by"] = self._options.cluster_by or min(names)
         fractional, unbounded = set[str](), set[str]()
         for log in self.logs:
             for metric, scores in log.scores.items():
@@ -274,7 +274,7 @@ class FileSet:
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
-        add_missing_samples(self.logs)
+        add_missing_samples(self.logs, self._options)
         assign_tags(self.logs)
         for log in self.logs:
             for diagnostic in log.diagnostics:

@@ -57,6 +57,9 @@ class ImportOptions:
     no_summary_rows: bool = False  # a row that resembles a total is a test
     cluster_by: str | None = None  # a tag that the records must keep
     where: Mapping[str, str] = field(default_factory=dict)  # tags to keep; selects a table's rows
+    allow_unscored: bool = (
+        False  # the files are a part of a run, so all of their scores may be null
+    )
     is_run_metric: bool = False  # `metric` is that of a run, and not the caller's choice
 
     @property

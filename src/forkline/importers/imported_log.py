@@ -95,6 +95,11 @@ class ImportedLog:
         return self.scores.get(self.metric, {})
 
     @property
+    def has_score(self) -> bool:
+        """Whether any value of `metric` is not null."""
+        return any(map(list_present_scores, self.selected_scores.values()))
+
+    @property
     def source_metric(self) -> str:
         """The name of `metric` in the file."""
         return self.source_metrics.get(self.metric, self.metric)

@@ -199,6 +199,7 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
     if any(sample.scores for sample in log.samples) or log.status != "success":
         _add_scores(imported, log, options, test_ids)
     else:
+        imported.offered_metrics = [item.name for item in log.eval.scorers or ()]
         imported.sample_counts = Counter(test_ids[str(sample.id)] for sample in log.samples)
     imported.tag_fields = TagFields(
         {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},

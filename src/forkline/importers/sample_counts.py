@@ -3,28 +3,27 @@
 from collections.abc import Sequence
 
 from forkline.errors import InvalidRecordError
-from forkline.importers.imported_log import ImportedLog, describe_samples, list_present_scores
+from forkline.importers.import_options import ImportOptions
+from forkline.importers.imported_log import ImportedLog, describe_samples
+from forkline.records.record_layout import DEFAULT_METRIC
 
 
-def _has_score(log: ImportedLog) -> bool:
-    return any(map(list_present_scores, log.scores.get(log.metric, {}).values()))
-
-
-def add_missing_samples(logs: Sequence[ImportedLog]) -> None:
+def add_missing_samples(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
     """Add a null for each of a log's `sample_counts` that its importer has given no value.
 
     Raises:
-        InvalidRecordError: No log has a score.
+        InvalidRecordError: No log has a score, and `options` do not allow that.
     """
-    scored = next(filter(_has_score, logs), None)
+    scored = next((log for log in logs if log.has_score), None)
     for log in logs:
-        if scored is None:
+        if scored is None and not options.allow_unscored:
             unit = "row" if log.kind == "table" else "sample"
             metric = f" for metric {log.source_metric!r}" if log.metric else ""
             message = f"{log.file_name}: no {unit} has a score{metric}"
             raise InvalidRecordError(message, file=log.file_name)
         if not log.metric:  # All of its samples errored, so it names none.
-            log.metric = scored.metric
+            choices = (options.metric, options.score_key, options.scorer, *log.offered_metrics)
+            log.metric = scored.metric if scored else next(filter(None, choices), DEFAULT_METRIC)
         scores, names = log.scores.get(log.metric, {}), []
         for test_id, count in log.sample_counts.items():
             if (missing_count := count - len(scores.get(test_id, ()))) > 0:

@@ -87,7 +87,7 @@ def _limit_names(names: Iterable[str]) -> list[str]:
 def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescription:
     """Return what the records of `log` say about their scores."""
     source_metrics: dict[str, str | None] = dict(log.source_metrics)
-    if options.declares_one_metric:
+    if options.declares_one_metric or not log.has_score:
         source_metrics |= dict.fromkeys((log.metric, DEFAULT_METRIC))
     definition = ScoreDefinition(
         kind=log.kind,
@@ -193,8 +193,8 @@ class ImportedRecords:
             for definition, worker_id, tests, digests in self._groups.values()
         ]
 
-    def list_gaps(self, surplus_worker_count: int | None) -> list[str]:
-        """Return what the records lack. The argument is None without `expected_workers`."""
+    def list_gaps(self, worker_count: int = 0, expected_workers: int | None = None) -> list[str]:
+        """Return what the records lack. The arguments are those of their run, if any."""
         gaps = [
             f"{self._name} has {len(test_ids):,} of the {count:,} tests of worker {worker_id!r}"
             for (worker_id, count), test_ids in self._split_workers.items()
@@ -202,7 +202,7 @@ class ImportedRecords:
         ]
         reruns = [sorted(item) for item in self._workers_by_shard.values() if len(item) > 1]
         rerun_count = sum(len(item) - 1 for item in reruns)
-        if surplus_worker_count is not None and rerun_count > max(0, surplus_worker_count):
+        if expected_workers and rerun_count > max(0, worker_count - expected_workers):
             gaps.append(
                 f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
                 "tests, and without `runs submit --worker-id` they may be reruns of one job"

@@ -318,7 +318,11 @@ class _TableImport:
             tag_names={names[index] for index in tag_indexes},
             test_names=[header.names[index] for index in columns.tests],
             alias_names=[names[index] for index in columns.aliases if index in columns.others],
-            attempt_names=[header.names[index] for index in columns.attempt_numbers],
+            attempt_names=[
+                header.names[index]
+                for index in columns.attempt_numbers
+                if any(self._read_texts(index))
+            ],
             is_export=header.is_export,
         )
 

@@ -88,7 +88,7 @@ def _split_attempts(
     ]
 
 
-def _distinguish_equal_attempts(logs: Sequence[ImportedLog]) -> None:
+def distinguish_equal_attempts(logs: Sequence[ImportedLog]) -> None:
     """Give an observation ID to each further attempt of a worker whose record would be a copy."""
     first_keys: dict[str, object] = {}
     log_counts = Counter(log.worker_id for log in logs)
@@ -125,5 +125,5 @@ def align_attempts(all_logs: Sequence[ImportedLog]) -> list[ImportedLog]:
     # No attempt is missing, but records with unequal repeats would say so.
     if len(set(totals.values())) == 1 and len(lengths) > 1:
         logs = [part for log in logs for part in _split_attempts(log, ranks_by_test)]
-    _distinguish_equal_attempts(logs)
+    distinguish_equal_attempts(logs)
     return [log for log in all_logs if id(log) not in tables] + logs

@@ -39,7 +39,7 @@ _ENTITY_NAME = re.compile(
 )
 _RANDOM_ID = re.compile(r"[\da-f-]{8,}")
 _ATTEMPT_NAME = re.compile(
-    r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|retry|try|rollout|execution)"
+    r"(repeat|repetition|rep|replicate|trial|epoch|seed|attempt|rollout|execution)"
     r"(_(id|name|idx|index|number|num|no))?"
 )
 _INDEX_NAME = re.compile(r"|index|unnamed:_0|_index_level_0_")  # the row labels of pandas and R
