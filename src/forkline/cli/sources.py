@@ -44,7 +44,7 @@ from forkline.records.export_mark import (
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
 from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
-from forkline.schema import RUN_ID_PATTERN, MethodOptions, RunConfig, RunInfo
+from forkline.schema import RUN_ID_PATTERN, SIDE_OPTION_NAMES, MethodOptions, RunConfig, RunInfo
 
 PROGRESS_INTERVAL = 256
 MIN_MEMORY_LIMIT_BYTES = 2**28
@@ -323,6 +323,8 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
     declared: dict[str, Any] = {}
     for declaration in chain.from_iterable(item.list_declarations() for item in sources):
         for name, value in declaration.items():
+            if name == "branch_depth" and len(sources) > 1:
+                continue  # Each side of a comparison keeps its own.
             first = declared.setdefault(name, value)
             if isinstance(first, dict) and isinstance(value, dict):  # ranges by metric
                 value, first = first | value, value | first
@@ -338,14 +340,21 @@ def resolve_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[
 
 
 def resolve_local_arguments(given: dict[str, Any], sources: Sequence[Source]) -> dict[str, Any]:
-    """Return `resolve_arguments`, and declare shards if each source is one evaluation's files.
+    """Return `resolve_arguments`, and declare shards if the one source is one evaluation's files.
 
     A run must not store that declaration, because it can take the records of further workers.
+    For two `sources`, the SIDE_OPTION_NAMES are only those `given`; see `compare_sources`.
     """
-    are_shards = all(
-        isinstance(source, FileSource) and source.files.is_split_evaluation for source in sources
-    )
-    return ({"branch_depth": 0} if are_shards else {}) | resolve_arguments(given, sources)
+    arguments, (source, *others) = resolve_arguments(given, sources), sources
+    if others:
+        return {k: v for k, v in arguments.items() if k in given or k not in SIDE_OPTION_NAMES}
+    are_shards = isinstance(source, FileSource) and source.files.is_split_evaluation
+    return ({"branch_depth": 0} if are_shards else {}) | arguments
+
+
+def _resolve_side_arguments(source: Source, arguments: dict[str, Any]) -> dict[str, Any]:
+    own = resolve_local_arguments(arguments, [source])
+    return {name: own[name] for name in SIDE_OPTION_NAMES if name in own}
 
 
 def check_export_options(
@@ -353,6 +362,7 @@ def check_export_options(
 ) -> None:
     """Refuse the `result` of an export that was pooled without the options of its run."""
     used = arguments | {"metric": result.metric or arguments.get("metric")}
+    used |= _resolve_side_arguments(source, arguments)
     if isinstance(source, FileSource) and (message := source.describe_omitted_options(given, used)):
         raise InvalidRequestError(message)
 
@@ -363,7 +373,8 @@ def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any
         return source_a.client.compare(source_a.name, source_b.name, **arguments)
     from forkline.pooling.comparison import compare_stored
 
-    options = build_pooling_options(**arguments)
+    sides = [_resolve_side_arguments(source, arguments) for source in (source_a, source_b)]
+    options = build_pooling_options(**arguments, sides=sides)
     records = source_a.iterate_records(), source_b.iterate_records()
     comparison = compare_stored(*records, options, needs_worker_layout=True)
     return msgspec.structs.replace(
