@@ -201,6 +201,7 @@ class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
     # Of the records, where the result has another: 0.3.0 could seal with the digest of no set.
     record_set_digest: Annotated[str, Meta(max_length=64)] | None = None
+    is_restoring: bool = False  # True: stop serving other clients, until the restore is finished
 
     def __post_init__(self) -> None:
         if (self.result is None) != (self.sealed_at is None):

@@ -4,9 +4,11 @@ import contextlib
 import json
 
 import pytest
+from msgspec.structs import replace
 
 import forkline
 from forkline.backup import backup_restorer, backup_writer, restore_backup, write_backup
+from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
 from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
 from forkline.schema import RunRestoration
 from tests.cluster.helpers import (
@@ -64,20 +66,23 @@ def interrupt_restore(client, path, batch_count):
             restore_backup(client, path)
 
 
+@pytest.mark.parametrize("is_created_first", [False, True])
 @pytest.mark.parametrize("batch_count", [10, 31], ids=["before the seal", "in the late records"])
 def test_run_that_is_being_restored_serves_no_client_and_no_backup(
-    open_client, tmp_path, batch_count
+    open_client, tmp_path, batch_count, is_created_first
 ):
     source, target = open_client(), open_client("--request-timeout-seconds", "1")
     create_run(source, "a", late_records=LATE_RECORDS)
     create_run(source, "b")
     write_backup(source, tmp_path)
+    if is_created_first:
+        target.create_run("a")
     interrupt_restore(target, tmp_path, batch_count)
 
     assert target.get_run("a").is_restoring
     for method, path, body in (
-        ("POST", "/records", generate_records(1, seed=2)),
         ("POST", "/seal", {}),
+        ("POST", "/records", generate_records(1, seed=2)),
         ("GET", "/result", None),
         ("GET", "/records", None),
         ("GET", "/late_records", None),
@@ -93,6 +98,28 @@ def test_run_that_is_being_restored_serves_no_client_and_no_backup(
         assert target.export_result(run_id) == source.export_result(run_id)
     assert len(export_raw(target, "a", late=True)) == len(LATE_RECORDS)
     assert not write_backup(target, tmp_path).failures
+
+
+def test_unfinished_restore_fails_the_status_and_escapes_auto_seal_and_retention(
+    open_client, tmp_path
+):
+    source, target = open_client(), open_client("--retention-seconds", "1")
+    options = {"expected_workers": 2, "auto_seal": True}
+    create_run(source, "open", **options)
+    interrupt_restore(target, write_backup(source, tmp_path / "first").manifest_path, 10)
+    create_run(source, "late", late_records=LATE_RECORDS)
+    interrupt_restore(target, write_backup(source, tmp_path / "second").manifest_path, 31)
+    create_run(target, "witness", is_sealed=False, **options)
+    wait_until(lambda: list(target.list_runs("deleted", prefix="witness")))
+    assert {run.run_id: run.state for run in target.list_runs()} == {
+        "open": "open",
+        "late": "sealed",
+    }
+    wait_until(
+        lambda: any(
+            "the restore of runs late, open" in p for p in target.get_cluster_status().problems
+        )
+    )
 
 
 def test_earlier_manifest_does_not_finish_the_restore_of_a_later_one(open_client, tmp_path):
@@ -113,7 +140,6 @@ def test_restore_adds_records_and_seals_and_refuses_every_other_difference(
     changed_ids = ["deleted", "labelled", "pinned"]
     for run_id in changed_ids:
         create_run(source, run_id)
-    # The last worker's second record must not miss an automatic seal on the target.
     options = {"expected_workers": 30, "auto_seal": True}
     create_run(source, "sealed", RECORDS[:5], is_sealed=False, **options)
     earlier_path = write_backup(source, tmp_path / "backup").manifest_path
@@ -229,6 +255,32 @@ def test_newest_manifest_is_never_an_earlier_state(open_client, tmp_path, change
     summary.manifest_path.write_bytes(earlier_path.read_bytes())  # as 0.3.0 would have written
     with pytest.raises(InvalidRequestError, match="manifest-000002"):
         restore_backup(target, tmp_path)
+
+
+def rewrite_as_format_1(path, **run_fields):
+    entries, failures, _ = read_manifest(path)
+    entries = {key: replace(e, run=replace(e.run, **run_fields)) for key, e in entries.items()}
+    path.write_bytes(encode_manifest(Manifest(entries, failures, 1)))
+
+
+def test_several_manifests_of_format_1_do_not_hide_a_seal(open_client, tmp_path):
+    client = open_client()
+    create_run(client, "a", is_sealed=False)
+    rewrite_as_format_1(open_path := write_backup(client, tmp_path).manifest_path)
+    client.seal("a")
+    rewrite_as_format_1(write_backup(client, tmp_path).manifest_path)
+    for number in 3, 4:
+        (tmp_path / f"manifest-{number:06d}.jsonl").write_bytes(open_path.read_bytes())
+    with pytest.raises(InvalidRequestError, match="manifest-000002"):
+        restore_backup(client, tmp_path)
+
+
+def test_restore_of_an_unnormalized_option_can_be_repeated(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    source.create_run("a")
+    rewrite_as_format_1(write_backup(source, tmp_path).manifest_path, cluster_by="cate\u0301gorie")
+    for _ in range(2):
+        assert restore_backup(target, tmp_path).run_counts == {"open": 1}
 
 
 def test_backup_outlasts_exports_that_a_seal_or_a_deletion_breaks(

@@ -57,6 +57,15 @@ def test_replaced_cluster_is_refused_until_the_client_is_closed(start_node):
     assert [r.headers.get(CLUSTER_ID_HEADER) for r in node.requests] == [None, "a", None]
 
 
+def test_client_keeps_its_cluster_on_another_event_loop(start_node):
+    """A forked process gets a new loop in the same way."""
+    node = start_node(reply_with(encode_reply(200, ACKNOWLEDGEMENT, format_header("a"))))
+    client = AsyncClient(node.url, **NO_HEDGING)
+    for _ in range(2):
+        asyncio.run(client.submit("r1", RECORD))
+    assert [r.headers.get(CLUSTER_ID_HEADER) for r in node.requests] == [None, "a"]
+
+
 def test_concurrent_first_calls_are_acknowledged_by_one_cluster(start_node):
     barrier = threading.Barrier(2)
 

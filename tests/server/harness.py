@@ -87,7 +87,7 @@ class ScriptedServices:
     def send_appends(self):
         self.early_send_count += 1
 
-    def submit(self, run_id, buffers, record_count=None, arrival_times=(), is_continuation=False):
+    def submit(self, run_id, buffers, record_count=None, arrival_times=(), request_parts=None):
         records = [record for buffer in buffers for record in split_records(buffer)]
         assert len(records) == (len(buffers) if record_count is None else record_count)
         self.score_policy.check_records(records)

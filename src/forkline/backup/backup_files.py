@@ -23,7 +23,7 @@ ARCHIVE_DIRECTORY = "archives"
 
 
 class ManifestHeader(msgspec.Struct, frozen=True):
-    # In version 1, no run has both an entry and a failure, or its `initial_labels`.
+    # In version 1, an entry can be behind an earlier one, and lacks `initial_labels`.
     format_version: Literal[1, 2]
     sha256: str  # of the following lines
     failures: dict[str, str]  # the runs that were not saved from the cluster, with the reasons
@@ -45,11 +45,14 @@ class RunEntry(msgspec.Struct, frozen=True, omit_defaults=True):
 class Manifest(NamedTuple):
     entries: dict[str, RunEntry]  # by run ID
     failures: dict[str, str]  # as in `ManifestHeader`
+    format_version: Literal[1, 2] = 2
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
     content = msgspec.json.Encoder().encode_lines(manifest.entries.values())
-    header = ManifestHeader(2, hashlib.sha256(content).hexdigest(), manifest.failures)
+    header = ManifestHeader(
+        manifest.format_version, hashlib.sha256(content).hexdigest(), manifest.failures
+    )
     return b"%b\n%b" % (msgspec.json.encode(header), content)
 
 
@@ -62,7 +65,9 @@ def read_manifest(path: Path) -> Manifest:
         entries = msgspec.json.Decoder(RunEntry).decode_lines(content)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise CorruptDataError(f"{path} is not a manifest of a backup: {error}") from None
-    return Manifest({entry.run.run_id: entry for entry in entries}, header.failures)
+    return Manifest(
+        {entry.run.run_id: entry for entry in entries}, header.failures, header.format_version
+    )
 
 
 def list_manifests(directory: Path) -> list[Path]:

@@ -8,7 +8,7 @@ from collections import Counter
 from itertools import chain
 from pathlib import Path
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from forkline.backup.backup_files import (
     MANIFEST_PATTERN,
@@ -24,6 +24,7 @@ from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.client import Client
 from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
+from forkline.documents import convert_document
 from forkline.errors import (
     ConflictError,
     ForklineError,
@@ -50,7 +51,7 @@ def restore_backup(client: Client, path: Path) -> BackupSummary:
         raise InvalidRequestError(f"{path} has no file named {MANIFEST_PATTERN}")
     *earlier_paths, manifest_path = manifest_paths
     directory = manifest_path.parent
-    entries, failures = read_manifest(manifest_path)
+    entries, failures, _ = read_manifest(manifest_path)
     failures = {run_id: reason for run_id, reason in failures.items() if run_id not in entries}
     # Earlier releases recorded no failure for these.
     regressions = find_regressions(entries, earlier_paths)
@@ -97,8 +98,6 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
         client.delete_run(run_id)
         return
     _add_content(client, directory, entry, target)
-    if target.is_restoring:
-        client.finish_restore(run_id, RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned))
 
 
 def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
@@ -113,43 +112,57 @@ def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
         raise ConflictError(
             f"the cluster has another run {run.run_id!r}; restore into a new cluster"
         )
-    names = [*RunOptions.__struct_fields__, "is_pinned"]
-    names += ["roster_digest"] if entry.roster else []
-    if target.state == "open":
-        names.remove("auto_seal")  # `_add_content` sets it
+    actual, expected = _get_description(target), _get_description(run)
+    if not entry.roster:  # an operator may have given it up
+        del expected["roster_digest"]
+    if target.state == "open":  # an interrupted restore of 0.3.0 has left it off
+        del expected["auto_seal"]
     if differences := [
-        f"{name}={getattr(target, name)!r}, not {getattr(run, name)!r}"
-        for name in names
-        if getattr(target, name) != getattr(run, name)
+        f"{name}={actual[name]!r}, not {value!r}"
+        for name, value in expected.items()
+        if actual[name] != value
     ]:
         raise ConflictError(
             f"the cluster has it with {', '.join(differences)}; a restore does not overwrite that"
         )
 
 
+def _get_description(run: RunInfo) -> dict[str, object]:
+    """Earlier releases stored the names of metrics and tags without normalizing them."""
+    options = convert_document(get_creation_fields(run, RunOptions), RunOptions)
+    state = {"labels": run.labels, "is_pinned": run.is_pinned, "roster_digest": run.roster_digest}
+    return asdict(options) | state
+
+
 def _add_content(client: Client, directory: Path, entry: RunEntry, target: RunInfo) -> None:
-    """Add the records, the seal and the late records that `target` lacks."""
+    """Add the records, the seal and the late records that `target` lacks, and let it serve."""
     run, run_id = entry.run, entry.run.run_id
     content = client.get_run_content(run_id)
     record_ids = read_saved_ids(directory, run_id, entry.records_digest)
     _require_earlier_content(content, record_ids, entry, target)
+    completion = RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned)
+    is_suspended = False  # whether this call has stopped the run from serving
     if content.result is None:
-        restoration = RunRestoration(created_at=run.created_at, lost_disks=run.lost_disks)
         missing_ids = record_ids.difference(content.record_ids)
-        if missing_ids and not target.is_restoring:
-            client.restore_run(run_id, restoration)  # suspends `auto_seal`
-        _send_records(client, directory, run_id, entry.records_digest, missing_ids)
-        restoration = replace(
-            restoration,
-            auto_seal=run.auto_seal,
-            result=entry.result,
-            sealed_at=run.sealed_at,
-            record_set_digest=entry.result and entry.records_digest,
+        restoration = RunRestoration(
+            created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
         )
-        client.restore_run(run_id, restoration)
+        if is_suspended := not target.is_restoring and bool(missing_ids or entry.result):
+            client.restore_run(run_id, replace(restoration, is_restoring=True))
+        _send_records(client, directory, run_id, entry.records_digest, missing_ids)
+        digest = entry.result and entry.records_digest
+        seal = {"result": entry.result, "sealed_at": run.sealed_at, "record_set_digest": digest}
+        try:
+            client.restore_run(run_id, replace(restoration, **seal))
+        except ConflictError:
+            if is_suspended:  # an ingress that had cached the run has acknowledged another record
+                client.finish_restore(run_id, completion)
+            raise
     late_ids = read_saved_ids(directory, run_id, entry.late_records_digest)
     missing_ids = late_ids.difference(content.late_record_ids)
     _send_records(client, directory, run_id, entry.late_records_digest, missing_ids)
+    if target.is_restoring or is_suspended:
+        client.finish_restore(run_id, completion)
 
 
 def _require_earlier_content(
@@ -164,7 +177,7 @@ def _require_earlier_content(
         )
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
-    if other_ids and (entry.result or not is_in_use):
+    if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):
         advice = "; finish its restore from the later manifest" if target.is_restoring else ""
         raise ConflictError(
             f"it has {len(other_ids)} records in the cluster that the backup lacks{advice}"

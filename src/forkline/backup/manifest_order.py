@@ -24,6 +24,8 @@ def find_regressions(
     """Return the runs of which `entries` lack something that an earlier manifest has."""
     regressions = {}
     for path, run_id, earlier in _iterate_last_entries(earlier_paths):
+        if run_id in regressions:
+            continue
         if problem := _describe_regression(path.parent, entries.get(run_id), earlier):
             reason = (
                 f"{problem.format(manifest=path.name)}; if that is lost, or this is another "
@@ -34,14 +36,18 @@ def find_regressions(
 
 
 def _iterate_last_entries(paths: list[Path]) -> Iterator[tuple[Path, str, RunEntry | None]]:
-    """Yield the newest entry of each run that the last non-empty manifest names, with its path."""
+    """Yield the newest entry of each run that the last non-empty manifest names, with its path.
+
+    An entry of format 1 was compared with no earlier one, so those follow it.
+    """
     pending_paths: dict[str, Path] = {}  # by run ID
     for path in reversed(paths):
         with contextlib.suppress(CorruptDataError):
-            entries, failures = read_manifest(path)
+            entries, failures, format_version = read_manifest(path)
             pending_paths = pending_paths or dict.fromkeys([*entries, *failures], path)
             for run_id in [run_id for run_id in pending_paths if run_id in entries]:
-                del pending_paths[run_id]
+                if format_version > 1:
+                    del pending_paths[run_id]
                 yield path, run_id, entries[run_id]
             if entries and not pending_paths:
                 return

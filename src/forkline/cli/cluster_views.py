@@ -96,7 +96,11 @@ def _build_node_row(node: NodeStatus) -> list[Cell]:
 
 
 def _describe_state(run: RunInfo) -> str:
-    flags = {"incomplete": run.is_incomplete, "late records": run.has_late_records}
+    flags = {
+        "incomplete": run.is_incomplete,
+        "late records": run.has_late_records,
+        "restoring": run.is_restoring,
+    }
     return ", ".join([run.state, *(name for name, is_set in flags.items() if is_set)])
 
 

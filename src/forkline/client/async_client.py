@@ -113,6 +113,8 @@ class AsyncClient:
         if self._session and self._loop is asyncio.get_running_loop():
             session, self._session = self._session, None
             await session.close()
+        elif self._session:
+            self._session.pool.cluster_id = ""
 
     async def create_run(self, run_id: str, **config: Unpack[RunArguments]) -> RunInfo:
         """Create a run. Raises `RunExistsError` if it exists with a different configuration."""
@@ -452,7 +454,9 @@ class AsyncClient:
     def _get_session(self) -> ClientSession:
         loop = asyncio.get_running_loop()
         if self._session is None or self._loop is not loop:
+            cluster_id = self._session.pool.cluster_id if self._session else ""
             self._session, self._loop = ClientSession(self.urls, self._options), loop
+            self._session.pool.cluster_id = cluster_id
         return self._session
 
 

@@ -161,8 +161,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # Set with a seal or a deletion, and cleared once a majority of the replicas has witnessed it.
     is_unconfirmed: bool = False
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
-    # Set only at the creation, so no process has cached the run as one that serves clients.
-    is_restoring: bool = False
+    is_restoring: bool = False  # it has only a part of its backup, and serves no other client
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False

@@ -472,7 +472,8 @@ class ArchiveManager:
             run = await self._runs.confirm_run(run)  # another close may yet need the batches
         current = run.get_stream(stream.stream_id)
         is_due = (current.state, current.record_set_digest) == ("closed", stream.record_set_digest)
-        if is_due and not run.is_deleted:
+        # A run stays active during its restore, so that the status names it.
+        if is_due and not (run.is_deleted or run.is_restoring):
             archived = run.replace_stream(stream.stream_id, state="archived", manifest=None)
             if await self._context.registry.replace_run(archived, run):
                 self._archived_ids.add(stream.stream_id)

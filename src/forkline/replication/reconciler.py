@@ -247,7 +247,11 @@ class Reconciler:
         )
 
     async def list_blockers(self, request: ListBlockers) -> dict[str, Blocker]:
-        blockers: dict[str, Blocker] = {}
+        blockers = {
+            run.primary_stream.stream_id: Blocker(is_restoring=True)
+            for run in self.poller.active_runs.values()
+            if run.is_restoring
+        }
         for run in self._orphaned_runs.values():
             if self._witness.needs_copy(run):  # no notification follows a slot that has moved away
                 blockers |= find_removed_quorum(run, self._removed_names)

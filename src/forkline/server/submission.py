@@ -12,6 +12,7 @@ from forkline.records.encoding import split_records
 from forkline.records.ingest import parse_body
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE
+from forkline.replication.appender import Submission
 from forkline.schema import Acknowledgement
 from forkline.server.body_parser import BodyParser
 from forkline.server.http.decompression import iterate_decompressed
@@ -141,9 +142,10 @@ class Submitter:
         if len(parts) > 1:
             await self._check_parts(request.resource_id, parts)
         late_ids: dict[str, None] = {}
+        submitted: list[Submission] = []
         for index, records in enumerate(parts):
             try:
-                await self._runs.submit(request.resource_id, records, is_continuation=index > 0)
+                await self._runs.submit(request.resource_id, records, request_parts=submitted)
             except RunSealedError as error:
                 late_ids.update(dict.fromkeys(error.late_record_ids))
             except OverloadedError as error:

@@ -68,6 +68,11 @@ def _begin_seal(run: Run) -> Run:
     return require_all_streams(run).fence_records()
 
 
+def _begin_requested_seal(run: Run) -> Run:
+    """Only its restore seals a run that is being restored."""
+    return _begin_seal(require_restored(run))
+
+
 def _list_digests(streams: Iterable[Stream]) -> dict[str, str | None]:
     return {stream.stream_id: stream.record_set_digest for stream in streams}
 
@@ -175,8 +180,9 @@ class Lifecycle:
         await self.reducers.prepare_seal(selection, min_worker_count)
         if not allow_incomplete:
             await self._require_complete(selection)
-        if guard:  # The fence is the request's effect: any node finishes a seal that has begun.
-            await self.runs.modify_run(selection.run_id, guard.wrap_change(_begin_seal))
+        # The fence is a request's effect: any node finishes a seal that has begun.
+        change = guard.wrap_change(_begin_requested_seal) if guard else _begin_requested_seal
+        await self.runs.modify_run(selection.run_id, change)
         return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:

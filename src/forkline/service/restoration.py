@@ -1,6 +1,6 @@
 """The steps by which a run of a backup becomes a run of this cluster.
 
-It is created with `is_restoring`, which keeps every other client from it. It then gets its records,
+It first gets `is_restoring`, which keeps every other client from it. It then gets its records,
 its times and sealed result, and its late records. The last commit adds its labels and its pin.
 """
 
@@ -14,6 +14,7 @@ from forkline.replication.reducers import RecordCounts, Selection
 from forkline.schema import RestoreCompletion, RunContent, RunRestoration
 from forkline.service.lifecycle import Lifecycle, get_restored_digest, require_live
 from forkline.service.request_guard import RunRequestGuard
+from forkline.service.scaling.run_mover import RunMover
 
 
 async def restore_run(
@@ -39,7 +40,11 @@ async def restore_run(
 
     def apply_restoration(run: Run) -> Run:
         if run.state != "open":
+            if restoration.result is None:
+                raise ConflictError(f"run {run_id!r} is {run.state}, expected open")
             return run
+        if restoration.is_restoring and not run.is_restoring:
+            run = replace(run, is_restoring=True).advance_placement()
         stream = run.primary_stream
         # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
@@ -58,8 +63,8 @@ async def restore_run(
         run = await lifecycle.close_records(run_id)
         if run.result != restoration.result.encode():
             raise ConflictError(f"run {run_id!r} is sealed with another result")
-    elif run.state != "open" and run.created_at != restoration.created_at:
-        raise ConflictError(f"run {run_id!r} is {run.state}, expected open")
+    elif restoration.is_restoring:
+        await RunMover(lifecycle).invalidate_caches(run)
     return run
 
 

@@ -108,14 +108,14 @@ class Submissions:
         record_count: int | None = None,
         arrival_times: Sequence[float] = (),
         *,
-        is_continuation: bool = False,
+        request_parts: list[Submission] | None = None,
     ) -> asyncio.Future[None]:
         """Store records. The future resolves once a majority of the run's replicas has them.
 
         `buffers` hold `record_count` stored records, or one each if that is None. The future fails
         with `RunSealedError` once those that missed the seal are stored as late records.
-        `arrival_times` are those of `Appender.append`. `is_continuation` means that an earlier part
-        of the same request is stored, so the run's quota does not apply.
+        `arrival_times` are those of `Appender.append`. `request_parts` collects the parts of one
+        request. Once one of them may be stored, the run's quota does not apply to the others.
         """
         future: asyncio.Future[None] = self._loop.create_future()
         deadline = self._loop.time() + self._timeout_seconds
@@ -136,7 +136,9 @@ class Submissions:
             self._pending_run_bytes[run_id] = run_bytes + size
         record_count = len(buffers) if record_count is None else record_count
         submission = Submission(run_id, buffers, record_count, size, deadline, future)
-        submission.may_be_stored = is_continuation
+        if request_parts is not None:
+            submission.may_be_stored = any(part.may_be_stored for part in request_parts)
+            request_parts.append(submission)
         self._deadlines[future] = deadline
         if not self._is_expiry_scheduled:
             self._expire_submissions()

@@ -46,6 +46,8 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
     acceptance = f"cluster accept-loss {run_ids[0] if len(run_ids) == 1 else '--all'}"
     if blocker.seal_error:
         return f"the seal of {runs} does not finish: {blocker.seal_error}"
+    if blocker.is_restoring:
+        return f"the restore of {runs} is unfinished: wait, or repeat `forkline cluster restore`"
     if blocker.awaits_roster:
         return (
             f"the roster of {runs} is not stored: create the run again with the same roster, or "

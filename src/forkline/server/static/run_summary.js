@@ -24,6 +24,7 @@ export function renderStates(run) {
     run.is_incomplete && "incomplete",
     run.has_late_records && "late_records",
     run.lost_disks.length > 0 && "lost_disks",
+    run.is_restoring && "restoring",
     run.is_pinned && "pinned",
   ];
   return states.filter(Boolean).map((state) => createBadge(state));

@@ -73,6 +73,10 @@ class RunMover:
         if run.get_stream(stream_id).state == "fenced":
             await self._lifecycle.close_stream(run_id, stream_id)
 
+    async def invalidate_caches(self, run: Run) -> None:
+        """Make every read of the open `run` under an earlier placement version start again."""
+        await self._announce_streams(run)
+
     async def _add_streams(self, run: Run, groups: list[Names]) -> Run:
         """Every later step of the run needs each of `groups`, so all their nodes must be fit."""
         context = self._context
