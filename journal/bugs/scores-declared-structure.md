@@ -11,7 +11,8 @@
 
 **Cost.** Runs with two or three workers, or with a harmless small fork, are much wider by default. `two_strays` went from
 1.07 to 13.6 times the oracle's width, so the three scenarios with strays now declare `branch_depth=2`. `branch_depth=0` restores
-the width of shards. Uneven trees take two more rounds. The median widths of 32 other scenarios changed by at most 0.01 of
+the width of shards. Plans from a run without a lineage are larger: their power is 93% to 96%, for a target of 80%.
+Uneven trees take two more rounds. The median widths of 32 other scenarios changed by at most 0.01 of
 the oracle's, and those of a tree of 512 workers that share 90% of their tests from 0.0723 and 0.0275 to 0.0723 and 0.0276.
 
 **Kept.** The forks inside a dominant subtree are still branches. With the first fork alone, two means that agree by

@@ -7,7 +7,8 @@
 With 16 forks, each broken with probability 0.1, 82% of intervals covered: a run without a broken fork looked certain. The
 pseudo-score stood for at most the square root of a fork's tests, and for one test among flat workers. Both exceptions are
 deleted, and 99.8% of 400 trials cover. The cost is that a run without any failure has the lower bound of that many branches, 0.79
-for 16, until `branch_depth=0` declares shards. A few scattered failures give a higher one.
+for 16, until `branch_depth=0` declares shards. A few scattered failures give a higher one. `rare_failing_branch` went from 0.80 to 1.48
+times the oracle's width, and `pass_rate_of_99` from 1.17 to 1.43.
 
 That is also the open part: if working forks fail 2% of their tests, 81% of 150 trials cover. Letting a fork always fail whole
 covered 99%, but made three sound runs 4.9, 8.5 and 12.9 times as wide as the oracle's interval, from 1.1 to 1.2.
@@ -32,6 +33,7 @@ One branch with half of the workers and eight times the others' standard deviati
 
 ## Clones of every record in every uneven fork: open
 
-These are exactly the records of equal forks that repeat deterministic shards, so the original forks are lost. Nothing new was tried.
+These are exactly the records of equal forks that repeat deterministic shards, so the original forks are lost.
+With forks of 12, 3 and 1 workers, 32% of 100 trials cover. Nothing new was tried.
 
 **Tests.** `tests/pooling/scores/test_unseen_scores.py`, and `tests/known_issues/test_score_model_limits.py` for what is open.

@@ -27,7 +27,7 @@ A third rule finds records on the same tests that carry good scores over, graded
 of their differences. Graded passes that were carried over went from 0% to 100% of 150 trials.
 
 **Cost.** The widths above were measured while workers without a lineage were still shards. The last row: hard tests that are repeated by design give the records of graded retries. Runs whose tests have
-unequal numbers of holders take two more rounds, which made the reduce of 40,000 records take up to 0.3 s, from 0.04 s. Carried passes keep their bias, since equal records show no order; the interval covers.
+unequal numbers of holders take two more rounds, which made the reduce of 40,000 records take 0.21 s, from 0.04 s; with tests of Zipf popularity it takes 0.82 s. Carried passes keep their bias, since equal records show no order; the interval covers.
 
 **Wrong guess.** Comparing the first records with the mean of all attempts left a bias of 0.058 with eight forks. That
 mean is nearly unbiased; the estimate, which averages within each fork first, is not.
