@@ -4,7 +4,7 @@
 
 **How it showed.** A run that fails 0.7 passed it while 20 of 520 workers, with tests of their own, were outstanding. Null scores in small forks had
 30% of the weight, and the gate allowed for 5%. A model that is 0.05 worse passed by omitting 30 shared tests of its means. A slice
-ignored untagged nulls, and in a comparison null tests cancelled omitted ones. Equal scores of 1e30 overflowed the share.
+ignored untagged nulls, and in a comparison null tests cancelled omitted ones. Equal scores of 3e29 overflowed the share.
 
 **Cause.** The gate counted heads. The estimate weighs distinct tests and branches, and its interval has their effects.
 

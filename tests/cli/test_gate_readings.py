@@ -53,11 +53,12 @@ def test_null_tests_do_not_cancel_omitted_tests():
     assert [part.share for part in gated.missing_parts] == pytest.approx([0.2, 0.2])
 
 
+@pytest.mark.filterwarnings("error")
 def test_huge_equal_scores_have_a_missing_share():
     missing = forkline.pool(
-        [{"worker_id": "w", "scores": {"a": 1e30, "b": [1e30, None]}}]
+        [{"worker_id": "w", "scores": {"a": 3e29, "b": [3e29] * 3 + [None]}}]
     ).missing_scores
-    assert (missing.share, missing.present_mean) == (0.5, 1e30)
+    assert (missing.share, missing.present_mean) == pytest.approx((0.5, 3e29))
 
 
 def test_expected_tests_that_no_record_names_are_missing(run_command, write_records):

@@ -81,7 +81,7 @@ class RunChecker:
         self._check_statistics()
         self._check_completeness()
         self._check_seal(late_views)
-        for error in find_lifecycle_errors(self._operations, self._config):
+        for error in find_lifecycle_errors(self._operations, self._config, self._ids_by_line):
             self._report(*error)
 
     def _report(self, guarantee: Guarantee, operation: Operation, message: str) -> None:
@@ -161,6 +161,7 @@ class RunChecker:
         fields = json.loads(line)
         if fields.get("metadata", {}).keys() in (
             {"forkline_incomplete"},
+            {"forkline_options"},
             {"forkline_incomplete", "forkline_options"},
         ):  # `find_lifecycle_errors` checks which exports have these marks
             del fields["metadata"]

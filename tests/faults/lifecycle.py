@@ -21,10 +21,18 @@ CONFIG_DEFAULTS = {
     "require_scores": False,
     "cluster_by": None,
 }
+METHOD_OPTION_NAMES = (
+    "confidence",
+    "fixed_kinds",
+    "score_range",
+    "cluster_by",
+    "branch_depth",
+    "metric",
+)
 
 
 def find_lifecycle_errors(
-    operations: list[Operation], config: dict[str, Any]
+    operations: list[Operation], config: dict[str, Any], ids_by_line: dict[str, str]
 ) -> Iterator[tuple[Guarantee, Operation, str]]:
     """Check the replies for one run, which was created with `config`."""
     states = [(o, state) for o in operations if (state := _infer_state(o))]
@@ -37,8 +45,8 @@ def find_lifecycle_errors(
             is_backward = reached_at[later_state] < operation.started_at
             if is_backward and not _is_permitted(operation, state, later_state):
                 yield "single_seal", operation, f"the run is {state} after it was {later_state}"
-    yield from _find_mark_errors(states, reached_at["sealed"], operations)
     config = CONFIG_DEFAULTS | config
+    yield from _find_mark_errors(states, reached_at["sealed"], operations, config, ids_by_line)
     for operation in operations:
         if operation.status in (200, 201):
             for name, value, expected in _list_run_fields(operation, config):
@@ -47,21 +55,61 @@ def find_lifecycle_errors(
 
 
 def _find_mark_errors(
-    states: list[tuple[Operation, str]], sealed_at: float, operations: list[Operation]
+    states: list[tuple[Operation, str]],
+    sealed_at: float,
+    operations: list[Operation],
+    config: dict[str, Any],
+    ids_by_line: dict[str, str],
 ) -> Iterator[tuple[Guarantee, Operation, str]]:
-    """Every exported record of an open or incomplete run is marked, and none of a complete run."""
+    """Every exported record of an open or incomplete run is marked, and none of a complete run.
+
+    Late records make a run without expected workers incomplete. Every record has the run's options.
+    """
     open_until = max((o.started_at for o, state in states if state == "open"), default=-math.inf)
     seals = (o for o, state in states if state == "sealed" and o.kind in RESULT_KINDS)
     result = next((parse_result(o) for o in seals if o.status == 200), None)
     has_gap = result and (result["is_incomplete"] or result.get("lost_disks"))
+    options = {
+        name: sorted(config[name]) if name == "fixed_kinds" else config[name]
+        for name in METHOD_OPTION_NAMES
+        if config.get(name) != CONFIG_DEFAULTS.get(name)
+    }
+    # The submissions that may have stored a late record, and the time by which one has.
+    submits = [o for o in operations if o.kind == "submit" and o.status != 200]
+    submits = submits if config["expected_workers"] is None else []
+    refusals = (o for o in submits if o.status == 409)
+    late_by = min(
+        (o.ended_at for o in refusals if json.loads(o.response).get("late_record_ids")),
+        default=math.inf,
+    )
+
+    def may_omit_late_records(export: Operation) -> bool:
+        exported_ids = set(map(ids_by_line.get, export.response.splitlines()))
+        requests = (o.request for o in submits if o.started_at < export.ended_at)
+        lines = (line for request in requests for line in request.splitlines())
+        return any(ids_by_line[line] not in exported_ids for line in lines)
+
     for operation in operations:
         if operation.kind not in ("export", "late_export") or operation.status != 200:
             continue
         marks = {'"forkline_incomplete"' in line for line in operation.response.splitlines()}
-        if False in marks and (True in marks or has_gap or operation.ended_at < open_until):
+        is_late_export = operation.kind == "late_export"
+        needs_mark = has_gap or (not is_late_export and late_by < operation.started_at)
+        allows_mark = has_gap or (not is_late_export and may_omit_late_records(operation))
+        if False in marks and (True in marks or needs_mark or operation.ended_at < open_until):
             yield "contract", operation, "a record of an open or incomplete run is not marked"
-        if True in marks and result and not has_gap and sealed_at < operation.started_at:
+        if True in marks and result and not allows_mark and sealed_at < operation.started_at:
             yield "contract", operation, "a record of a complete run is marked as incomplete"
+        if any(_read_options(line) != options for line in operation.response.splitlines()):
+            yield "contract", operation, f"a record is not marked with the options {options}"
+
+
+def _read_options(line: str) -> Any:
+    """Return the options in the mark of an exported line, without defaults."""
+    if '"forkline_options"' not in line:
+        return {}
+    options = json.loads(json.loads(line)["metadata"]["forkline_options"])
+    return {name: value for name, value in options.items() if value != CONFIG_DEFAULTS.get(name)}
 
 
 def _infer_state(operation: Operation) -> str | None:

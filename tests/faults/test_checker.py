@@ -63,12 +63,13 @@ def build_history():
         "second_read": ("labelled_read", "", 200, encode_result([A, B, C], "provisional")),
         "last_submit": ("submit", D, 200, encode_receipt([D])),
         "seal": ("seal", "", 200, encode_result(SEALED, "sealed", is_labelled=False)),
+        "export": ("export", "", 200, "\n".join(SEALED)),
         "late_submit": ("submit", f"{A}\n{LATE}", 409, encode_receipt([A, LATE], [LATE])),
         "sealed_read": ("labelled_read", "", 200, encode_result(SEALED, "sealed")),
         "explain": ("explain", "", 200, encode_explanation(SEALED, "sealed")),
         "describe": ("describe", "", 200, encode_run("sealed")),
         "list": ("list", "", 200, f'{{"runs": [{encode_run("sealed")}]}}'),
-        "export": ("export", "", 200, "\n".join(SEALED)),
+        "export_without_late": ("export", "", 200, encode_marked_export(SEALED)),
         "late_export": ("late_export", "", 200, LATE),
         "delete": ("delete", "", 204, ""),
         "deleted_seal": ("seal", "", 410, '{"code": "run_deleted"}'),
@@ -253,6 +254,25 @@ VIOLATIONS = {
         lambda: {"response": json.dumps(json.loads(LATE) | {"metadata": {"attempt": 1}})},
     ),
     "open_export_unmarked": ("contract", "open_export", lambda: {"response": f"{A}\n{B}\n{C}"}),
+    "export_without_late_unmarked": (
+        "contract",
+        "export_without_late",
+        lambda: {"response": "\n".join(SEALED)},
+    ),
+    "late_export_marked": (
+        "contract",
+        "late_export",
+        lambda: {"response": encode_marked_export([LATE])},
+    ),
+    "export_with_other_options": (
+        "contract",
+        "late_export",
+        lambda: {
+            "response": json.dumps(
+                json.loads(LATE) | {"metadata": {"forkline_options": '{"metric":"x"}'}}
+            )
+        },
+    ),
     "complete_export_marked": (
         "contract",
         "export",

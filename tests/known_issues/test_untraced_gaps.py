@@ -1,5 +1,7 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
+import random
+
 import forkline
 from tests.cli.test_gate_fill_property import pool_incomplete_run
 from tests.cli.test_gate_rule import (
@@ -15,13 +17,15 @@ from tests.known_issues.expected_failures import assert_correct, xfail_with_trig
 
 @xfail_with_trigger("an omitted attempt at a test that another worker holds is not counted")
 def test_worker_that_omits_its_failures_gains_nothing(has_trigger):
-    records = []
-    for worker in range(4):
-        scores = {f"t{n}": 1 if (n + worker) % 4 else None for n in range(400)}
-        kept = {test: score for test, score in scores.items() if score or not has_trigger}
+    records, rng = [], random.Random(0)
+    for worker in range(30):
+        scores = {f"t{n}": rng.choice([1, 1, 1, 0, None]) for n in range(400)}
+        kept = {
+            test: score for test, score in scores.items() if score is not None or not has_trigger
+        }
         records.append({"worker_id": f"w{worker}", "scores": kept})
     interval = gate_result(forkline.pool(records), expected_tests=400).interval
-    assert_correct(interval.lower < 0.75, interval)
+    assert_correct(interval.lower < 0.65, interval)
 
 
 @xfail_with_trigger("missing workers are placed only in forks that have reported")
