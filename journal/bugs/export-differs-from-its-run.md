@@ -8,6 +8,6 @@
 
 **Fix.** Unscored tests have rows, and `forkline_details` holds other evidence and declares tags. Every default export has all options, and `FileSet` reads the marks. The property test also showed that `--where` dropped the rows from which the method finds retries, so an export keeps them.
 
-**Cost.** The node rewrites each exported line of a run with options, unless `raw=true`.
+**Cost.** The node rewrites each exported line of a run with options, unless `raw=true`. A program that compares such lines with those it sent needs that parameter. `Record` equality ignores the marks.
 
 **Test.** `test_gate_on_an_export_has_the_interval_of_its_run` in `tests/cli/test_export_decisions.py`.

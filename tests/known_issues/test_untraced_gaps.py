@@ -3,6 +3,7 @@
 import random
 
 import forkline
+from tests.cli import test_gate_fill_property as fill_property
 from tests.cli.test_gate_fill_property import pool_incomplete_run
 from tests.cli.test_gate_rule import (
     BASELINE,
@@ -12,7 +13,7 @@ from tests.cli.test_gate_rule import (
     expect_workers,
     gate_result,
 )
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 
 
 @xfail_with_trigger("an omitted attempt at a test that another worker holds is not counted")
@@ -65,3 +66,9 @@ def test_copy_of_an_incomplete_export_names_no_winner(cluster, run_id, has_trigg
             client.seal(name)
         verdict = client.compare(copy_id if has_trigger else run_id, baseline_id).verdict
     assert_correct(verdict == "inconclusive", verdict)
+
+
+@xfail_with_trigger("the margin for the effects of omitted tests is approximate")
+def test_gate_covers_every_filled_comparison(has_trigger):
+    with expect_no_error(AssertionError):
+        fill_property.test_comparison_covers_filled_omitted_tests(1114 if has_trigger else 0, list)
