@@ -16,3 +16,6 @@ A client whose cluster is replaced must be closed or created again. A new client
 see [new-client-with-two-clusters.md](new-client-with-two-clusters.md).
 
 **Tests.** `tests/client/test_cluster_identity.py`, and the fast path's in `tests/server/test_change_requests.py`.
+
+**After a fork.** An independent tester (a model) found that a forked client, whose new event loop gets a new connection pool, forgot its
+cluster. The new pool now takes the ID over. The test is `test_client_keeps_its_cluster_on_another_event_loop`.

@@ -15,3 +15,7 @@ stored, and `forkline-submit` would not store all records or none.
 **Cost.** A run can exceed its quota by the whole of each request in progress, not by 2 MiB of it.
 
 **Test.** `test_request_that_crosses_the_quota_is_stored_whole` in `tests/server/test_large_bodies.py`.
+
+**A regression of the first fix.** An independent tester (a model) sent late records behind 2 MiB of sealed ones. That first part
+stored nothing and met no quota, yet exempted the rest: 8,000 late records were stored, 9.6 times the quota. A part is now exempt only
+if an earlier one was sent to a replica. The test is `tests/cluster/test_late_record_quota.py`.
