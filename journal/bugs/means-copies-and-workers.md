@@ -12,6 +12,11 @@ branch, and as one worker for each path.
 
 **Cost.** Overlapping shards are as wide with observation IDs as without. A re-execution in a new fork makes that fork count.
 
+**Names.** The choice among clones also followed worker IDs and fork names. Renaming changed the width by over 0.1% in 75 of 753
+random small runs, by up to 2.8 times. Forks are now ranked by their estimates, which leaves 2 of the 753, one by 1.8 times: names still
+break the remaining ties. Without them, three tests of sound designs failed as too wide. A worker ID such as
+`copy-7` no longer helps to find the original.
+
 **Wrong guess.** Matching clones by tests alone: any two replicates that differed then kept true clones in the estimate.
 
 **Open.** A flat list does not say which ID is the observation. Re-runs of failures still lower the estimate itself.

@@ -118,3 +118,21 @@ def test_interval_contains_that_without_the_reruns_of_failures(has_new_worker_id
 
     assert interval.lower <= expected.lower
     assert interval.upper >= expected.upper - 1e-12
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_names_do_not_choose_among_clones_in_different_forks(seed: int) -> None:
+    rng, records = np.random.default_rng(seed), build_tree(3, 6, fork_stddev=0.3)
+    records += [record | {"lineage": ["root", f"b{rng.integers(3)}"]} for record in records[::2]]
+
+    def rename_records() -> list[RecordDict]:
+        forks, workers = rng.permutation(3), rng.permutation(len(records))
+        return [
+            r
+            | {"worker_id": str(worker), "lineage": ["root", f"f{forks[int(r['lineage'][1][1])]}"]}
+            for r, worker in zip(records, workers, strict=True)
+        ]
+
+    widths = [get_half_width(forkline.pool(rename_records())) for _ in range(6)]
+
+    assert max(widths) == pytest.approx(min(widths))

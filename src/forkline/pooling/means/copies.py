@@ -176,14 +176,25 @@ def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:
 def _list_orders(
     columns: RecordColumns, rows: Integers, branch_depth: int | None
 ) -> list[Integers]:
-    """Sort `rows` by branch size, by worker ID and by sample count, and in reverse."""
+    """Sort `rows` by branch size, by fork and by sample count, and in reverse."""
     nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
     branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
     sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
-    names, branch_names = rank_names(columns, nodes[rows]), rank_names(columns, branches[rows])
-    keys = columns.estimates[rows], names, counts, branch_names, counts * (sizes == 1), sizes
-    orders = [rows[np.lexsort((*keys, first_key))] for first_key in (sizes, names, counts)]
+    forks = _rank_groups(columns, columns.node_parents[nodes], rows)
+    branch_ranks = _rank_groups(columns, branches, rows)
+    keys = columns.estimates[rows], forks, counts, branch_ranks, counts * (sizes == 1), sizes
+    names = rank_names(columns, nodes[rows])
+    orders = [rows[np.lexsort((names, *keys, first_key))] for first_key in (sizes, forks, counts)]
     return orders + [order[::-1] for order in orders]
+
+
+def _rank_groups(columns: RecordColumns, nodes: Integers, rows: Integers) -> Integers:
+    """Rank `nodes[rows]` by the estimates of their records, and by name only among equals."""
+    values = np.unique(columns.estimates, return_inverse=True)[1]
+    offsets = 2.0 * values - values.max()
+    used, indexes = np.unique(nodes[rows], return_inverse=True)
+    sums = [np.bincount(nodes, each)[used] for each in (offsets, None, np.square(offsets))]
+    return np.argsort(np.lexsort((rank_names(columns, used), *sums)))[indexes]
 
 
 def _drop_clones(outcomes: Integers, order: Integers) -> Mask:
