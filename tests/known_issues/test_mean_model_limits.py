@@ -6,7 +6,7 @@ import forkline
 from calibration.scenarios import SCENARIOS
 from calibration.trials import measure_scenario
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.pooling.means.builders import build_tree, get_half_width
+from tests.pooling.means.builders import build_record, build_tree, get_half_width
 from tests.pooling.means.coverage import (
     MIN_COVERAGE,
     TRIAL_COUNT,
@@ -61,3 +61,20 @@ def test_copies_with_a_flat_list_do_not_narrow(has_trigger):
     ratio = get_half_width(forkline.pool(records + copies)) / get_half_width(forkline.pool(records))
 
     assert_correct(ratio >= 0.99, ratio)
+
+
+@xfail_with_trigger("worker IDs order the possible copies that have equal estimates")
+def test_renaming_workers_keeps_the_width_of_means(has_trigger):
+    estimates = {"ab": 0, "b": 1, "cd": -1, "bd": -1, "bc": -1, "abd": -1}
+    rows = [(ids, y + i * 1e-3 * (not has_trigger)) for i, (ids, y) in enumerate(estimates.items())]
+
+    forward, backward = (
+        forkline.pool(
+            build_record(f"w{i}", estimate, evidence=list(ids), sample_count=len(ids))
+            for i, (ids, estimate) in enumerate(rows[::step])
+        )
+        for step in (1, -1)
+    )
+
+    ratio = get_half_width(forward) / get_half_width(backward)
+    assert_correct(ratio == pytest.approx(1), ratio)
