@@ -148,6 +148,27 @@ def test_roster_stays_on_the_nodes_of_its_open_run():
     run_script(steps)
 
 
+def test_sealed_run_whose_roster_precedes_its_primary_stream_gains_replicas():
+    async def steps(script: Script) -> None:
+        cluster, machine = script.cluster, script.list_replicas()[0]
+        client = RunClient(cluster, "moved", CONFIG, ROSTER_RECORDS)
+        assert await client.create_run(machine) == "ok"
+        await grow_cluster(cluster, 3)
+        await asyncio.sleep(5)
+        await progress.wait_for_status(cluster)
+        await progress.finish_run(cluster, client)
+        await asyncio.sleep(5)
+        run = client.checker.stored
+        assert not run.is_active
+        assert run.streams[1:3] == (run.roster_stream, run.primary_stream)
+        await grow_cluster(cluster, 5)
+        await asyncio.sleep(5)
+        await progress.wait_for_status(cluster)
+        assert_copy_counts(cluster, 5)
+
+    run_script(steps, 1, 1)
+
+
 def test_scrub_fails_while_a_node_does_not_answer():
     async def steps(script: Script) -> None:
         script.block("StartScrub", targets=script.list_replicas()[:1])

@@ -404,12 +404,22 @@ class Reconciler:
         await self._witness.observe_runs([run])
         return run
 
+    async def _reconcile_streams(self, run: Run) -> None:
+        """Raise the first error after all streams: a roster can wait for a later stream's move."""
+        errors = []
+        for stream in self._list_streams(run):
+            try:
+                await self._archiver.reconcile_stream(run, stream)
+            except ForklineError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
     async def _reconcile_run(self, run_id: str) -> None:
         run = None
         try:
             run = await self._read_pending_run(run_id)
-            for stream in self._list_streams(run):
-                await self._archiver.reconcile_stream(run, stream)
+            await self._reconcile_streams(run)
             if not self._witness.needs_copy(run):  # its last archive has left this disk
                 await self._witness.observe_runs([run])
             if self._needs_checksum(run):
