@@ -1,0 +1,17 @@
+# What the fixes of 0.4.0 cost the main job
+
+`python -m benchmarks.main_job --seconds 12 --rate 45000 --seed 1`, without scores and with `--scores pass-fail`, on an otherwise idle
+32-core AMD EPYC virtual machine. ddcbca5 (0.3.0) and 14a5b01 ran alternately: one warm-up, in brackets, and three trials. Each run
+served the offered rate and sealed 10 runs.
+
+| Figure | Means, 0.3.0 | Means, 14a5b01 | Scores, 0.3.0 | Scores, 14a5b01 |
+|---|---|---|---|---|
+| Ack p99, ms | (34.5) 28.5, 28.3, 28.8 | (28.5) 29.1, 28.3, 28.0 | (32.2) 30.9, 30.9, 30.6 | (30.3) 31.2, 30.6, 31.8 |
+| Median seal, ms | (84) 83, 79, 77 | (124) 132, 127, 112 | (87) 95, 84, 80 | (178) 207, 197, 199 |
+| Slowest seal, ms | (178) 128, 101, 103 | (137) 175, 163, 224 | (144) 120, 97, 102 | (215) 268, 279, 281 |
+| Read p99, ms | (118) 73, 98, 92 | (77) 149, 86, 121 | (96) 78, 117, 80 | (183) 207, 149, 195 |
+| CPU a record, us | (115) 94, 90, 90 | (92) 99, 91, 86 | (125) 124, 118, 117 | (117) 131, 124, 135 |
+
+Acknowledgements are unchanged. The median seal takes 1.6 times as long for means, and 2.4 times for scores. The fixes were timed
+together, not alone. Those on a seal's path are the [check against the stored records](bugs/spilled-index-counts-twice.md), the
+witness's rollback journal, and the further readings of both methods. Higher rates were not measured.
