@@ -13,11 +13,15 @@ from forkline.pooling.means.mean_comparison import compute_mean_comparison
 from forkline.pooling.means.statistics import build_empty_result, pool_means
 from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.scores.missing_scores import add_missing_differences, add_missing_scores
+from forkline.pooling.scores.missing_scores import (
+    BoundedRun,
+    add_missing_differences,
+    add_missing_scores,
+)
 from forkline.pooling.scores.score_comparison import compare_scores
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
-from forkline.pooling.scores.scored_run import PooledRun, pool_scores
+from forkline.pooling.scores.scored_run import pool_scores
 from forkline.pooling.worker_layout import describe_scored_workers
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
@@ -195,10 +199,9 @@ def _report_no_estimate(
 
 def _pool_by_test(
     columns: RecordColumns, options: PoolingOptions, metric: str
-) -> Rounds[PooledRun]:
-    pooled = yield from pool_scores(columns, options, metric)
-    result = yield from add_missing_scores(pooled)
-    pooled = replace(pooled, result=result)
+) -> Rounds[BoundedRun]:
+    pooled = yield from add_missing_scores((yield from pool_scores(columns, options, metric)))
+    result = pooled.result
     layout = describe_scored_workers(pooled) if columns.needs_worker_layout else None
     warnings = result.warnings
     if _is_ambiguous(columns, options, metric):

@@ -217,7 +217,7 @@ class SelectedScores:
             (segments, self.positions[segments], ranks),
             np.zeros(self._record_count, np.int64),
         )
-        log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
+        log_arrays = self._get_score_arrays(self._get_min_repeat_count(is_metric))
         kernels.count_new_scores(log_arrays, order, query.order.has_retries, scratch, counts)
         return counts
 
@@ -226,6 +226,10 @@ class SelectedScores:
         segments = np.flatnonzero(self._find_metric_segments(metric) & (self.positions >= 0))
         min_counts = self.log.summaries[segments, MIN_REPEAT_COUNT].astype(np.int64)
         return kernels.find_repeat_limit(self._log_arrays, segments, min_counts, is_selected)
+
+    def _get_score_arrays(self, repeat_limit: int) -> tuple[Any, ...]:
+        """Return the kernels' `log` argument for each test's first `repeat_limit` repeats."""
+        return *self._log_arrays, repeat_limit
 
     def _find_metric_segments(self, metric: str) -> Array:
         is_metric: Array = self.log.segments[:, SUBJECT] == self.log.find_subject(metric)
@@ -273,7 +277,7 @@ class SelectedScores:
             np.empty((2, max_key_count)),
             known_keys,
         )
-        log_arrays = *self._log_arrays, repeat_limit or self._get_min_repeat_count(is_metric)
+        log_arrays = self._get_score_arrays(repeat_limit or self._get_min_repeat_count(is_metric))
         if isinstance(rule := grouping.attempt_rule, ReexecutionRule):
             log_arrays = self._replace_reexecutions(log_arrays, is_metric, rule)
         columns = means, holders, is_known
@@ -284,7 +288,7 @@ class SelectedScores:
     def count_differing_scores(self, query: DifferingScoresQuery) -> Array:
         """Return this partition's answer to `query`."""
         is_metric = self._find_metric_segments(query.metric)
-        log_arrays = *self._log_arrays, self._get_min_repeat_count(is_metric)
+        log_arrays = self._get_score_arrays(self._get_min_repeat_count(is_metric))
         segments, counts, _ = self._compare_reexecutions(log_arrays, is_metric, query.records)
         answer = np.zeros((3, self._record_count), np.int64)
         answer[:, self.positions[segments]] = counts

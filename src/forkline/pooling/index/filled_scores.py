@@ -22,6 +22,7 @@ from forkline.pooling.index.score_index import (
 )
 from forkline.pooling.index.tag_table import TagTable
 from forkline.pooling.scores.fill_queries import MOMENT_SCALE, Fill, RecordMomentsQuery
+from forkline.records.record_limits import MAX_REPEATS
 
 
 class FilledScores(SelectedScores):
@@ -29,6 +30,8 @@ class FilledScores(SelectedScores):
 
     The log does not keep the positions of null repeats, so the filled ones are first, where they
     have the most weight. Only the metric of `fill` can be queried.
+
+    Filled repeats are not stored: `values` has one mean for each test of each record.
     """
 
     def __init__(self, scores: SelectedScores, fill: Fill) -> None:
@@ -44,28 +47,37 @@ class FilledScores(SelectedScores):
         repeat_counts[scores.positions[scored]] = log.summaries[scored, MAX_REPEAT_COUNT]
 
         key_counts = log.segments[targets, KEY_COUNT]
-        sizes = key_counts * repeat_counts
         segments, summaries = log.segments.copy(), log.summaries.copy()
         segments[candidates, SUBJECT] = subject + 1
         segments[targets, SUBJECT], segments[targets, PASSES_START] = subject, -1
-        segments[targets, VALUES_START] = np.cumsum(sizes) - sizes
-        starts = np.cumsum(key_counts) - key_counts
-        segments[targets, REPEATS_START] = np.where(repeat_counts > 1, starts, -1)
+        segments[targets, VALUES_START] = np.cumsum(key_counts) - key_counts
+        segments[targets, REPEATS_START] = -repeat_counts
         summaries[targets, MIN_REPEAT_COUNT] = summaries[targets, MAX_REPEAT_COUNT] = repeat_counts
-        repeats = np.repeat(repeat_counts.astype(log.repeats.dtype), key_counts)
-        values = np.full(sizes.sum(), float(fill.value))
-        self._counts = np.zeros((scores.key_count, 2), np.int64)
-        _copy_present_scores(
-            scores._log_arrays,
-            (sources, segments[targets], repeat_counts),
-            0.0 if fill.is_indicator else 1.0,
-            (values, self._counts, np.empty(scores.key_count, np.int64)),
-        )
-        filled = replace(
-            log, segments=segments, summaries=summaries, values=values, repeats=repeats
-        )
+        filled = replace(log, segments=segments, summaries=summaries, values=np.empty(0))
         super().__init__(filled, scores._row_positions, record_count)
         self.fill, self._key_counts, self._original = fill, key_counts, scores
+        self._repeat_counts = repeat_counts
+        self._records = sources, segments[targets], repeat_counts
+        self._counts = np.zeros((scores.key_count, 2), np.int64)
+        _count_scores(scores._log_arrays, self._records, self._counts)
+        self._cached_means: tuple[int, Array] = 0, filled.values
+
+    def _get_means(self, repeat_limit: int) -> Array:
+        """Return the mean of the first `repeat_limit` repeats of each test of each record."""
+        repeat_limit = min(repeat_limit, int(self._repeat_counts.max(initial=1)))
+        cached_limit, means = self._cached_means
+        if cached_limit != repeat_limit:
+            means = np.full(self._key_counts.sum(), float(self.fill.value))
+            factor = 0.0 if self.fill.is_indicator else 1.0
+            output = means, np.empty(self.key_count, np.int64)
+            log = *self._original._log_arrays, repeat_limit
+            _average_present_scores(log, self._records, factor, output)
+            self._cached_means = repeat_limit, means
+        return means
+
+    def _get_score_arrays(self, repeat_limit: int) -> tuple[Any, ...]:
+        segments, keys, passes, _, repeats = self._log_arrays
+        return segments, keys, passes, self._get_means(repeat_limit), repeats, repeat_limit
 
     @cached_property
     def tags(self) -> TagTable:
@@ -91,52 +103,63 @@ class FilledScores(SelectedScores):
         """Return this partition's answer to `query`."""
         sums = np.zeros((3, self._record_count), np.int64)
         scale = float(query.lowest), float(query.unit)
-        _sum_moments(self.log.values, self.log.repeats, self._key_counts, scale, sums)
+        _sum_moments(self._get_means(MAX_REPEATS), self._key_counts, scale, sums)
+        sums[2] = self._key_counts * self._repeat_counts
         return sums
 
 
 @compile_kernel
-def _copy_present_scores(log: Any, records: Any, factor: float, output: Any) -> None:
-    """Write each test's scores times `factor` to the end of its repeats in `values`.
-
-    Add each key's attempts to `counts[:, 0]` and its scores to `counts[:, 1]`.
-    """
-    segments, keys, passes, scores, repeats = log
+def _count_scores(log: Any, records: Any, counts: Any) -> None:
+    """Add each key's attempts to `counts[:, 0]` and its scores to `counts[:, 1]`."""
+    segments, keys, _, _, repeats = log
     sources, targets, repeat_counts = records
-    values, counts, ends = output
     for record in range(len(sources)):
         target = targets[record]
         for i in range(target[KEY_COUNT]):
-            key = get_key(keys, target, i)
-            counts[key, 0] += repeat_counts[record]
-            ends[key] = target[VALUES_START] + (i + 1) * repeat_counts[record]
-        if sources[record] < 0:
-            continue
-        source, offset = segments[sources[record]], 0
-        for i in range(source[KEY_COUNT]):
-            key, count = get_key(keys, source, i), 1
-            if source[REPEATS_START] >= 0:
-                count = int(repeats[source[REPEATS_START] + i])
-            counts[key, 1] += count
-            for position in range(ends[key] - count, ends[key]):
-                if source[VALUES_START] >= 0:
-                    values[position] = factor * scores[source[VALUES_START] + offset] + 0.0
-                else:
-                    values[position] = factor * passes[source[PASSES_START] + offset]
-                offset += 1
+            counts[get_key(keys, target, i), 0] += repeat_counts[record]
+        if sources[record] >= 0:
+            source = segments[sources[record]]
+            start = source[REPEATS_START]
+            for i in range(source[KEY_COUNT]):
+                counts[get_key(keys, source, i), 1] += repeats[start + i] if start >= 0 else 1
 
 
 @compile_kernel
-def _sum_moments(values: Any, repeats: Any, key_counts: Any, scale: Any, sums: Any) -> None:
+def _average_present_scores(log: Any, records: Any, factor: float, output: Any) -> None:
+    """Average each test's scores times `factor` into `means`, which start as the fill value."""
+    segments, keys, passes, scores, repeats, repeat_limit = log
+    sources, targets, repeat_counts = records
+    means, indexes = output
+    for record in range(len(sources)):
+        if sources[record] < 0:
+            continue
+        source, target, offset = segments[sources[record]], targets[record], 0
+        used_count = min(repeat_counts[record], repeat_limit)
+        for i in range(target[KEY_COUNT]):
+            indexes[get_key(keys, target, i)] = target[VALUES_START] + i
+        for i in range(source[KEY_COUNT]):
+            index, count = indexes[get_key(keys, source, i)], 1
+            if source[REPEATS_START] >= 0:
+                count = int(repeats[source[REPEATS_START] + i])
+            filled_count = repeat_counts[record] - count
+            if filled_count < used_count:
+                total = filled_count * means[index] + 0.0
+                for position in range(offset, offset + used_count - filled_count):
+                    if source[VALUES_START] >= 0:
+                        total += factor * scores[source[VALUES_START] + position]
+                    else:
+                        total += factor * passes[source[PASSES_START] + position]
+                means[index] = total / used_count
+            offset += count
+
+
+@compile_kernel
+def _sum_moments(means: Any, key_counts: Any, scale: Any, sums: Any) -> None:
     lowest, unit = scale
-    entry = offset = 0
+    start = 0
     for record in range(len(key_counts)):
-        for _ in range(key_counts[record]):
-            count, total = int(repeats[entry]), 0.0
-            for position in range(offset, offset + count):
-                total += values[position] - lowest
-            residual = total / count / unit
+        for mean in means[start : start + key_counts[record]]:
+            residual = (mean - lowest) / unit
             sums[0, record] += round(residual * MOMENT_SCALE)
             sums[1, record] += round(residual * residual * MOMENT_SCALE)
-            sums[2, record] += count
-            entry, offset = entry + 1, offset + count
+        start += key_counts[record]

@@ -370,7 +370,9 @@ def count_attempts(log: Any, order: Any, hashes: Any, scratch: Any, attempts: An
             if state[0] != worker:
                 state[0], state[1], state[2], state[3] = worker, priority, 0, 0
             if priority >= state[1]:
-                count = min(log[4][repeats_start + i], log[5]) if repeats_start >= 0 else 1
+                # In `FilledScores`, a start of -n marks values that are means of n repeats.
+                count = log[4][repeats_start + i] if repeats_start >= 0 else -repeats_start
+                count = min(count, log[5])
                 pass_count = int(means[i] * count + 0.5)
                 attempts[key, 0] += count - state[2]
                 attempts[key, 1] += pass_count - state[3]

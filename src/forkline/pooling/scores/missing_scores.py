@@ -1,12 +1,12 @@
 """Measures the attempts that have no score, by pooling the run again with them filled in."""
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
 
 from forkline.pooling.index import score_index
-from forkline.pooling.queries import Rounds, SideQuery, gather_rounds, route_queries
+from forkline.pooling.queries import Rounds, SideQuery, gather_rounds
 from forkline.pooling.scores.fill_queries import (
     MOMENT_SCALE,
     Fill,
@@ -22,14 +22,22 @@ from forkline.pooling.scores.score_queries import TotalsQuery
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun, pool_scores
 from forkline.pooling.worker_layout import describe_scored_workers
 from forkline.records.record_limits import MAX_REPEATS
-from forkline.results import Comparison, FilledEstimate, MissingScores, OmittedTests, Result
+from forkline.results import Comparison, FilledEstimate, MissingScores, OmittedTests
 
 
-def add_missing_scores(pooled: PooledRun) -> Rounds[Result]:
-    """Return the result of `pooled` with `missing_scores` and `filled_estimates`."""
+@dataclass(frozen=True)
+class BoundedRun(PooledRun):
+    """`filled_runs` have the missing scores at each end of the range, if there are both."""
+
+    filled_runs: tuple[PooledRun, ...] = ()
+
+
+def add_missing_scores(pooled: PooledRun) -> Rounds[BoundedRun]:
+    """Return `pooled` with `missing_scores` and `filled_estimates` in its result."""
     run, result = pooled.run, pooled.result
+    bounded = BoundedRun(**vars(pooled))
     if not run.columns.metrics.count_missing_scores(run.metric):
-        return result
+        return bounded
     assert result.estimate is not None
     sample = run.build_sample(run.metric).limit_repeats(MAX_REPEATS)
     digest = sample.grouping.digest + b"all attempts"
@@ -42,10 +50,11 @@ def add_missing_scores(pooled: PooledRun) -> Rounds[Result]:
     ]
     count, test_count = counts.tolist()
     if not count:
-        return result
-    estimates = []
+        return bounded
+    estimates, filled_runs = [], []
     for value in result.score_range or ():
-        filled = (yield from _pool_filled_run(run, Fill(run.metric, value))).result
+        filled_runs.append((yield from _pool_filled_run(run, Fill(run.metric, value))))
+        filled = filled_runs[-1].result
         assert filled.estimate is not None
         assert filled.interval
         estimates.append(FilledEstimate(estimate=filled.estimate, interval=filled.interval))
@@ -58,30 +67,29 @@ def add_missing_scores(pooled: PooledRun) -> Rounds[Result]:
         share=share,
         present_mean=min(max(present_mean, lowest), highest),
     )
-    return msgspec.structs.replace(
+    result = msgspec.structs.replace(
         result, missing_scores=missing, filled_estimates=tuple(estimates)
     )
+    return replace(bounded, result=result, filled_runs=tuple(filled_runs))
 
 
 def add_missing_differences(
-    comparison: Comparison, a: PooledRun, b: PooledRun
+    comparison: Comparison, a: BoundedRun, b: BoundedRun
 ) -> Rounds[Comparison]:
     """Return the `comparison` of `a` and `b` with the fields that describe what they lack."""
     runs, metric = (a, b), a.run.metric
     differences = []
     ranges = [pooled.result.score_range or () for pooled in runs]
     if all(ranges) and any(pooled.result.missing_scores for pooled in runs):
-        for values in zip(ranges[0], reversed(ranges[1]), strict=True):
+        for ends in (0, 1), (1, 0):
             fills = [
-                Fill(metric, value) if pooled.result.missing_scores else None
-                for pooled, value in zip(runs, values, strict=True)
+                Fill(metric, bounds[end]) if pooled.filled_runs else None
+                for pooled, bounds, end in zip(runs, ranges, ends, strict=True)
             ]
-            sides = list(runs)
-            for side, fill in enumerate(fills):
-                if fill:
-                    sides[side] = yield from route_queries(
-                        side, _pool_filled_run(runs[side].run, fill)
-                    )
+            sides = [
+                pooled.filled_runs[end] if pooled.filled_runs else pooled
+                for pooled, end in zip(runs, ends, strict=True)
+            ]
             item = yield from apply_fills(fills, compare_scores(*sides))
             differences.append(FilledEstimate(estimate=item.difference, interval=item.interval))
     omitted_by_a, omitted_by_b = yield from gather_rounds(
