@@ -546,6 +546,19 @@ def test_trend_pairs_only_runs_of_one_subject(cluster, page, run_id):
     ]
 
 
+def test_incidental_labels_do_not_split_a_trend(cluster, page, run_id):
+    record = make_scored_record(5, 1, test_count=10)
+    for night in range(5):
+        labels = {"eval": "xxxxy"[night], "runner": "ab"[night % 2], "model_commit": str(night)}
+        labels |= {"release": "9"} if night == 1 else {}
+        seal_run(cluster, f"{run_id}-{night}", record, labels=labels)
+
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+
+    expect(page.locator("main h2")).to_have_text([f"Trend of cost, eval={name}" for name in "yx"])
+    expect(page.get_by_role("link", name="Compare with previous")).to_have_count(3)
+
+
 def test_wide_interval_has_the_bounds_of_the_command_line(cluster, page, run_id, run_command):
     record = make_mean_record(10_560.4, range(400)) | {"precision": 1 / 5000**2}
     interval = seal_run(cluster, run_id, record)["interval"]

@@ -2,7 +2,10 @@
 
 import { UNNAMED_METRIC } from "./run_summary.js";
 
-const SUBJECT_LABEL = /model|agent|bench|suite|task|data_?set/i;
+const SUBJECT_LABEL = /model|agent|bench|suite|task|data_?set|^eval(uation)?(.?name)?$/i;
+// The last word of a label that says where, when or from which revision a run was made.
+const PROVENANCE_LABEL =
+  /(^|[^a-z])(runner|host|hostname|node|machine|region|zone|user|author|trigger|commit|sha|build|job|date|weekday)(.?(id|hash))?$/i;
 const AMENDMENT_LABELS = ["amended_from", "amendment", "incomplete_import"];
 
 export const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
@@ -18,15 +21,18 @@ function findOriginal(run, runsById) {
 
 /**
  * Returns the labels that tell what `runs` measure: by their name, or because a value returns after
- * another one. A label that only advances, such as a commit or a date, separates nothing.
+ * another one. A label that only advances, such as a commit or a date, separates nothing, and
+ * neither does the absence of a label without a subject's name.
  */
 function listSubjectLabels(runs) {
   const names = new Set(runs.flatMap((run) => Object.keys(run.labels)));
   return [...names].sort().filter((name) => {
-    const values = runs.map((run) => getLabel(run, name));
+    if (AMENDMENT_LABELS.includes(name) || PROVENANCE_LABEL.test(name)) return false;
+    const allValues = runs.map((run) => getLabel(run, name));
+    if (SUBJECT_LABEL.test(name)) return new Set(allValues).size > 1;
+    const values = allValues.filter((value) => value !== null);
     const blockCount = values.filter((value, index) => value !== values[index - 1]).length;
-    if (AMENDMENT_LABELS.includes(name) || blockCount === 1) return false;
-    return SUBJECT_LABEL.test(name) || blockCount > new Set(values).size;
+    return blockCount > new Set(values).size;
   });
 }
 
