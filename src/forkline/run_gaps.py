@@ -1,12 +1,16 @@
 """What the records of a run do not show: what the run lacks, and how it is pooled."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
 
 from forkline.errors import InvalidRequestError
-from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    read_export_marks,
+)
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Result
 from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo
@@ -89,6 +93,32 @@ def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
     marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
     if arguments.get("metric") == DEFAULT_METRIC:
         del arguments["metric"]
-    if (options := MethodOptions(**arguments)) != MethodOptions():
-        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode(options).decode()
-    return marks
+    options = MethodOptions(**arguments)
+    text = "" if options == MethodOptions() else msgspec.json.encode(options).decode()
+    return marks | {OPTIONS_EXPORT_FIELD: text}
+
+
+def list_export_gaps(
+    records: Iterable[bytes], options: MethodOptions, metric: str | None
+) -> list[str]:
+    """Return sentences on what the exported runs of stored `records` lack.
+
+    An option of such a run counts if `options` has its default instead. `metric` is the pooled one.
+    """
+    gaps, given = [], msgspec.to_builtins(options)
+    marks = {item for stored in records for item in read_export_marks(stored).items()}
+    for field, text in sorted(marks):
+        if field == INCOMPLETE_EXPORT_FIELD:
+            gaps.append(text)
+            continue
+        try:
+            declared = msgspec.to_builtins(msgspec.json.decode(text, type=MethodOptions))
+        except msgspec.DecodeError as error:
+            gaps.append(f"{field} is invalid: {error}")
+            continue
+        gaps += [
+            f"an export is compared without its run's option {name}={value!r}"
+            for name, value in declared.items()
+            if name not in given and (name, value) != ("metric", metric)
+        ]
+    return gaps

@@ -12,6 +12,7 @@ from forkline.pooling.verdicts import apply_default_gate
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
 from forkline.results import Comparison
+from forkline.run_gaps import list_export_gaps
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 
@@ -26,6 +27,7 @@ def compare(
 
     If every record has scores, the runs are paired on the tests that both hold. Otherwise shared
     test cases narrow the interval only as far as the records' means show a correlation.
+    The verdict is inconclusive for the export of an incomplete run, or without that run's options.
 
     Args:
         records_a: The records of the first run, as for `pool`.
@@ -39,7 +41,11 @@ def compare(
         InvalidRequestError: An argument is invalid, or selects no test of a run.
     """
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
-    return compare_stored(encode_records(records_a), encode_records(records_b), options)
+    stored_a, stored_b = list(encode_records(records_a)), list(encode_records(records_b))
+    comparison = compare_stored(stored_a, stored_b, options)
+    gaps_a = list_export_gaps(stored_a, options, comparison.a.metric)
+    gaps_b = list_export_gaps(stored_b, options, comparison.b.metric)
+    return apply_default_gate(comparison, options, gaps_a, gaps_b)
 
 
 def compare_stored(

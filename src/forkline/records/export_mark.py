@@ -17,13 +17,21 @@ _ENCODED_PREFIX = b'"forkline_'
 
 
 def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
-    """Return `ndjson`, which is whole lines, with `marks` in the metadata of each record."""
-    if not marks:
+    """Return `ndjson`, which is whole lines, with `marks` in the metadata of each record.
+
+    An empty mark removes the stored one, which a record has if it was copied from another run.
+    """
+    added = {name: text for name, text in marks.items() if text}
+    if not added and not any(f'"{name}"'.encode() in ndjson for name in marks):
         return ndjson
     lines = []
     for fields in _FIELDS_DECODER.decode_lines(ndjson):
         metadata = _FIELDS_DECODER.decode(fields.get("metadata", b"{}"))
-        lines.append(msgspec.json.encode(fields | {"metadata": metadata | marks}) + b"\n")
+        kept = {name: value for name, value in metadata.items() if name not in marks}
+        record = fields | {"metadata": kept | added}
+        if not (kept or added):
+            del record["metadata"]
+        lines.append(msgspec.json.encode(record) + b"\n")
     return canonical.escape_line_breaks(b"".join(lines))
 
 
