@@ -13,12 +13,12 @@
 fork cannot hide them. If sizes predict scores at any depth, the interval also covers equal weights for siblings, with the
 per-test method's `fit_siblings`.
 
-**Cost.** Widths over the oracle's, in 200 trials, and in 60 with the option:
+**Cost.** Widths over the oracle's, in 200 trials, and in 60 with an option:
 
-| Scenario | Before | After | With the option |
+| Scenario | Before | After | With the remedy |
 |---|--:|--:|--:|
 | `stray_lineage` | 1.12 | 45.48 | 1.04, `branch_depth=1` |
 | `branches_by_repository` | 4.09 | 5.11 | 1.01, `branch_depth=0` |
-| `large_branch_differs` | 11.36 | 15.64 | 0.41, `branch_depth=0`, which also omits its real fork effects |
+| `large_branch_differs` | 11.36 | 15.64 | 3.02, with the same workers in 80 even branches (200 trials) |
 
 **Test.** The first two of `tests/pooling/means/test_forks_and_workers.py`.

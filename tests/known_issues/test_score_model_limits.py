@@ -3,16 +3,9 @@
 import numpy as np
 
 from calibration.score_designs import Effects, ScoreDesign
-from forkline import pool
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.expected_failures import xfail_with_trigger
+from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
-
-
-def assert_coverage(draw_records, true_value, **options):
-    rng = np.random.default_rng(0)
-    intervals = [pool(draw_records(rng), **options).interval for _ in range(100)]
-    coverage = np.mean([item.lower <= true_value <= item.upper for item in intervals])
-    assert_correct(coverage >= 0.88, coverage)
 
 
 @xfail_with_trigger("scattered failures hide that a fork can fail whole")

@@ -45,16 +45,28 @@ def measure_coverage(intervals: Iterable[Interval], truth: float) -> float:
     return float(np.mean([interval.lower <= truth <= interval.upper for interval in intervals]))
 
 
-@pytest.mark.parametrize("lineage", [(), ("root",)])
-@pytest.mark.parametrize("worker_count", [1, 4, 7])
+@pytest.mark.parametrize(
+    ("worker_count", "lineage", "branch_depth"),
+    [
+        *((count, lineage, None) for count in (1, 4, 7) for lineage in [(), ("root",)]),
+        *((count, ("root", "retry"), None) for count in (4, 7)),
+        # These lineages declare a second fork, so `branch_depth` must name the workers' level.
+        (1, ("root", "retry"), 2),
+        *((count, ("debug",), 1) for count in (1, 4, 7)),
+    ],
+)
 @pytest.mark.parametrize("test", [0, 599], ids=["retried", "new"])
-def test_one_more_score_changes_little(test: int, worker_count: int, lineage: list[str]) -> None:
+def test_one_more_score_changes_little(
+    test: int, worker_count: int, lineage: list[str], branch_depth: int | None
+) -> None:
     shards = np.array_split(np.arange(500), worker_count)
     records = [build_record(worker, tests, PASSES[tests]) for worker, tests in enumerate(shards)]
 
-    width = get_width([*records, build_record(99, [test], [1 - PASSES[test]], lineage)])
+    added = build_record(99, [test], [1 - PASSES[test]], lineage)
+    interval = forkline.pool([*records, added], branch_depth=branch_depth).interval
 
-    assert width == pytest.approx(get_width(records), rel=0.2)
+    assert interval
+    assert interval.upper - interval.lower == pytest.approx(get_width(records), rel=0.2)
 
 
 def test_equal_means_are_no_undeclared_sharing() -> None:

@@ -1,11 +1,15 @@
 """The interval covers the forks, workers and attempts that the records leave open."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 import forkline
+from calibration.designs import build_branches
+from calibration.scenarios import SCENARIOS
+from calibration.trials import find_failure, measure_scenario
 from tests.pooling.means.builders import (
     RecordDict,
     build_record,
@@ -136,3 +140,14 @@ def test_names_do_not_choose_among_clones_in_different_forks(seed: int) -> None:
     widths = [get_half_width(forkline.pool(rename_records())) for _ in range(6)]
 
     assert max(widths) == pytest.approx(min(widths))
+
+
+def test_even_forking_narrows_the_interval_of_a_large_branch_that_differs() -> None:
+    uneven = SCENARIOS["large_branch_differs"]()
+    pairs = zip(uneven.workers, build_branches([4] * 80, 0, 100), strict=True)
+    workers = [replace(worker, path=even.path) for worker, even in pairs]
+    scenario = replace(uneven, workers=workers, max_width_ratio=15)
+
+    [measurement] = measure_scenario(scenario, 200, seed=0)
+
+    assert find_failure(scenario, measurement) == ""

@@ -56,6 +56,26 @@ def test_nearly_perfect_scores_allow_for_an_unseen_zero(worker_count: int) -> No
         assert perfect - 0.005 < lowered <= perfect
 
 
+@pytest.mark.parametrize("worker_count", [1, 10, 200])
+def test_lowering_one_perfect_score_does_not_raise_the_lower_bound_of_scored_shards(
+    worker_count: int,
+) -> None:
+    perfect, lowered = (
+        forkline.pool(
+            (
+                forkline.Record(
+                    f"w{index}", scores={f"t{test}": 1.0 if test else score for test in tests}
+                )
+                for index, tests in enumerate(np.split(np.arange(200), worker_count))
+            ),
+            branch_depth=0,
+        ).interval.lower
+        for score in (1.0, 0.99)
+    )
+
+    assert perfect - 0.005 < lowered <= perfect
+
+
 def test_declared_range_recovers_the_width_of_scores_far_from_zero() -> None:
     ratings = np.random.default_rng(0).uniform(1490, 1510, 200).tolist()
     records = [forkline.Record.from_scores(ratings, list_ids("game", 200), worker_id="w")]

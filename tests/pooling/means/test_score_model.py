@@ -127,6 +127,23 @@ def test_costs_give_the_same_interval_in_any_unit(scale: float) -> None:
     assert get_half_width(result) / scale == pytest.approx(Z_95 * stats.sem(dollars), rel=0.3)
 
 
+@pytest.mark.parametrize("scale", [1e-6, 1, 100])
+def test_single_costs_give_the_same_interval_in_any_unit_as_per_test_scores(scale: float) -> None:
+    dollars = np.random.default_rng(0).uniform(0.02, 0.05, 500)
+
+    result, cents = (
+        forkline.pool(
+            forkline.Record(f"w{index}", scores={f"t{index}": cost}, lineage=["root"])
+            for index, cost in enumerate((dollars * s).tolist())
+        )
+        for s in (scale, 100)
+    )
+
+    assert result.score_model == "unbounded"
+    assert get_half_width(result) / scale == pytest.approx(get_half_width(cents) / 100, rel=1e-6)
+    assert get_half_width(result) / scale == pytest.approx(Z_95 * stats.sem(dollars), rel=0.3)
+
+
 def test_one_more_worker_with_a_single_score_changes_little() -> None:
     scores = np.r_[np.random.default_rng(0).normal(100, 1, 1000), 101]
     records = summarize_shards(scores, [*np.array_split(np.arange(1000), 50), [1000]])

@@ -259,14 +259,20 @@ def test_small_fork_changes_little_if_branch_depth_names_the_replicates():
 
 
 @pytest.mark.parametrize(
-    ("worker_count", "lineage", "stray_lineage"),
-    [(10, [], ["debug"]), (4, ["s"], []), (1, ["s"], ["s"])],
+    ("worker_count", "lineage", "stray_lineage", "branch_depth"),
+    [
+        (10, [], ["debug"], None),
+        (4, ["s"], ["debug"], 2),
+        (4, ["s"], [], None),
+        (1, ["s"], ["s"], None),
+    ],
 )
-def test_stray_with_one_score_changes_little(worker_count, lineage, stray_lineage):
+def test_stray_with_one_score_changes_little(worker_count, lineage, stray_lineage, branch_depth):
     scores = (np.random.default_rng(0).random((worker_count, 100)) < 0.6).tolist()
     records = [build_record(n, name_scores(row, 100 * n), *lineage) for n, row in enumerate(scores)]
     stray = build_record("stray", {"new": 0}, *stray_lineage)
-    assert get_width(pool([*records, stray]).interval) < 1.5 * get_width(pool(records).interval)
+    result = pool([*records, stray], branch_depth=branch_depth)
+    assert get_width(result.interval) < 1.5 * get_width(pool(records).interval)
 
 
 @pytest.mark.parametrize("tags", [{}, {"new": {"repo": "b"}}])
