@@ -226,6 +226,44 @@ def test_damaged_key_does_not_serve_one_run_as_another():
     run_steps(steps)
 
 
+@pytest.mark.parametrize("has_ordinary_start", [False, True])
+@pytest.mark.parametrize("is_copy_empty", [False, True])
+@pytest.mark.parametrize(
+    ("key", "damaged_key", "revision_change"),
+    [
+        ("active/old", "abtive/old", 0),
+        ("active/old", "active/ole", 0),
+        ("active/old", "active/old", -1),
+        ("runs/old", "runs/old", -1),
+    ],
+)
+def test_keys_of_an_active_run_that_disagree_are_recovered(
+    monkeypatch, key, damaged_key, revision_change, is_copy_empty, has_ordinary_start
+):
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_run(first, "old")
+        await submit_records(first, range(2), "old")
+        document = await populate_cluster(cluster)
+        for machine in cluster.machines:
+            machine.kill_node()
+        entry = cluster.metadata.entries.pop(f"forkline/{key}")
+        entry = entry._replace(
+            key=f"forkline/{damaged_key}", revision=entry.revision + revision_change
+        )
+        cluster.metadata.entries[entry.key] = entry
+        if has_ordinary_start:
+            await start_machines(cluster.machines)
+            if cluster.metadata.is_in_order():  # a store that is not refused must serve the run
+                await submit_records(first, range(2), "old")
+        await assert_recovery_restores_runs(cluster, document)
+        assert (await seal_run(first, "old")).record_count == 2
+
+    if is_copy_empty:
+        monkeypatch.setattr(registry, "MAX_ACTIVE_COPY_BYTES", 0)
+    run_steps(steps)
+
+
 def test_replicas_outvote_a_home_group_that_has_copied_a_damaged_value():
     """A group copies from the store when it gains a slot, as at an upgrade from 0.2.0."""
 

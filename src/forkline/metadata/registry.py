@@ -346,9 +346,29 @@ class Registry:
         large_ids = [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries if not entry.value]
         large_runs = await self.find_runs(large_ids) if large_ids else []
         revisions = {ACTIVE_PREFIX + run.run_id: run.revision for run in large_runs}
-        if any(revisions.get(e.key, 0) < e.revision for e in entries if not e.value):
-            raise UnavailableError("the metadata store has returned to an earlier revision")
+        for entry in entries:
+            if not entry.value and revisions.get(entry.key, 0) < entry.revision:
+                await self.verify_active_entry(entry.key.removeprefix(ACTIVE_PREFIX))
+                raise UnavailableError("the metadata store has returned to an earlier revision")
         return [_decode_run(entry) for entry in entries if entry.value] + large_runs, revision
+
+    @_mark_stale_on_damage
+    async def verify_active_entry(self, run_id: str) -> None:
+        """Raise `DamagedEntryError` unless one commit has written both of the run's keys.
+
+        No checksum covers an entry's revision, or the presence of its key.
+        """
+        keys = RUNS_PREFIX + run_id, ACTIVE_PREFIX + run_id
+        entry, active_entry = await asyncio.gather(*map(self.store.get, keys))
+        expected_revision = entry.revision if entry and _decode_run(entry).is_active else 0
+        revision = get_revision(active_entry)
+        if revision == expected_revision:
+            return
+        # Unlike the two reads, a transaction sees both keys in one state of the store.
+        is_current = await self.store.commit({keys[0]: get_revision(entry), keys[1]: revision}, {})
+        if is_current and (damaged_entry := active_entry or entry):
+            problem = f"{keys[1]!r} has revision {revision}, expected {expected_revision}"
+            raise DamagedEntryError(damaged_entry, problem)
 
     async def count_active_runs(self) -> int:
         return await self.store.count_prefix(ACTIVE_PREFIX)

@@ -401,6 +401,8 @@ class Reconciler:
         if copy and is_replica and 0 < self._pending_versions[run_id] <= copy.run.version:
             return copy.run
         run = await self._registry.get_run(run_id)
+        if run.is_active and run_id in self._inactive_stream_ids:
+            await self._registry.verify_active_entry(run_id)
         await self._witness.observe_runs([run])
         return run
 

@@ -340,7 +340,8 @@ class _Recovery:
                     self._require_few_missing(len(absent), len(group.names), absent)
             await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
-            if have_all_joined:
+            # The node that began the recovery may have `allow_missing_nodes`.
+            if have_all_joined and settings.recover_metadata:
                 raise ConfigurationError(str(error)) from None
             raise
 

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from forkline.metadata.damage import DamagedEntryError, decode_entry
 from forkline.metadata.model import Run
 from forkline.metadata.registry import (
+    ACTIVE_PREFIX,
     CLUSTER_ID_KEY,
     GENERATION_KEY,
     PAGE_SIZE,
@@ -28,8 +29,9 @@ async def verify_entries(registry: Registry) -> None:
     """Mark the store as stale, and raise `DamagedEntryError`, if any entry is damaged."""
     try:
         async for entries in _iterate_entries(registry):
-            for entry in entries:
-                _verify_any_entry(entry)
+            run_ids = [r.run_id for r in map(_verify_any_entry, entries) if r and r.is_active]
+            run_ids += filter(None, map(_get_active_run_id, entries))
+            await asyncio.gather(*map(registry.verify_active_entry, run_ids))
     except DamagedEntryError as error:
         await registry.report_damage(error)
         raise
@@ -46,6 +48,9 @@ async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
         writes: dict[str, bytes | None] = {entry.key: entry.value}
         try:
             run = _verify_any_entry(entry)
+            run_id = None if entry.value else _get_active_run_id(entry)
+            if run_id and not ((stored := await registry.find_run(run_id)) and stored.is_active):
+                raise DamagedEntryError(entry, f"run {run_id!r} is not active")
         except DamagedEntryError:
             logger.warning("moving the damaged entry %r under %s", entry.key, DAMAGED_PREFIX)
             writes = {entry.key: None, DAMAGED_PREFIX + entry.key: entry.value}
@@ -67,6 +72,10 @@ async def _iterate_entries(registry: Registry) -> AsyncIterator[list[Entry]]:
         for start in range(0, len(keys), PAGE_SIZE):
             reads = map(registry.store.get, keys[start : start + PAGE_SIZE])
             yield list(filter(None, await asyncio.gather(*reads)))
+
+
+def _get_active_run_id(entry: Entry) -> str | None:
+    return entry.key.removeprefix(ACTIVE_PREFIX) if entry.key.startswith(ACTIVE_PREFIX) else None
 
 
 def _verify_any_entry(entry: Entry) -> Run | None:

@@ -20,6 +20,7 @@ from forkline.metadata.registry import (
     LAYOUT_KEY,
     NODES_PREFIX,
     RUNS_PREFIX,
+    Registry,
     decode_generation,
     get_revision,
 )
@@ -286,7 +287,7 @@ class Witness:
         elif new_runs or not all(self.needs_copy(copy.run) for copy in stored.values()):
             await self._require_anchors()
         current_runs = {run.run_id: run for run in await reading}
-        _require_current_history(new_runs, current_runs)
+        await _require_current_history(self._registry, new_runs, current_runs)
         for key, run in current_runs.items():
             # No notification would correct a delayed value of a run that has left this node.
             if key not in stored and not run.has_replica(self._name) and not self._is_home(run):
@@ -456,13 +457,16 @@ def _select_anchors(runs: list[Run]) -> tuple[Run | None, Run | None]:
     return first, next(earlier, None)
 
 
-def _require_current_history(runs: Mapping[str, Run], current_runs: Mapping[str, Run]) -> None:
+async def _require_current_history(
+    registry: Registry, runs: Mapping[str, Run], current_runs: Mapping[str, Run]
+) -> None:
     """Raise if one of `runs` was in flight while the store was replaced by one that lacks it.
 
     That does not make the store stale: only a node that has stored the value can have confirmed it.
     """
     for run_id, run in runs.items():
         if not _includes_write(current := current_runs.get(run_id), run):
+            await registry.verify_active_entry(run_id)
             raise UnavailableError(
                 f"the metadata store has {_describe_run(current)} of run {run_id!r}, "
                 f"expected {_describe_run(run)} or a successor"
