@@ -18,8 +18,8 @@ from forkline.pooling.means.holder_queries import (
 )
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
-from forkline.pooling.scores.context_factors import omit_test_inputs
-from forkline.pooling.scores.score_queries import SETTING_KINDS
+from forkline.pooling.scores.input_sets import classify_holder_sets, has_heterogeneous_sets
+from forkline.pooling.scores.score_queries import SETTING_KINDS, KeyedSums
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 # These bound the search, for each kind: the factors, the sets that may start one, and the
@@ -45,43 +45,50 @@ def find_setting_factors(
     hashes[rows] = (columns.record_ids[rows].view("<i8")[:, 0] | 1) * (id_counts > 0)
     counts_private_ids = kind & SETTING_KINDS and not (has_samples or is_listed_by_test)
     query = LargestSetsQuery(kind, hashes, 1 if counts_private_ids else 2)
-    keys, set_id_counts = yield from _select_sets(query, bool(is_listed_by_test), len(rows))
-    if not len(keys):
-        return []
-    [pairs] = yield [SetMembersQuery(query, keys)]
-    units = np.zeros(len(hashes), np.int64)
-    units[rows] = np.arange(len(rows))
-    sets, members = pairs // len(hashes), units[pairs % len(hashes)]
-    sizes = np.bincount(sets)
-    # Ties go by the estimates, because a key depends on the workers' names.
-    ranks = np.unique(np.abs(residuals), return_inverse=True)[1]
-    order = np.lexsort((np.bincount(sets, np.square(ranks)[members]), -sizes))
-    members = members[np.argsort(np.argsort(order)[sets], kind="stable")]
-
-    # An ID that only a few units lack is common to the run, unless those share another.
-    min_covered, max_size, max_lone_size = 0, len(rows), len(rows) - math.isqrt(len(rows) // 2)
-    is_lone = sizes > max_lone_size
-    held_counts = np.bincount(pairs % len(hashes), (set_id_counts * ~is_lone)[sets])
-    if (has_samples and held_counts.max() >= MIN_SAMPLE_ID_COUNT) or (
-        is_listed_by_test and kind == KIND_MASKS["observation"]
-    ):
-        min_covered = math.ceil(_MIN_DIVIDED_FRACTION * holder_count)
-        max_size = min_covered - 1
-    factors = np.empty((_MAX_FACTOR_COUNT, len(rows)), np.int64)
-    starts, limits = np.r_[0, np.cumsum(sizes[order])], (min_covered, max_size, max_lone_size)
-    count = _arrange_factors(members, starts, limits, np.zeros((2, len(sizes)), np.bool_), factors)
-    return [np.unique(labels, return_inverse=True)[1] for labels in factors[:count]]
-
-
-def _select_sets(
-    query: LargestSetsQuery, is_listed_by_test: bool, unit_count: int
-) -> Rounds[tuple[Integers, Integers]]:
-    """Return the keys and the ID counts of the sets that divide the units most evenly."""
-    [sets] = yield [query]
-    keys = sets.keys
+    [id_sets] = yield [query]
+    keys, ambiguous_keys = id_sets.keys, id_sets.keys[:0]
     if is_listed_by_test and len(keys):
-        [test_sets] = yield [LargestSetsQuery(TEST_CASE_MASK, query.hashes, 2)]
-        keys = omit_test_inputs(sets, test_sets)
+        [test_sets] = yield [LargestSetsQuery(TEST_CASE_MASK, hashes, 2)]
+        keys, ambiguous_keys = classify_holder_sets(id_sets, test_sets)
+
+    def arrange_sets(keys: Integers, must_divide: bool) -> Rounds[list[Integers]]:
+        keys, set_id_counts = _select_sets(id_sets, keys, len(rows))
+        if not len(keys):
+            return []
+        [pairs] = yield [SetMembersQuery(query, keys)]
+        units = np.zeros(len(hashes), np.int64)
+        units[rows] = np.arange(len(rows))
+        sets, members = pairs // len(hashes), units[pairs % len(hashes)]
+        sizes = np.bincount(sets)
+        # Ties go by the estimates, because a key depends on the workers' names.
+        ranks = np.unique(np.abs(residuals), return_inverse=True)[1]
+        order = np.lexsort((np.bincount(sets, np.square(ranks)[members]), -sizes))
+        members = members[np.argsort(np.argsort(order)[sets], kind="stable")]
+
+        # An ID that only a few units lack is common to the run, unless those share another.
+        min_covered, max_size, max_lone_size = 0, len(rows), len(rows) - math.isqrt(len(rows) // 2)
+        is_lone = sizes > max_lone_size
+        held_counts = np.bincount(pairs % len(hashes), (set_id_counts * ~is_lone)[sets])
+        if must_divide or (has_samples and held_counts.max() >= MIN_SAMPLE_ID_COUNT):
+            min_covered = math.ceil(_MIN_DIVIDED_FRACTION * holder_count)
+            max_size = min_covered - 1
+        factors = np.empty((_MAX_FACTOR_COUNT, len(rows)), np.int64)
+        starts, limits = np.r_[0, np.cumsum(sizes[order])], (min_covered, max_size, max_lone_size)
+        count = _arrange_factors(
+            members, starts, limits, np.zeros((2, len(sizes)), np.bool_), factors
+        )
+        return [np.unique(labels, return_inverse=True)[1] for labels in factors[:count]]
+
+    has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
+    factors = yield from arrange_sets(keys, must_divide=has_test_outputs)
+    for labels in (yield from arrange_sets(ambiguous_keys, must_divide=True)):
+        if has_heterogeneous_sets(labels, residuals, 1 / columns.precisions[rows]):
+            factors.append(labels)
+    return factors
+
+
+def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Integers, Integers]:
+    """Return those `keys` whose sets divide the units most evenly, and their ID counts."""
     # Each limit omits all sets of one size, so that their hashes do not matter.
     min_size = sets.keys[0] >> SET_HASH_BITS if len(sets.keys) == MAX_SET_COUNT else 0
     sizes = keys >> SET_HASH_BITS

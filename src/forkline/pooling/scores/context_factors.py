@@ -8,6 +8,7 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
+from forkline.pooling.scores.input_sets import classify_holder_sets, has_heterogeneous_sets
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
@@ -15,7 +16,6 @@ from forkline.pooling.scores.score_queries import (
     SETTING_KINDS,
     ContextQuery,
     HolderSetsQuery,
-    KeyedSums,
 )
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
@@ -44,19 +44,17 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
     min_holder_count = 1 if kind & SETTING_KINDS and not is_listed_by_test else 2
     query = HolderSetsQuery(metric, branches, kind, min_holder_count)
     [id_sets] = yield [query]
-    labels = id_sets.keys
+    labels, ambiguous_labels = id_sets.keys, id_sets.keys[:0]
     if is_listed_by_test and len(labels):
         [test_sets] = yield [HolderSetsQuery(metric, branches, TEST_CASE_MASK, min_holder_count)]
-        labels = omit_test_inputs(id_sets, test_sets)
-    if not len(labels):
-        return []
-    [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts)]
-    labels, shares = np.split(answer[records.positions], [CONTEXT_GROUPS_PER_RECORD], axis=1)
-    rows = _arrange_sets(records, labels * (shares >= FULL_CONTEXT_SHARE))
-    for row in _arrange_sets(records, labels * (shares < FULL_CONTEXT_SHARE)):
-        sizes = np.bincount(row)[1:]
-        if sizes.max() < _MIN_DIVIDED_SHARE * len(row) <= sizes.sum():
-            rows.append(row)
+        labels, ambiguous_labels = classify_holder_sets(id_sets, test_sets)
+    rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels)
+    if len(labels):
+        [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts)]
+        labels, shares = np.split(answer[records.positions], [CONTEXT_GROUPS_PER_RECORD], axis=1)
+        rows += _arrange_sets(records, labels * (shares >= FULL_CONTEXT_SHARE))
+        partial_rows = _arrange_sets(records, labels * (shares < FULL_CONTEXT_SHARE))
+        rows += filter(_divides_records, partial_rows)
     factors = []
     for row in rows:
         # An ID that only a few records lack is common to the run, unless they have another one.
@@ -66,15 +64,29 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
     return factors
 
 
-def omit_test_inputs(id_sets: KeyedSums, test_sets: KeyedSums) -> Integers:
-    """Return the labels of the sets of records whose common IDs are not those of common tests."""
-    _, id_rows, test_rows = np.intersect1d(id_sets.keys, test_sets.keys, return_indices=True)
-    if not len(id_rows):
-        return id_sets.keys
-    id_counts, test_counts = id_sets.sums[id_rows, 0], test_sets.sums[test_rows, 0]
-    ids_per_test = max(1, np.sort(id_counts // test_counts)[(len(id_rows) - 1) // 2])
-    is_input = (test_counts < 2 * id_counts) & (id_counts <= ids_per_test * test_counts)
-    return np.delete(id_sets.keys, id_rows[is_input])
+def _divides_records(row: Integers) -> bool:
+    """Return whether the sets of a factor hold nearly all records, and none does so alone."""
+    sizes = np.bincount(row)[1:]
+    return bool(sizes.max() < _MIN_DIVIDED_SHARE * len(row) <= sizes.sum())
+
+
+def _arrange_ambiguous_sets(
+    records: RecordSet, query: HolderSetsQuery, labels: Integers
+) -> Rounds[list[Integers]]:
+    """Return the factors of the sets with `labels` that divide the records and differ in score."""
+    if not len(labels):
+        return []
+    metrics = records.columns.metrics
+    [answer] = yield [ContextQuery(query, labels, metrics.test_counts)]
+    column = metrics.by_name[query.metric]
+    _, rows, column_rows = np.intersect1d(records.positions, column.positions, return_indices=True)
+    estimates = column.compute_estimates()[column_rows]
+    variances = 1 / column.compute_precisions(0, first_only=False)[column_rows]
+    return [
+        row
+        for row in _arrange_sets(records, answer[records.positions, :CONTEXT_GROUPS_PER_RECORD])
+        if _divides_records(row) and has_heterogeneous_sets(row[rows], estimates, variances)
+    ]
 
 
 def _arrange_sets(records: RecordSet, labels: Integers) -> list[Integers]:

@@ -1,0 +1,18 @@
+# Tests with unequal numbers of prompts widened the interval
+
+**Found by** an independent tester (a model), before the release of the change that caused it.
+
+**Symptom.** Tests had one to three prompts of their own. Two shards of scores had a width of 0.392, against 0.114 without the
+prompts. Workers that skipped a tenth of the tests had 0.427 against 0.117, and as means 0.885 against 0.144.
+
+**Cause.** Each holder set with more IDs than the median ratio allowed became a factor with about one degree of freedom.
+
+**Fix.** `input_sets.py` reads an excess as a setting only if no set has more than three IDs too many, or one for four tests.
+Otherwise the sets are ambiguous, and count if they divide the records and their means differ. The widths are 0.114, 0.117 and 0.144.
+
+**Cost.** One more round for such runs. A weak setting whose holders are exactly a shard's can go unnoticed there;
+`tests/known_issues/test_ambiguous_moments_and_inputs.py` shows it.
+
+**Rejected.** Dropping all ambiguous sets, which would also hide a strong effect of each shard's system prompt.
+
+**Test.** `tests/pooling/test_varying_input_counts.py`.
