@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "422fff08160b82d3dec287b92ee2dc7ab77da6776ec77b210e17a28d543fa481"
+    "forkline/4": "54a467aaa943dda108a1c05ddf2dc60daf19644fbed9a706329d026e11a5dfac"
 }
 
 

@@ -90,10 +90,7 @@ def test_round_numbers_follow_a_shift(
     )
 
     assert shifted.score_model == original.score_model == "unbounded"
-    if len(estimates) == 1 and sample_count / precision > estimates[0] ** 2:  # it may be a cost
-        assert shifted.interval.upper - 3 < original.interval.upper
-    else:
-        assert shifted.interval.upper - 3 == pytest.approx(original.interval.upper)
+    assert shifted.interval.upper - 3 == pytest.approx(original.interval.upper)
 
 
 def summarize_shards(

@@ -21,6 +21,9 @@ _FLOOR_MARGIN = 1 + 1e-12
 _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
+_MAX_LIGHT_TAIL_VARIATION = 1.15  # exponential scores have a coefficient of variation of 1
+# Above this count, the limit on the long-tail extension falls from 3 margins to this fraction.
+_SMALL_SAMPLE_COUNT, _LARGE_SAMPLE_EXTENSION = 30, 0.45
 
 
 @dataclass(frozen=True)
@@ -148,24 +151,38 @@ def _compute_margins(
         lower, _ = compute_bounded_interval(rate, error * error, count, confidence)
         reach = (rate - lower) * highest
         below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
-        extension = compute_long_tail_extension(value * math.sqrt(variance), mean)
-        above = max(above, margin + _rate_long_tail(fit, mean, variance) * extension)
+        if not _has_negative_scores(fit, mean, variance):
+            extension = _compute_tail_margin(fit, value * math.sqrt(variance), mean, count)
+            above = max(above, margin + extension)
     return Margins(below, above)
 
 
-def _rate_long_tail(fit: Fit, mean: float, variance: float) -> float:
-    """Return 0 up to a coefficient of variation of 0.5, and 1 from 1 on.
+def _compute_tail_margin(fit: Fit, margin: float, mean: float, count: float) -> float:
+    """Return the long-tail extension of `margin`, for `count` independent scores.
 
-    Also return 0 if some scores must be negative. Others have a standard error of at most their
-    mean, and a skewness of at least that coefficient minus its inverse.
+    Signed and graded scores can have the mean and variance of costs. So as `count` grows, the
+    extension starts at a higher coefficient of variation, and has a lower limit.
+    """
+    min_variation = min(_MAX_LIGHT_TAIL_VARIATION, max(0.5, count / 80))
+    weight = min(1.0, max(0.0, 2 * (math.sqrt(fit.score_variance) / mean - min_variation)))
+    decay = _SMALL_SAMPLE_COUNT / max(_SMALL_SAMPLE_COUNT, count)
+    limit = margin * max(_LARGE_SAMPLE_EXTENSION, 3 * decay * math.sqrt(decay))
+    return min(limit, weight * compute_long_tail_extension(margin, mean))
+
+
+def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
+    """Return whether the moments show that some scores are negative.
+
+    Non-negative scores have a standard error of at most their mean, and a skewness of at least
+    their coefficient of variation minus its inverse.
     """
     stddev, unit_count = math.sqrt(fit.score_variance), len(fit.units.rows)
-    if 2 * stddev <= mean or math.sqrt(variance) > _MAX_RELATIVE_ERROR * mean:
-        return 0.0
+    if math.sqrt(variance) > _MAX_RELATIVE_ERROR * mean:
+        return True
+    if unit_count < _MIN_SKEWNESS_UNIT_COUNT or not stddev:
+        return False
     max_skewness = fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
-    if unit_count >= _MIN_SKEWNESS_UNIT_COUNT and max_skewness < stddev / mean - mean / stddev:
-        return 0.0
-    return min(1.0, 2 * stddev / mean - 1)
+    return max_skewness < stddev / mean - mean / stddev
 
 
 def _compute_pseudo_weight(fit: Fit, count: float, rate: float) -> float:

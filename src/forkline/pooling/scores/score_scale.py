@@ -21,6 +21,9 @@ from forkline.schema import PoolingOptions
 # The samples that miss a long tail's mean also understate its skewness. journal/per-test-method.md
 # has the coverage at other values.
 _LONG_TAIL_FACTOR, _SHORT_TAIL_FACTOR = 1.75, 0.5
+# The long-tail extension rises from 0 to all as the highest score's share of the squared deviations
+# goes from this to twice this. With k scores at a ceiling, that share is below 1 / k.
+_MIN_HIGHEST_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -100,8 +103,7 @@ class ScoreScale:
         below, above = _compute_unbounded_margins(fit, square)
         lowest, highest = fit.sums.totals.lowest, fit.sums.totals.highest
         if self.unseen_low == 0 and self.unseen_high is None and lowest >= 0 and center > 0:
-            extension = compute_long_tail_extension(math.sqrt(fit.floor_square) * fit.unit, center)
-            above = max(above, math.sqrt(square) * fit.unit + extension)
+            above = max(above, math.sqrt(square) * fit.unit + _compute_tail_margin(fit, center))
         if self.unseen_low is not None and self.unseen_low < highest:
             bounds = min(lowest, self.unseen_low), highest
             below = max(below, _compute_bounded_margins(*design, bounds)[0])
@@ -180,6 +182,18 @@ def compute_unseen_step(fit: SampleFit) -> float:
     if _are_equal(lowest, highest):
         return max(abs(highest), abs(fit.mean)) or 1.0
     return highest - lowest
+
+
+def _compute_tail_margin(fit: SampleFit, center: float) -> float:
+    """Return the long-tail extension, or 0 if the scores vary little or many are highest."""
+    squares, test_count = fit.sums.get_test_sum(queries.SQUARES), fit.sums.test_count
+    if squares <= 0 or test_count < 2:
+        return 0.0
+    deviation = (fit.sums.totals.highest - fit.mean) / fit.unit
+    weight = min(1.0, max(0.0, deviation * deviation / squares / _MIN_HIGHEST_SHARE - 1))
+    margin, stddev = math.sqrt(fit.floor_square), math.sqrt(squares / (test_count - 1))
+    weight *= min(1.0, max(0.0, 2 * stddev * fit.unit / center - 1))
+    return weight * compute_long_tail_extension(margin * fit.unit, center)
 
 
 def _compute_unbounded_margins(fit: SampleFit, square: float) -> tuple[float, float]:
