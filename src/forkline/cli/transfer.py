@@ -82,7 +82,7 @@ def submit_files(
         arguments = resolve_arguments(given, [source])
         _name_worker(source, worker_id, run)
         if is_existing_run:
-            _adapt_to_run(source, run, given, arguments, options.allow_mixed_models)
+            _adapt_to_run(source, run, given, arguments, options)
         # A log that arrives after the seal labels no run, so `runs amend` reads this mark.
         for log in filter(lambda log: log.gaps, source.files.logs):
             log.metadata[INCOMPLETE_EXPORT_FIELD] = log.gaps[0][:MAX_LABEL_LENGTH]
@@ -186,7 +186,7 @@ def _adapt_to_run(
     run: "RunInfo | None",
     given: dict[str, Any],
     arguments: dict[str, Any],
-    allow_mixed_models: bool,
+    options: "ImportOptions",
 ) -> None:
     """Make the run use the logs' selected metric, and refuse what it would pool wrongly."""
     from forkline.cli.run_imports import MODEL_LABEL
@@ -196,28 +196,31 @@ def _adapt_to_run(
     run_arguments = get_run_arguments(run) if run else {}
     if logs and run_arguments.get("metric", DEFAULT_METRIC) == DEFAULT_METRIC:
         del required["metric"]
-        if "metric" in run_arguments or any(len(log.scores) > 1 for log in logs):
+        # An unscored log that does not declare its keys needs --score-key, as several keys do.
+        has_unknown_keys = options.score_key and not any(log.offered_metrics for log in logs)
+        has_several = has_unknown_keys or any(len(log.scores) > 1 for log in logs)
+        if "metric" in run_arguments or has_several:
             source.files.alias_metric(DEFAULT_METRIC)
     for name, value in required.items():
         if run_arguments.get(name) == value:
             continue
-        options = " ".join(format_method_options({name: value}))
+        flags = " ".join(format_method_options({name: value}))
         if run is None:
-            print_diagnostic(f"this token cannot read the run; it must be created with {options}")
+            print_diagnostic(f"this token cannot read the run; it must be created with {flags}")
         elif name == "score_range" and name not in given:
             if run.score_range is None:
                 print_diagnostic(
-                    f"the run has no score range; pass {options} to create or to gate it"
+                    f"the run has no score range; pass {flags} to create or to gate it"
                 )
         else:
             raise ConflictError(
-                f"these files are pooled with {options}, but run {run.run_id!r} has the {name} "
+                f"these files are pooled with {flags}, but run {run.run_id!r} has the {name} "
                 f"{run_arguments.get(name)!r}; create a run with that option, or pass --create "
                 "and a new run ID"
             )
     models = {log.model[:MAX_LABEL_LENGTH] for log in logs if log.model}
     run_model = run.labels.get(MODEL_LABEL) if run else None
-    if run_model and models - {run_model} and not allow_mixed_models:
+    if run_model and models - {run_model} and not options.allow_mixed_models:
         raise ConflictError(
             f"the run holds scores of the model {run_model!r}, and these files of "
             f"{min(models - {run_model})!r}; pass --allow-mixed-models to pool them"

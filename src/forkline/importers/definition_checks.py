@@ -1,6 +1,6 @@
 """The checks that scores mean the same, whether they are in logs, tables or a run's records."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Hashable, Iterator, Sequence
 
 from forkline.errors import ConflictError
 from forkline.importers.import_options import ImportOptions, format_names, format_options
@@ -8,18 +8,39 @@ from forkline.importers.score_definition import DefinedScores
 from forkline.records.record_layout import DEFAULT_METRIC
 
 
+def _has_same_definition(first: DefinedScores, second: DefinedScores) -> bool:
+    return first.metric == second.metric and first.definition == second.definition
+
+
+def _register_holder(
+    holders_by_key: dict[Hashable, tuple[DefinedScores, ...]],
+    keys: Collection[Hashable],
+    part: DefinedScores,
+) -> list[DefinedScores]:
+    """Keep the first holder of each key and definition. Return the earlier holders of `keys`."""
+    updates: dict[tuple[DefinedScores, ...], tuple[DefinedScores, ...]] = {}
+    for key in keys:
+        if (holders := holders_by_key.get(key, ())) not in updates:
+            is_known = any(_has_same_definition(holder, part) for holder in holders)
+            updates[holders] = holders if is_known else (*holders, part)
+        holders_by_key[key] = updates[holders]
+    return [holder for holders in updates for holder in holders]
+
+
 def _iterate_related_pairs(
     parts: Sequence[DefinedScores],
 ) -> Iterator[tuple[DefinedScores, DefinedScores, bool]]:
-    """Pair each part with the first holders of its tests (True), and of its task (False)."""
-    first_by_test: dict[str, DefinedScores] = {}
-    first_by_task: dict[tuple[str, str | None], DefinedScores] = {}
+    """Pair each part with every other definition of its tests (True), and of its task (False).
+
+    An unknown field matches any value, so agreement with one definition implies no other.
+    """
+    holders: dict[Hashable, tuple[DefinedScores, ...]] = {}  # by test ID, and by kind and task
     for part in parts if len(parts) > 1 else ():
         task = part.definition.kind, part.definition.task
-        related = {first_by_task.setdefault(task, part): False}
-        related |= {first_by_test.setdefault(test_id, part): True for test_id in part.test_ids}
+        related = dict.fromkeys(_register_holder(holders, [task], part), False)
+        related |= dict.fromkeys(_register_holder(holders, part.test_ids, part), True)
         for first, has_shared_tests in related.items():
-            if first.metric != part.metric or first.definition != part.definition:
+            if not _has_same_definition(first, part):
                 yield first, part, has_shared_tests
 
 

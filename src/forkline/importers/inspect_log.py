@@ -21,7 +21,7 @@ from forkline.importers.imported_log import (
     describe_samples,
     hash_content,
 )
-from forkline.importers.inspect_scores import LogScores
+from forkline.importers.inspect_scores import LogScores, list_declared_metrics
 
 _TRANSCRIPT_FIELDS = {"messages", "events", "store", "timelines", "events_data"}
 _MIN_TAG_VALUE_LIMIT = 16  # so that a shard of a few samples keeps its tags
@@ -199,7 +199,7 @@ def _add_samples(imported: ImportedLog, log: EvalLog, options: ImportOptions) ->
     if any(sample.scores for sample in log.samples) or log.status != "success":
         _add_scores(imported, log, options, test_ids)
     else:
-        imported.offered_metrics = [item.name for item in log.eval.scorers or ()]
+        imported.offered_metrics = list_declared_metrics(log)
         imported.sample_counts = Counter(test_ids[str(sample.id)] for sample in log.samples)
     imported.tag_fields = TagFields(
         {test_ids[name]: {"task": log.eval.task} | item.metadata for name, item in samples.items()},

@@ -27,6 +27,7 @@ from forkline.importers.imported_log import (
 _GRADES = {CORRECT: 1.0, PARTIAL: 0.5, INCORRECT: 0.0, NOANSWER: 0.0}
 # Metrics that describe the spread of a score, not its level.
 _SPREAD_METRIC = re.compile(r"(.*[/_])?(stderr|std|var|ci|ci_wilson)\d*")
+_SCALAR_METRIC = re.compile(r"(inspect_ai/)?(accuracy|mean|stderr|bootstrap_stderr|std|var)")
 _PASS_REDUCER = re.compile(r"(pass_at|pass_k|at_least)_\d+")
 _UNBIASED_REDUCER = re.compile(r"mean|(pass_at|pass_k)_\d+")
 _ORDER_REDUCERS = frozenset(("mean", "median", "mode", "majority", "max", "min"))
@@ -56,6 +57,32 @@ def _find_sources(samples: list[EvalSample]) -> list[ScoreSource]:
     for sample in samples:
         for scorer, score in (sample.scores or {}).items():
             keys_by_scorer[scorer].update(score.value if isinstance(score.value, Mapping) else ())
+    return _name_sources(keys_by_scorer)
+
+
+def _find_declared_keys(metrics: object) -> set[str] | None:
+    """Return the keys that a scorer's `metrics` read: none of a scalar, and None if unknown."""
+    keys, is_scalar = set[str](), False
+    for item in metrics if isinstance(metrics, list) else [metrics]:
+        if isinstance(item, dict) and isinstance(name := item.get("name"), str):
+            is_scalar |= bool(_SCALAR_METRIC.fullmatch(name))
+        elif isinstance(item, dict):
+            keys.update(item)
+    is_known = not any("*" in key for key in keys) if keys else is_scalar
+    return keys if is_known else None
+
+
+def list_declared_metrics(log: EvalLog) -> list[str]:
+    """Return the metrics that `log` would have with scores. The list is empty if it is unknown."""
+    scorers = log.eval.model_dump(include={"scorers"})["scorers"] or ()
+    keys_by_scorer = {item["name"]: _find_declared_keys(item["metrics"]) for item in scorers}
+    if list(keys_by_scorer.values()) == [None]:
+        return []
+    sources = _name_sources({name: keys or set() for name, keys in keys_by_scorer.items()})
+    return [source.metric for source in sources]
+
+
+def _name_sources(keys_by_scorer: Mapping[str, set[str]]) -> list[ScoreSource]:
     pairs: list[tuple[str, str | None]] = []
     for scorer, keys in sorted(keys_by_scorer.items()):
         pairs += [(scorer, key) for key in sorted(keys)] or [(scorer, None)]

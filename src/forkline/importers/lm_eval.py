@@ -325,8 +325,9 @@ def import_samples(
         log.gaps.append(f"the file has {counts} samples that {results.file_name} reports")
     if not (results.file_name or options.ignore_reported_score):
         log.gaps.append(
-            "without its results file, the samples file may lack documents or not have the "
-            "harness's score; keep that file beside it, or pass --ignore-reported-score"
+            "no results file matches the samples file, so it may lack documents or not have the "
+            "harness's score; keep the names samples_TASK_DATE.jsonl and results_DATE.json in one "
+            "directory, or pass --ignore-reported-score"
         )
     for name in metrics:
         try:

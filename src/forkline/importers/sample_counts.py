@@ -8,6 +8,19 @@ from forkline.importers.imported_log import ImportedLog, describe_samples
 from forkline.records.record_layout import DEFAULT_METRIC
 
 
+def _select_unscored_metric(log: ImportedLog, options: ImportOptions) -> str:
+    """Return the metric that `options` would select if the samples of `log` had scores."""
+    preferred = [name for name in (options.scorer, DEFAULT_METRIC) if name in log.offered_metrics]
+    choices = (options.metric, options.score_key, *preferred, *log.offered_metrics, options.scorer)
+    if (metric := next(filter(None, choices), None)) is None:
+        raise InvalidRecordError(
+            f"{log.file_name}: no sample has a score, and the log does not name its metric; pass "
+            "--score-key if the scorer's values are objects, and otherwise --scorer",
+            file=log.file_name,
+        )
+    return metric
+
+
 def add_missing_samples(logs: Sequence[ImportedLog], options: ImportOptions) -> None:
     """Add a null for each of a log's `sample_counts` that its importer has given no value.
 
@@ -22,8 +35,11 @@ def add_missing_samples(logs: Sequence[ImportedLog], options: ImportOptions) -> 
             message = f"{log.file_name}: no {unit} has a score{metric}"
             raise InvalidRecordError(message, file=log.file_name)
         if not log.metric:  # All of its samples errored, so it names none.
-            choices = (options.metric, options.score_key, options.scorer, *log.offered_metrics)
-            log.metric = scored.metric if scored else next(filter(None, choices), DEFAULT_METRIC)
+            log.metric = scored.metric if scored else _select_unscored_metric(log, options)
+            for name in sorted(
+                {*(scored.scores if scored else log.offered_metrics)} - {log.metric}
+            ):
+                log.scores[name] = {key: [None] * count for key, count in log.sample_counts.items()}
         scores, names = log.scores.get(log.metric, {}), []
         for test_id, count in log.sample_counts.items():
             if (missing_count := count - len(scores.get(test_id, ()))) > 0:
