@@ -495,7 +495,8 @@ def open_sources(
         sources = [runs.get(index) or files[index] for index in range(len(sides))]
         kinds = {kind for item in files.values() for kind in item.files.kinds}
         # --test-id content also settles the identities in records that were imported earlier.
-        is_used = options.test_id == "content" and (runs or "record file" in kinds)
+        has_exports = any(log.exported_description for log in _list_logs(sources))
+        is_used = options.test_id == "content" and (runs or has_exports or "record file" in kinds)
         (dataclasses.replace(options, test_id=None) if is_used else options).check_options_used(
             kinds
         )

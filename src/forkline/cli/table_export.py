@@ -14,7 +14,7 @@ from forkline.errors import ConflictError, InvalidRequestError
 from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.export_details import DETAILS_COLUMN, ExportDetails
 from forkline.importers.import_options import ImportOptions
-from forkline.importers.score_definition import ImportedRecords
+from forkline.importers.score_definition import ImportedRecords, read_import_description
 from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_role
 from forkline.records.export_mark import EXPORT_FIELDS, INCOMPLETE_EXPORT_FIELD
@@ -64,7 +64,8 @@ def _iterate_rows(
             continue
         details: list[str | None] = []
         if declared_tags is not None:
-            fields = ExportDetails(_list_other_evidence(record), declared_tags)
+            description = read_import_description(record.metadata, record.scores)
+            fields = ExportDetails(_list_other_evidence(record), declared_tags, description)
             details = [msgspec.json.encode(fields).decode()]
         # A test that is only evidence has a missing score, in any metric of its record.
         first = next(iter(record.scores.values()))
@@ -115,7 +116,7 @@ class _ExportSummary:
         self.counts: Counter[bool] = Counter()  # of the records with and without scores
         self.marks: dict[str, str] = {}
         self.has_other_evidence = self._has_altered_text = False
-        self._imports = ImportedRecords("the run")
+        self.imports = ImportedRecords("the run")
         for record in map(_DECODER.decode, lines):
             self._add_record(record)
 
@@ -130,11 +131,11 @@ class _ExportSummary:
         self.marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= any(not text or text != text.strip() for text in texts)
-        self._imports.add_record(record.worker_id, record.scores, metadata)
+        self.imports.add_record(record.worker_id, record.scores, metadata)
 
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""
-        omissions = self._imports.list_gaps()
+        omissions = self.imports.list_gaps()
         if count := self.counts[False]:
             omissions.append(f"{count:,} records have no scores, and have no row in the table")
         if self._has_altered_text:
@@ -142,7 +143,7 @@ class _ExportSummary:
                 "an ID or tag is empty or has outer spaces, which a table does not keep"
             )
         try:
-            check_pooled_scores(self._imports.list_scores(DEFAULT_METRIC), ImportOptions())
+            check_pooled_scores(self.imports.list_scores(DEFAULT_METRIC), ImportOptions())
         except (ConflictError, InvalidRequestError) as error:
             omissions.append(f"the table does not say what its scores mean: {error}")
         return omissions
@@ -168,7 +169,7 @@ def write_score_table(
         header.append(column)
         if column != name or name in summary.conflicting_tags or has_conventional_role(name):
             declared_tags[column] = name
-    has_details = bool(declared_tags) or summary.has_other_evidence
+    has_details = bool(declared_tags or summary.imports) or summary.has_other_evidence
     header += [DETAILS_COLUMN] * has_details
     export.seek(0)
     rows = _iterate_rows(export, tag_names, declared_tags if has_details else None)

@@ -134,6 +134,8 @@ def _name_worker(source: "FileSource", worker_id: str | None, run: "RunInfo | No
         distinguish_equal_attempts(logs)
     elif logs and run and run.expected_workers:
         print_diagnostic("the run counts its workers; pass --worker-id so that a rerun counts once")
+    elif run and any(log.kind == "table" for log in logs):
+        print_diagnostic("pass --worker-id if other submissions have tables of the same tests")
 
 
 def _check_against_records(

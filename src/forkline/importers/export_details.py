@@ -8,6 +8,7 @@ import msgspec
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions
 from forkline.importers.imported_log import ImportedLog
+from forkline.importers.score_definition import ImportDescription
 from forkline.importers.table_cells import Table, format_cell
 from forkline.importers.table_columns import EXPORT_COLUMNS, TableHeader, has_conventional_role
 
@@ -20,6 +21,7 @@ class ExportDetails(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unkn
 
     evidence: Evidence = {}  # other than the tests, which have rows
     tags: dict[str, str] = {}  # the tag of each column that would not be read as that tag
+    imported_from: ImportDescription | None = None
 
 
 class DetailedExport:
@@ -27,7 +29,7 @@ class DetailedExport:
 
     def __init__(self, table: Table, options: ImportOptions) -> None:
         self.table, self.options = table, options
-        self._evidence: dict[tuple[str | None, ...], Evidence] = {}
+        self._details: dict[tuple[str | None, ...], ExportDetails] = {}
         self._tags: dict[str, str] = {}  # by the column's name in `self.table`
         self._slice_tags: list[str] = []
         if TableHeader(table.header).is_export:
@@ -63,7 +65,7 @@ class DetailedExport:
                 message = f"{table.positions[index]}: {DETAILS_COLUMN} is invalid: {error}"
                 raise InvalidRecordError(message) from None
             key = tuple(format_cell(columns[name][index]) for name in ("worker_id", "execution"))
-            self._evidence[key] = details.evidence
+            self._details[key] = details
             tags |= details.tags
         for name in sorted(tags.keys() & columns.keys() - {"test_id"}):
             # As in a run, a test has the smallest value that any record gives it.
@@ -84,9 +86,10 @@ class DetailedExport:
         )
 
     def complete_logs(self, logs: Sequence[ImportedLog]) -> None:
-        """Give the `logs` of `table` their evidence, and their tags' own names."""
+        """Give the `logs` of `table` their evidence and definitions, and their tags' names."""
         for log in logs:
-            log.evidence = self._evidence.get((log.worker_id, log.execution), {})
+            details = self._details.get((log.worker_id, log.execution), ExportDetails())
+            log.evidence, log.exported_description = details.evidence, details.imported_from
         if not (self._tags or self._slice_tags):
             return
         source = logs[0].tag_fields

@@ -3,7 +3,7 @@
 import contextlib
 import os
 import warnings
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 from pathlib import Path
@@ -38,6 +38,7 @@ from forkline.importers.score_definition import (
     ImportedRecords,
     define_log_scores,
     describe_import,
+    hash_shard,
 )
 from forkline.importers.table_attempts import align_attempts
 from forkline.importers.table_repeats import check_repeats
@@ -200,9 +201,12 @@ class FileSet:
         """Yield the stored records. `forkline.pool` accepts them as they are."""
         score_count = sum(len(column) for log in self.logs for column in log.scores.values())
         encode = encode_mapping if score_count >= _MIN_COMPILED_SCORE_COUNT else encode_fields
+        table_counts = Counter(hash_shard(log) for log in self.logs if log.kind == "table")
         for log in self.logs:
             if test_ids := list(dict.fromkeys(chain.from_iterable(log.scores.values()))):
                 description = msgspec.to_builtins(describe_import(log, self._options))
+                if (shard_hash := description.get("shard_hash")) and table_counts[shard_hash] > 1:
+                    description["table_count"] = table_counts[shard_hash]
                 with name_file_in_errors(log.file_name):
                     yield from _encode_log(log, test_ids, description, encode)
         for path, records in self._record_files:

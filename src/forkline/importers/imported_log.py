@@ -14,6 +14,7 @@ from forkline.importers.import_options import ImportOptions, InputKind, format_n
 from forkline.records import record_limits
 
 if TYPE_CHECKING:
+    from forkline.importers.score_definition import ImportDescription
     from forkline.importers.table_repeats import TableRows
 
 DiagnosticHandler: TypeAlias = Callable[[str], None]
@@ -76,6 +77,7 @@ class ImportedLog:
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
     execution: str | None = None  # in a table export: which of the worker's records this is
+    exported_description: "ImportDescription | None" = None  # of that record
     evidence: dict[str, list[str]] | list[str] = field(default_factory=list)  # other than tests
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON
     diagnostics: list[str] = field(default_factory=list)

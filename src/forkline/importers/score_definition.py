@@ -15,6 +15,7 @@ import msgspec
 from forkline.errors import InvalidRecordError
 from forkline.importers.import_options import ImportOptions, InputKind, format_names
 from forkline.importers.imported_log import MAX_AUTOMATIC_TAG_LENGTH, ImportedLog, hash_content
+from forkline.importers.unnamed_workers import UnnamedWorkers
 from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
 
@@ -54,6 +55,8 @@ class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults
     # overlapping files have in common.
     sample_digests: dict[str, str] = {}
     shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
+    # The distinct tables with this `shard_hash` that its command read, and checked for copies.
+    table_count: int = 1
     test_count: int | None = None  # of a worker that has several records
 
 
@@ -84,11 +87,34 @@ def _limit_names(names: Iterable[str]) -> list[str]:
     ]
 
 
+def hash_shard(log: ImportedLog) -> str | None:
+    """Return a hash that is equal for reruns of a job, or None if `log` names its worker."""
+    if log.has_worker_column:
+        return None
+    return hash_content([sorted(log.selected_scores), log.lineage, log.replicate_key])[:16]
+
+
+def _restore_description(
+    exported: ImportDescription, aliases: Mapping[str, str | None], options: ImportOptions
+) -> ImportDescription:
+    """Return the description in a table export, with the `aliases` and `options` of its import."""
+    names = exported.definition.source_metrics
+    names = names | {alias: name and names.get(name, name) for alias, name in aliases.items()}
+    definition = msgspec.structs.replace(exported.definition, source_metrics=names)
+    if options.allow_mixed_models:
+        definition = msgspec.structs.replace(definition, model=None, settings={})
+    return ImportDescription(
+        version=1, definition=definition, sample_digests=exported.sample_digests
+    )
+
+
 def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescription:
     """Return what the records of `log` say about their scores."""
     source_metrics: dict[str, str | None] = dict(log.source_metrics)
     if options.declares_one_metric or not log.has_score:
         source_metrics |= dict.fromkeys((log.metric, DEFAULT_METRIC))
+    if log.exported_description:
+        return _restore_description(log.exported_description, source_metrics, options)
     definition = ScoreDefinition(
         kind=log.kind,
         task=log.task,
@@ -109,12 +135,11 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         for key, test_id in log.test_ids_by_key.items()
         if options.test_id is None
     )
-    shard = [sorted(log.selected_scores), log.lineage, log.replicate_key]
     return ImportDescription(
         version=1,
         definition=definition,
         sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
-        shard_hash=None if log.has_worker_column else hash_content(shard)[:16],
+        shard_hash=hash_shard(log),
     )
 
 
@@ -130,14 +155,26 @@ def may_be_imported(record: bytes) -> bool:
     return any(name in record for name in _ENCODED_FIELDS)
 
 
-def _read_description(metadata: Mapping[str, Any]) -> ImportDescription | None:
+def _find_legacy_metric(scorer: object, scores: Mapping[str, object]) -> str | None:
+    """Return `scorer` if it names a metric of `scores`. One whose values are objects does not."""
+    for value in scores.values() if isinstance(scorer, str) else ():
+        metrics = msgspec.json.decode(value) if isinstance(value, msgspec.Raw) else value
+        if isinstance(metrics, Mapping) and scorer in metrics:
+            return str(scorer)
+    return None
+
+
+def read_import_description(
+    metadata: Mapping[str, Any], scores: Mapping[str, object]
+) -> ImportDescription | None:
+    """Return the description of a record, or None if it was not imported."""
     fields = metadata.get(IMPORT_FIELD)
     if fields is None and _LEGACY_FIELD in metadata and metadata.keys() & {"reducer", "filter"}:
         definition = {
             "kind": "Inspect AI log" if "scorer" in metadata else "harness samples file",
             "is_task_certain": False,
             "model": metadata.get("model"),
-            "source_metrics": {DEFAULT_METRIC: None},
+            "source_metrics": {DEFAULT_METRIC: _find_legacy_metric(metadata.get("scorer"), scores)},
             "reducer": metadata.get("reducer") or metadata.get("filter"),
         }
         # As its own task, so that only records with the same tests are compared.
@@ -157,34 +194,35 @@ class ImportedRecords:
         self._name = name
         # By encoded definition: the definition, its first worker, its tests and their digests.
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
-        self._workers_by_shard: dict[str, set[str]] = defaultdict(set)
+        self._unnamed_workers = UnnamedWorkers()
         self._split_workers: dict[tuple[str, int], set[str]] = defaultdict(set)
 
     def __bool__(self) -> bool:
         return bool(self._groups)
 
     def add_record(
-        self, worker_id: str, test_ids: Collection[str], metadata: Mapping[str, Any]
+        self, worker_id: str, scores: Mapping[str, object], metadata: Mapping[str, Any]
     ) -> None:
         """Add a record, unless it was not imported."""
-        if (description := _read_description(metadata)) is None:
+        if (description := read_import_description(metadata, scores)) is None:
             return
         definition = description.definition
         _, _, all_test_ids, digests = self._groups.setdefault(
             msgspec.json.encode(definition), (definition, worker_id, set(), set())
         )
-        all_test_ids.update(test_ids)
+        all_test_ids.update(scores)
         digests.update(description.sample_digests.items())
         if description.shard_hash:
-            self._workers_by_shard[description.shard_hash].add(worker_id)
+            table_count = description.table_count if definition.kind == "table" else 0
+            self._unnamed_workers.add_record(description.shard_hash, worker_id, scores, table_count)
         if description.test_count:
-            self._split_workers[worker_id, description.test_count].update(test_ids)
+            self._split_workers[worker_id, description.test_count].update(scores)
 
     def add_stored_record(self, stored: bytes) -> None:
         """Add a record in its stored form, unless it was not imported."""
         if may_be_imported(stored):
             record = Record.from_stored(stored)
-            self.add_record(record.worker_id, record.scores or (), record.metadata or {})
+            self.add_record(record.worker_id, record.scores or {}, record.metadata or {})
 
     def list_scores(self, metric: str) -> list[DefinedScores]:
         """Return the scores of each definition, where `metric` is the one that is pooled."""
@@ -200,11 +238,16 @@ class ImportedRecords:
             for (worker_id, count), test_ids in self._split_workers.items()
             if len(test_ids) < count
         ]
-        reruns = [sorted(item) for item in self._workers_by_shard.values() if len(item) > 1]
-        rerun_count = sum(len(item) - 1 for item in reruns)
-        if expected_workers and rerun_count > max(0, worker_count - expected_workers):
+        reruns = self._unnamed_workers.list_possible_reruns() if expected_workers else []
+        if expected_workers and len(reruns) > max(0, worker_count - expected_workers):
             gaps.append(
                 f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
                 "tests, and without `runs submit --worker-id` they may be reruns of one job"
+            )
+        if worker_ids := self._unnamed_workers.find_unchecked_tables():
+            gaps.append(
+                f"{self._name} may lack tables: {format_names(worker_ids)} hold the same tests and "
+                "were submitted separately, and without `runs submit --worker-id` any tables "
+                "with equal rows have counted once"
             )
         return gaps

@@ -1,0 +1,132 @@
+"""Logs and tables that reach a run in separate commands, and the exports of such runs."""
+
+from pathlib import Path
+
+import pytest
+from inspect_ai import Epochs
+from inspect_ai.scorer import includes, match, mean, scorer
+
+from tests.cli.test_score_definitions import scripted_object, submit_unchecked, write_table
+from tests.importers.harness_files import write_harness_output
+from tests.importers.inspect_logs import ERROR, make_sample, make_samples, read_score, write_log
+
+__all__ = ["submit_unchecked", "write_log"]
+
+
+@scorer(metrics={"solved": [mean()]})
+def single_key_object():
+    async def score(state, target):
+        return await read_score(state, target)
+
+    return score
+
+
+def test_unscored_log_does_not_hide_different_reducers(run_command, write_log):
+    logs = [
+        write_log(
+            [make_sample([value] * 2, name, name)], epochs=Epochs(2, reducer), fail_on_error=False
+        ).location
+        for name, value, reducer in (("a", ERROR, "mean"), ("b", 1, "mean"), ("c", 1, "max"))
+    ]
+    assert "--reducer" in run_command("pool", *logs, exit_code=4).stderr
+
+
+@pytest.mark.parametrize(
+    ("scorers", "value", "options", "expected_metric"),
+    [
+        ([single_key_object()], {"solved": 1}, (), "solved"),
+        ([single_key_object(), match()], {"solved": 1}, ("--scorer=single_key_object",), "score"),
+        ([scripted_object()], {"solved": 1, "safety": 0}, ("--score-key=solved",), "score"),
+    ],
+)
+def test_unscored_log_has_the_metric_of_the_scored_ones(
+    run_on_cluster, run_id, write_log, scorers, value, options, expected_metric
+):
+    run_on_cluster("runs", "create", run_id)
+    for name, item in (("a", ERROR), ("b", value)):
+        log = write_log([make_sample([item], name, name)], scorer=scorers, fail_on_error=False)
+        run_on_cluster("runs", "submit", run_id, log.location, *options)
+    result = run_on_cluster("runs", "seal", run_id, "--json").parse_json()
+    assert (result["metric"], result["estimate"]) == (expected_metric, 1)
+    assert result["missing_scores"]["count"] == 1
+
+
+def test_unscored_log_with_unknown_keys_is_refused(run_on_cluster, run_id, write_log):
+    run_on_cluster("runs", "create", run_id)
+    log = write_log(make_samples([ERROR]), scorer=scripted_object(), fail_on_error=False).location
+    assert "--score-key" in run_on_cluster("runs", "submit", run_id, log, exit_code=2).stderr
+
+
+def test_error_for_a_renamed_samples_file_gives_the_naming_rule(run_command):
+    (samples,) = write_harness_output(Path("new"), {"quiz": [1] * 20})
+    run_command("check", "new/", "--at-least=0.65")
+    renamed = Path("new/samples_new.jsonl")
+    renamed.write_bytes(Path(samples).read_bytes())
+    outcome = run_command("check", renamed, "--at-least=0.65", exit_code=4)
+    assert "samples_TASK_DATE.jsonl" in outcome.stderr
+
+
+def test_table_exports_keep_their_definitions(run_on_cluster, run_id):
+    for column in ("applied", "resolved"):
+        table = write_table("a.csv", applied=1, resolved=0, model=f"model-{column}")
+        options = f"--score-column={column}", "--create", "--seal"
+        run_on_cluster("runs", "submit", run_id + column, table, *options)
+        run_on_cluster("runs", "export", run_id + column, "-o", f"{column}.csv")
+        run_on_cluster("compare", f"{column}.csv", run_id + column)
+    exports = "applied.csv", "resolved.csv"
+    assert "'applied' and 'resolved'" in run_on_cluster("compare", *exports, exit_code=4).stderr
+    assert "different models" in run_on_cluster("pool", *exports, exit_code=4).stderr
+
+
+def test_scorer_of_a_run_that_an_earlier_release_imported_is_checked(
+    run_on_cluster, run_id, write_log, submit_unchecked
+):
+    def convert_records(records):
+        fields = next(records).to_dict()
+        metadata = {"scorer": "match", "reducer": "mean", "left_out_count": 0}
+        scores = {test_id: {"match": 0, "score": 0} for test_id in fields["scores"]}
+        return [{"worker_id": "w", "scores": scores, "metadata": metadata}]
+
+    first, second = (
+        write_log(make_samples([0], [1]), scorer=item).location for item in (match(), includes())
+    )
+    run_on_cluster("runs", "create", run_id)
+    submit_unchecked(first, convert_records=convert_records)
+    run_on_cluster("runs", "seal", run_id)
+    run_on_cluster("compare", first, run_id)
+    assert "'includes' and 'match'" in run_on_cluster("compare", second, run_id, exit_code=4).stderr
+    run_on_cluster("compare", second, run_id, "--metric=score")
+
+
+def test_partial_table_and_its_rerun_are_not_two_expected_workers(run_on_cluster, run_id):
+    run_on_cluster("runs", "create", run_id, "--expected-workers=2", "--branch-depth=0")
+    for row_count in (15, 20):
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", range(row_count), score=1))
+    run_on_cluster("runs", "seal", run_id)
+    assert "--worker-id" in run_on_cluster("check", run_id, "--at-least=0", exit_code=4).stderr
+
+
+@pytest.mark.parametrize("has_worker_ids", [False, True])
+def test_equal_tables_of_separate_submissions_do_not_silently_merge(
+    run_on_cluster, run_id, has_worker_ids
+):
+    run_on_cluster("runs", "create", run_id)
+    for index, score in enumerate((0, 0, 1)):
+        options = [f"--worker-id=w{index}"] * has_worker_ids
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", score=score), *options)
+    run_on_cluster("runs", "seal", run_id)
+    for name in ("export.jsonl", "export.csv"):
+        run_on_cluster("runs", "export", run_id, "-o", name)
+    for name in (run_id, "export.jsonl", "export.csv"):
+        run_on_cluster("check", name, "--at-least=0", exit_code=0 if has_worker_ids else 4)
+
+
+def test_tables_of_a_growing_directory_count_once_each(run_on_cluster, run_id):
+    Path("tables").mkdir()
+    for count in (5, 10, 18):
+        write_table(f"tables/{count}.csv", score=[int(index < count) for index in range(20)])
+        run_on_cluster("runs", "submit", run_id, "tables/", "--create")
+    result = run_on_cluster("runs", "seal", run_id, "--json").parse_json()
+    expected = run_on_cluster("pool", "tables/", "--json").parse_json()
+    assert result["interval"] == expected["interval"]
+    run_on_cluster("check", run_id, "--at-least=0")
