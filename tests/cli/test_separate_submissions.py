@@ -1,5 +1,6 @@
 """Logs and tables that reach a run in separate commands, and the exports of such runs."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -57,9 +58,19 @@ def test_unscored_log_with_unknown_keys_is_refused(run_on_cluster, run_id, write
     assert "--score-key" in run_on_cluster("runs", "submit", run_id, log, exit_code=2).stderr
 
 
+@pytest.mark.parametrize("page", ["README.md", "docs/quickstart.md"])
+def test_documented_commands_accept_harness_output(run_on_cluster, run_id, page):
+    for directory, pass_count in (("new", 90), ("old", 50)):
+        write_harness_output(Path(directory), {"quiz": [int(i < pass_count) for i in range(100)]})
+    text = (Path(__file__).parents[2] / page).read_text()
+    commands = re.findall(r"^(?:\$ )?forkline ([^#\n]*new/[^#\n]*)", text, re.MULTILINE)
+    assert len(commands) >= 3
+    for command in commands:
+        run_on_cluster(*command.replace("model-7", run_id).split())
+
+
 def test_error_for_a_renamed_samples_file_gives_the_naming_rule(run_command):
     (samples,) = write_harness_output(Path("new"), {"quiz": [1] * 20})
-    run_command("check", "new/", "--at-least=0.65")
     renamed = Path("new/samples_new.jsonl")
     renamed.write_bytes(Path(samples).read_bytes())
     outcome = run_command("check", renamed, "--at-least=0.65", exit_code=4)

@@ -89,8 +89,8 @@ def test_gate_finds_an_import_behind_other_records(tmp_path, has_trigger):
 @xfail_with_trigger("an export does not say how many workers its run expected")
 def test_export_of_a_run_with_a_rerun_is_refused(run_on_cluster, run_id, has_trigger):
     run_on_cluster("runs", "create", run_id, "--expected-workers=2")
-    for score in (0, 1):
-        run_on_cluster("runs", "submit", run_id, write_table("a.csv", score))
+    for row_count in (15, 20):
+        run_on_cluster("runs", "submit", run_id, write_table("a.csv", 1, TEST_IDS[:row_count]))
     run_on_cluster("runs", "seal", run_id)
     run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
     with pytest.raises(SystemExit) as raised:
