@@ -74,7 +74,7 @@ def find_setting_factors(
             max_size = min_covered - 1
         factors = np.empty((_MAX_FACTOR_COUNT, len(rows)), np.int64)
         starts, limits = np.r_[0, np.cumsum(sizes[order])], (min_covered, max_size, max_lone_size)
-        count = _arrange_factors(
+        count = arrange_factors(
             members, starts, limits, np.zeros((2, len(sizes)), np.bool_), factors
         )
         return [np.unique(labels, return_inverse=True)[1] for labels in factors[:count]]
@@ -100,7 +100,7 @@ def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Inte
 
 
 @compile_kernel
-def _arrange_factors(
+def arrange_factors(
     members: Array, starts: Array, limits: tuple[int, int, int], flags: Array, factors: Array
 ) -> int:
     """Extend each unused set by all later ones that are disjoint. Return the number of factors.

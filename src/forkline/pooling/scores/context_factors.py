@@ -1,11 +1,13 @@
 """Arranges the records that share a prompt, an observation or a base model into factors."""
 
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.setting_factors import arrange_factors
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
 from forkline.pooling.scores.input_sets import classify_holder_sets, has_heterogeneous_sets
@@ -22,6 +24,7 @@ from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFI
 _CONTEXT_KINDS = sorted({*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK} - {TEST_CASE_MASK})
 # Among observations that are listed by test, a setting is one that divides nearly all records.
 _MIN_DIVIDED_SHARE = 0.9
+_MAX_EXTRA_PAGE_COUNT = 3  # of CONTEXT_GROUPS_PER_RECORD sets each, in the search for exact covers
 
 
 def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]]:
@@ -50,11 +53,16 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
         labels, ambiguous_labels = classify_holder_sets(id_sets, test_sets)
     rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels)
     if len(labels):
-        [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts)]
+        context_query = ContextQuery(query, labels, records.columns.metrics.test_counts)
+        [answer] = yield [context_query]
         labels, shares = np.split(answer[records.positions], [CONTEXT_GROUPS_PER_RECORD], axis=1)
         rows += _arrange_sets(records, labels * (shares >= FULL_CONTEXT_SHARE))
         partial_rows = _arrange_sets(records, labels * (shares < FULL_CONTEXT_SHARE))
         rows += filter(_divides_records, partial_rows)
+        if labels[:, 1].any():
+            for cover in (yield from _find_exact_covers(records, context_query, labels)):
+                if not any(_have_equal_groups(cover, row) for row in rows):
+                    rows.append(cover)
     factors = []
     for row in rows:
         # An ID that only a few records lack is common to the run, unless they have another one.
@@ -89,19 +97,58 @@ def _arrange_ambiguous_sets(
     ]
 
 
+def _find_exact_covers(
+    records: RecordSet, query: ContextQuery, page: Integers
+) -> Rounds[list[Integers]]:
+    """Return the factors in which each record has a set. `page` has the labels that `query` gave.
+
+    Other IDs can displace the sets of such a factor from that page, or from the greedy packing.
+    """
+    record_count, pages = len(page), []
+    if record_count <= (100 * len(query.labels) ** 2).bit_length():
+        return []  # two of so many sets can be complements by chance
+    for page_index in range(_MAX_EXTRA_PAGE_COUNT + 1):
+        # A set is complete if it divides the records more evenly than the last of each full row.
+        cutoff = page[:, -1].max() >> LABEL_HASH_BITS
+        pages.append(page * (page >> LABEL_HASH_BITS > cutoff))
+        balances = query.labels >> LABEL_HASH_BITS
+        query = replace(query, labels=query.labels[balances <= min(cutoff, balances.max() - 1)])
+        if not len(query.labels) or page_index == _MAX_EXTRA_PAGE_COUNT:
+            break
+        [answer] = yield [query]
+        page = answer[records.positions, :CONTEXT_GROUPS_PER_RECORD]
+    if not (labels := np.hstack(pages)).any():
+        return []
+    members, starts = _list_members(records, labels)
+    factors = np.empty((CONTEXT_GROUPS_PER_RECORD, record_count), np.int64)
+    flags = np.zeros((2, len(starts) - 1), np.bool_)
+    limits = record_count, record_count, record_count
+    count = arrange_factors(members, starts, limits, flags, factors)
+    return list(filter(_divides_records, factors[:count] + 1))
+
+
+def _have_equal_groups(row: Integers, other_row: Integers) -> bool:
+    pair_count = len(np.unique(row * (other_row.max() + 1) + other_row))
+    return pair_count == len(np.unique(row)) == len(np.unique(other_row))
+
+
 def _arrange_sets(records: RecordSet, labels: Integers) -> list[Integers]:
     """Return each factor's set of each record, or 0. `labels` has a row for each record."""
-    rows, columns = np.nonzero(labels)
-    if not len(rows):
+    if not labels.any():
         return []
+    factor_labels = np.zeros((CONTEXT_GROUPS_PER_RECORD, len(labels)), np.int64)
+    _assign_sets(*_list_members(records, labels), factor_labels)
+    return [row for row in factor_labels if row.any()]
+
+
+def _list_members(records: RecordSet, labels: Integers) -> tuple[Integers, Integers]:
+    """Return the records of each set, the most even set first, and the offset of each set."""
+    rows, columns = np.nonzero(labels)
     distinct_labels, sets = np.unique(labels[rows, columns], return_inverse=True)
     # Ties go by scores, because the hash in a label depends on the workers' names.
     fingerprints = np.bincount(sets, records.fingerprints[rows])
     sets = np.argsort(np.lexsort((fingerprints, -(distinct_labels >> LABEL_HASH_BITS))))[sets]
-    factor_labels = np.zeros((CONTEXT_GROUPS_PER_RECORD, len(labels)), np.int64)
-    starts = np.r_[0, np.cumsum(np.bincount(sets))]
-    _assign_sets(rows[np.argsort(sets, kind="stable")], starts, factor_labels)
-    return [row for row in factor_labels if row.any()]
+    return rows[np.argsort(sets, kind="stable")], np.r_[0, np.cumsum(np.bincount(sets))]
 
 
 @compile_kernel
