@@ -8,7 +8,8 @@ runs to submit again.
 **Cause.** An attempt returned only the runs that still waited when it began.
 
 **Fix.** After its commits, an attempt adds every active run with a loss that was accepted in the current epoch of one of its nodes. A second
-command therefore names the same runs. A run that was sealed and archived between two attempts is not named; its result has `lost_disks`.
+command therefore names the same runs. A run that was sealed and archived between two attempts is not named; its result has `lost_disks`,
+unless only late records were lost. Naming it would take a read of every stored run, so `tests/known_issues/test_accepted_losses.py` shows it as open.
 
 **Cost.** One list of the active runs.
 

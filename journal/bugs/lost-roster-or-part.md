@@ -27,6 +27,9 @@ the placement version, and that sealer lists again.
 `expected_workers` as soon as a roster is short: without `lost_disks`, a worker outside the roster would hide a missing one.
 
 **Cost.** Two stored flags. An unsealed run refuses records while every copy of one of its archives is unmounted. Batches of an abandoned stream
-that a lagging replica still has are given up with it.
+that a lagging replica still has leave the run, and are [saved under `salvaged/`](returning-node-deletes-only-copy.md).
 
-**Tests.** `tests/simulator/test_lost_streams.py`.
+**Backups.** A backup used to stop at an unreadable roster. It now writes the run's records to archives, and names them in the run's failure.
+The manifest has no entry for the run, since a restore without the roster could hide a missing worker.
+
+**Tests.** `tests/simulator/test_lost_streams.py` and `tests/cli/test_backup_without_roster.py`.

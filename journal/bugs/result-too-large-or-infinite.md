@@ -11,7 +11,7 @@ encoder writes null for infinity, and the list decoded every result strictly.
 **Fix.** Above 256 KiB, the key under `active/` is empty, and a reader fetches the run itself. The largest labels, edited labels, options and
 result then fit, so no limit changes, and the replicas finish the seals that 0.3.0 left. A reducer refuses a result with a number that is not
 finite, and names the field. A run that is already sealed with null bounds keeps its bytes. Its description has no interval, and its explanation
-has the result of the current method alone.
+has the result of the current method alone. The client raises `ConflictError` for its result and advises an export, so commands exit with 4.
 
 **Rejected.** An empty key for every active run: each start would need a read for each of 10,000 open runs.
 

@@ -27,6 +27,10 @@ stream with too few replicas is refused, or nodes with different settings would 
 **Cost.** A fifth node raises the default factor to 5, and now that copies every stored run. The status fails during a drain, and after
 each change of the factor or the membership until the nodes have compared their runs.
 
+**Unequal settings.** The manual requires one `--replication-factor` on all nodes, so no promise covers others. By the code, the status then
+fails, since the nodes' membership keys differ. One node can add an archive's copy that another removes, but never below the count of the
+stream's creation or the lower factor, and only after the remaining replicas have verified theirs. This was not run.
+
 **Rejected.** Refusing a drain from five nodes to four. A cluster with default settings could then never shrink.
 
 **Tests.** `tests/simulator/test_replica_counts.py`.

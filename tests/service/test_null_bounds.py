@@ -4,9 +4,12 @@ import asyncio
 from unittest import mock
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 import forkline
+from forkline.client.connection_pool import ApiReply
+from forkline.errors import ConflictError
 from forkline.metadata.model import Node, Run, Stream
 from forkline.schema import RunConfig
 from forkline.service.progress import describe_runs
@@ -35,3 +38,9 @@ def test_null_bound_fails_no_explanation():
     explanation = forkline.explain(RECORDS)
     run, body = build_sealed_run(explanation.result, float("inf")), msgspec.json.encode(explanation)
     assert complete_explanation(body, run, run.config.get_pooling_options()) == body
+
+
+def test_client_refuses_a_null_bound_and_names_the_remedy():
+    reply = ApiReply("http://a", build_sealed_run(forkline.pool(RECORDS), float("inf")).result)
+    with pytest.raises(ConflictError, match="forkline runs export"):
+        reply.decode_document("/v1/runs/r/result", forkline.Result)

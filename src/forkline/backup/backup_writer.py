@@ -100,10 +100,21 @@ def _save_runs(client: Client, directory: Path, earlier_paths: list[Path]) -> Ma
 
 
 def _save_run(client: Client, directory: Path, run: RunInfo) -> RunEntry:
-    run_id, roster = run.run_id, None
-    if run.roster_digest:
-        with contextlib.suppress(ConflictError):  # an operator has given the roster up
-            roster = client.get_roster(run_id)
+    run_id = run.run_id
+    try:
+        roster = client.get_roster(run_id) if run.roster_digest else None
+    except ConflictError:  # an operator has given the roster up
+        roster = None
+    except UnavailableError as error:
+        # The run gets no entry: restored without its roster, it could hide missing workers.
+        paths = [
+            str(get_archive_path(directory, run_id, digest))
+            for is_late in (False, True)
+            if (digest := _save_records(client, directory, run, None, is_late=is_late))
+        ]
+        if not paths:
+            raise
+        raise UnavailableError(f"{error}; its records are saved in {', '.join(paths)}") from None
     if run.state != "sealed":
         digest = _save_records(client, directory, run, None, is_late=False)
         # A run that was sealed meanwhile must not be restored as an open one.

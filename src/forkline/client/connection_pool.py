@@ -26,7 +26,7 @@ from forkline.client.exchange import (
 )
 from forkline.client.host_resolver import HostResolver
 from forkline.client.http_connection import NodeConnection
-from forkline.errors import ForklineError, InvalidRequestError, WrongClusterError
+from forkline.errors import ConflictError, ForklineError, InvalidRequestError, WrongClusterError
 from forkline.schema import CLUSTER_ID_HEADER, REQUEST_ID_HEADER
 from forkline.url_digests import URL_DIGESTS_HEADER, compute_url_digest
 
@@ -56,9 +56,31 @@ class ApiReply:
         try:
             return msgspec.json.decode(self.body, type=document_type)
         except ValueError as error:
+            if _has_null_bound(self.body):
+                raise ConflictError(
+                    f"{path} has a null interval bound, which a release before 0.4.0 sealed after "
+                    "an overflow; use `forkline runs export`, and pool or check that file"
+                ) from None
             raise ForklineError(
                 f"{self.url} did not answer {path} with a Forkline document: {error}"
             ) from None
+
+
+class _NullableInterval(msgspec.Struct):
+    lower: float | None
+    upper: float | None
+
+
+class _NullableResult(msgspec.Struct):
+    interval: _NullableInterval
+
+
+def _has_null_bound(body: bytes) -> bool:
+    try:
+        interval = msgspec.json.decode(body, type=_NullableResult).interval
+    except ValueError:
+        return False
+    return interval.lower is None or interval.upper is None
 
 
 class _NodeRoute:

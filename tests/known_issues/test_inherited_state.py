@@ -1,0 +1,73 @@
+"""State that 0.3.0 wrote, and that an upgrade does not correct."""
+
+import asyncio
+from contextlib import closing
+from unittest import mock
+
+from forkline.errors import CorruptDataError
+from forkline.metadata import history
+from forkline.service.background import maintenance
+from forkline.storage.sorted_table import SqliteTable
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.simulator.test_recovery_faults import (
+    delete_files,
+    recover_from_third_node,
+    run_steps,
+    start_machines,
+    submit_records,
+)
+from tests.simulator.test_returning_disks import apply_edits, archive_run, return_volume
+from tests.simulator.unchecked_steps import create_sealed_run, get_outcome, get_run, simulate
+
+
+@xfail_with_trigger("a late stream's quota depends on its index, not on the earlier streams' sizes")
+def test_many_small_late_streams_leave_the_quota_available(has_trigger):
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_sealed_run(first)
+        for number in range(1, 6 if has_trigger else 1):
+            assert (await get_outcome(submit_records(first, [number]))).startswith("run_sealed")
+            await asyncio.sleep(maintenance.LATE_STREAM_SECONDS + 5)
+        for start in range(100, 400, 50):
+            outcome = await get_outcome(submit_records(first, range(start, start + 50)))
+            assert_correct(outcome.startswith("run_sealed"), outcome)
+
+    simulate(steps, run_quota_bytes=40_000)  # 1,000 simulated records
+
+
+@xfail_with_trigger("SQLite takes a damaged frame for the end of the WAL that 0.3.0 left")
+def test_damaged_wal_of_a_killed_witness_is_detected(tmp_path, has_trigger):
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"run": b"open"})
+        table._connection.execute("PRAGMA journal_mode = WAL").fetchall()
+        table.write({"run": b"sealed"})
+        for name in "table", "table-wal":
+            content = (tmp_path / name).read_bytes().replace(b"sealed", b"realed", int(has_trigger))
+            (tmp_path / f"killed-{name}").write_bytes(content)
+    with closing(SqliteTable(tmp_path / "killed-table")) as table:
+        try:
+            rows = table.scan("", "z", 1)
+        except CorruptDataError:
+            assert has_trigger
+        else:
+            assert_correct(rows == {"run": b"sealed"}, rows)
+
+
+@xfail_with_trigger("0.3.0 stored no generation in label_version")
+def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(has_trigger):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await archive_run(cluster)
+        third.kill_node()
+        await apply_edits(first, [True, False])
+        await recover_from_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        edit_count = 0 if has_trigger else history.EDITS_PER_GENERATION
+        with mock.patch.object(history, "EDITS_PER_GENERATION", edit_count):
+            await apply_edits(third, [True])
+        await return_volume(first, volume)
+        labels = (await get_run(first)).labels
+        assert_correct(labels == {"a": "True"}, labels)
+
+    run_steps(steps)
