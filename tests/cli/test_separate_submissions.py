@@ -141,3 +141,10 @@ def test_tables_of_a_growing_directory_count_once_each(run_on_cluster, run_id):
     expected = run_on_cluster("pool", "tables/", "--json").parse_json()
     assert result["interval"] == expected["interval"]
     run_on_cluster("check", run_id, "--at-least=0")
+
+
+def test_expanded_harness_directory_needs_the_file_of_each_task(run_command):
+    _, absent = write_harness_output(Path("output"), {"math": [1] * 5, "law": [0] * 5})
+    absent.unlink()
+    outcome = run_command("check", *Path("output").iterdir(), "--at-least=0", exit_code=4)
+    assert "lacks the files of law" in outcome.stderr

@@ -301,13 +301,15 @@ class FileSet:
 
     def _find_absent_tasks(self) -> None:
         """Add a gap for each harness run that is read as a whole, and lacks a samples file."""
+        absolute_paths = {os.path.abspath(path) for path in self.paths}
         logs_by_run = defaultdict(list)
         for log in self.logs:
             if log.absent_tasks:
                 logs_by_run[log.absent_tasks].append(log)
         for absent, logs in logs_by_run.items():
             is_directory = any(map(absent.results_path.is_relative_to, self._directories))
-            is_whole = is_directory or absent.is_group_split or len(logs) > 1
+            is_listed = str(absent.results_path) in absolute_paths  # as by `DIRECTORY/*`
+            is_whole = is_directory or is_listed or absent.is_group_split or len(logs) > 1
             if is_whole and absent.present_tasks <= {log.task for log in logs}:
                 names, file_name = format_names(sorted(absent.tasks)), absent.results_path.name
                 logs[0].gaps.append(f"the run of {file_name} lacks the files of {names}")
