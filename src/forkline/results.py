@@ -163,6 +163,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # With `missing_scores` of known share and a `score_range`: at its lowest and its highest value.
     filled_estimates: tuple[FilledEstimate, ...] = ()
     worker_layout: WorkerLayout | None = None  # only if workers are missing
+    fork_layout: WorkerLayout | None = None  # of scores with forks; weighs tests that they omit
     sensitivity: Sensitivity | None = None  # only METHOD_VERSION sets it
     # Only while provisional and incomplete. All such intervals of a run hold simultaneously.
     sequential_interval: Interval | None = None
@@ -277,6 +278,8 @@ class ScoreDifference(msgspec.Struct, frozen=True, kw_only=True):
     interval: Interval
     verdict: Verdict
     test_count: int
+    # A run has that warning for this metric or slice. Computed only if `interval` excludes 0.
+    has_informative_branch_size: bool = False
 
 
 class SliceDifference(ScoreDifference, frozen=True, kw_only=True):

@@ -204,6 +204,12 @@ def _list_fork_fractions(layout: WorkerLayout, worker_count: float) -> list[list
     return [[1 / (1 + size * count / worker_count) for size in sizes[:count]] for count in counts]
 
 
+def _compute_fork_share(layout: WorkerLayout, worker_count: float) -> float:
+    """Return the largest share of `worker_count` further workers if forks have equal weights."""
+    fractions = _list_fork_fractions(layout, worker_count)
+    return max(map(sum, fractions), default=0.0) / layout.branch_count
+
+
 def _add_effect_margins(
     part: MissingPart, layout: WorkerLayout, worker_count: float, factors: tuple[float, float]
 ) -> MissingPart:
@@ -220,6 +226,16 @@ def _add_effect_margins(
         worker_margin=factors[0] * layout.worker_critical_value * error,
         group_margin=factors[1] * layout.group_critical_value * max(share, spread),
     )
+
+
+def _add_test_margins(part: MissingPart, layout: WorkerLayout, test_count: int) -> MissingPart:
+    """Allow for the effects of `part`, which is omitted tests among `test_count`."""
+    share = part.share or 0.0
+    worker_count = share / max(1 - share, 1 / test_count) / layout.largest_weight
+    part = _add_effect_margins(part, layout, worker_count, _OMITTED_TEST_FACTORS)
+    # If that makes sizes predict scores, the interval also covers equal weights for the forks.
+    shift = max(0.0, _compute_fork_share(layout, worker_count) - share) if share else 0.0
+    return replace(part, group_margin=part.group_margin + _OMITTED_TEST_FACTORS[1] * shift)
 
 
 def _list_worker_parts(
@@ -248,8 +264,7 @@ def _list_worker_parts(
         for weight in (layout.largest_weight, layout.largest_share)
     )
     # On a shared test, forks have equal weights whatever their sizes.
-    fractions = _list_fork_fractions(layout, missing_count)
-    fork_share = max(map(sum, fractions), default=0.0) / layout.branch_count
+    fork_share = _compute_fork_share(layout, missing_count)
     overlap_share += max(0.0, fork_share - overlap_share) * min(1.0, layout.largest_weight)
     if assumptions.assume_same_overlap:
         share = min(share, overlap_share)
@@ -282,7 +297,10 @@ def _list_unnamed_test_parts(
         return []
     description = f"no record names {count:,} of the {expected_count:,} expected tests"
     unit_count = min(run.result.cluster_count or expected_count for run in runs)
-    return [MissingPart(description, count / expected_count, unit_count)]
+    part = MissingPart(description, count / expected_count, unit_count)
+    layouts = filter(None, (run.result.fork_layout for run in runs))
+    margins = (_add_test_margins(part, item, expected_count).group_margin for item in layouts)
+    return [replace(part, group_margin=sum(margins))]
 
 
 def _build_score_part(run: GateInput, share: float | None, unit_count: int) -> MissingPart:
@@ -347,14 +365,7 @@ def _list_difference_parts(
             description = f"{run.name} lacks {count:,} of the {union_count:,} tests"
             share = max(count / test_count, 0.0 if result.metrics else omitted.share)
             part = MissingPart(description, share, unit_count, "--allow-different-tests")
-            worker_count = (
-                share / max(1 - share, 1 / test_count) / omitted.worker_layout.largest_weight
-            )
-            parts.append(
-                _add_effect_margins(
-                    part, omitted.worker_layout, worker_count, _OMITTED_TEST_FACTORS
-                )
-            )
+            parts.append(_add_test_margins(part, omitted.worker_layout, test_count))
     return parts
 
 

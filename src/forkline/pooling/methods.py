@@ -22,7 +22,8 @@ from forkline.pooling.scores.score_comparison import compare_scores
 from forkline.pooling.scores.score_explanation import explain_scores
 from forkline.pooling.scores.score_scale import choose_scale
 from forkline.pooling.scores.scored_run import pool_scores
-from forkline.pooling.worker_layout import describe_scored_workers
+from forkline.pooling.scores.subset_warnings import mark_informative_subsets
+from forkline.pooling.worker_layout import describe_forks, describe_scored_workers
 from forkline.records.record_layout import DEFAULT_METRIC, KIND_MASKS
 from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
@@ -129,6 +130,7 @@ def compute_comparison(
             for side, run in enumerate((a, b))
         )
         comparison = yield from compare_scores(*pooled)
+        comparison = yield from mark_informative_subsets(comparison, *(item.run for item in pooled))
         return (yield from add_missing_differences(comparison, *pooled))
     assert union
     means_union, means_a, means_b = (_get_means(item, options, metric) for item in (union, a, b))
@@ -206,7 +208,9 @@ def _pool_by_test(
     warnings = result.warnings
     if _is_ambiguous(columns, options, metric):
         warnings += ("ambiguous_metric",)
-    result = msgspec.structs.replace(result, warnings=warnings, worker_layout=layout)
+    result = msgspec.structs.replace(
+        result, warnings=warnings, worker_layout=layout, fork_layout=describe_forks(pooled)
+    )
     return replace(pooled, result=result)
 
 

@@ -39,7 +39,10 @@ def apply_gate_rule(
 
     def decide_subset(item: D) -> D:
         # The weight of what is missing is known only for the headline's tests.
-        return replace(item, verdict="inconclusive" if reason else get_verdict(item.interval))
+        is_undecided = reason or (
+            item.has_informative_branch_size and not assumptions.allow_informative_branch_size
+        )
+        return replace(item, verdict="inconclusive" if is_undecided else get_verdict(item.interval))
 
     def decide_metric(name: str) -> Verdict:
         return _compute_verdict(*_select_metric(comparison, a, b, assumptions, name))[0]
@@ -84,6 +87,8 @@ def _select_metric(
     sides = []
     for run in a, b:
         warnings = tuple(each for each in run.result.warnings if each != "ambiguous_metric")
+        if item.has_informative_branch_size:
+            warnings += ("informative_branch_size",)
         result, gaps = replace(run.result, warnings=warnings), run.gaps
         if not is_headline:
             summary = result.metrics[name]

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 import numpy as np
+from msgspec.structs import replace
 
 from forkline.pooling.means.arithmetic import (
     compute_critical_value,
@@ -49,7 +50,7 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
         - 1
         for item in others
     ]
-    return _build_layout(
+    layout = _build_layout(
         columns,
         run.options,
         (largest_size / test_count, overlapping_size / test_count),
@@ -58,6 +59,28 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
         degrees_of_freedom + ([result.cluster_count - 1] if result.cluster_count else []),
         is_closed,
     )
+    top_forks = [term.effects for term in pooled.fit.terms if term.factor.kind == "fork"]
+    if not (is_closed and (top_forks or layout.smallest_fork_sizes)):
+        return layout
+    # An omitted test may be private, and then outweighs each test that its fork shares.
+    levels = [item.exposures[item.exposures > 0] for item in top_forks or [pooled.fit.branches]]
+    if not (levels := [item for item in levels if len(item) > 1]):  # a slice within one fork
+        return layout
+    weights = np.sort(min(levels, key=np.min))
+    return replace(
+        layout,
+        branch_count=len(weights),
+        effective_branch_count=_count_effective_groups(weights),
+        smallest_fork_sizes=(weights[:_MAX_LISTED_FORK_COUNT] / layout.largest_weight).tolist(),
+    )
+
+
+def describe_forks(pooled: "PooledRun") -> WorkerLayout | None:
+    """Return the layout by which a gate weighs omitted tests, or None if the run has no forks."""
+    branches, *others = pooled.run.factors[pooled.run.metric][0]
+    has_forks = 1 < len(branches.labels) < pooled.result.worker_count
+    has_forks |= any(factor.kind == "fork" for factor in others)
+    return describe_scored_workers(pooled, is_closed=True) if has_forks else None
 
 
 def describe_mean_workers(

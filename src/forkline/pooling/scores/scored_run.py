@@ -247,14 +247,17 @@ def _list_warnings(
         "shared_private_difference": _do_shared_tests_differ(fit),
         "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
         "possible_worker_effects": worker_interval is not None,
-        "informative_branch_size": fit.has_informative_sizes or _does_size_predict_score(fit),
+        "informative_branch_size": has_informative_branch_size(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats
         or any(factors[0].records.attempt_rule for factors in run.factors[run.metric]),
     }
     return tuple(warning for warning, is_met in conditions.items() if is_met)
 
 
-def _does_size_predict_score(fit: SampleFit) -> bool:
+def has_informative_branch_size(fit: SampleFit) -> bool:
+    """Return whether the size of a fork, at any depth, predicts its score in `fit`."""
+    if fit.has_informative_sizes:
+        return True
     branches, groups = fit.branches, np.flatnonzero(fit.branches.exposures)
     sizes = branches.sums.totals.cell_counts[groups].astype(np.float64)
     margin = math.sqrt(fit.total_square) * (fit.unit / branches.sums.query.unit)
