@@ -27,9 +27,9 @@ def build_forked_run(fork_sizes, shared_count, private_count, draw_score):
     ]
 
 
-def assert_covers_omitted_failures(fork_sizes, shared_count, omitted_count, seed=1):
-    rng = random.Random(seed)
-    *others, last = build_forked_run(fork_sizes, shared_count, 20, lambda *_: rng.random() < 0.95)
+def assert_covers_omitted_failures(fork_sizes, shared_count, omitted_count, rate=0.95):
+    rng = random.Random(1)
+    *others, last = build_forked_run(fork_sizes, shared_count, 20, lambda *_: rng.random() < rate)
     baseline = build_forked_run(fork_sizes, shared_count, 20, lambda *_: rng.random() < 0.8)
     kept = dict(list(last["scores"].items())[: len(last["scores"]) - omitted_count])
     partial = [*others, last | {"scores": kept}]

@@ -3,7 +3,6 @@
 import random
 
 import forkline
-from tests.cli import test_gate_fill_property as fill_property
 from tests.cli.test_gate_fill_property import pool_incomplete_run
 from tests.cli.test_gate_rule import (
     BASELINE,
@@ -13,6 +12,7 @@ from tests.cli.test_gate_rule import (
     expect_workers,
     gate_result,
 )
+from tests.cli.test_gates_on_uneven_forks import assert_covers_omitted_failures
 from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 
 
@@ -69,6 +69,6 @@ def test_copy_of_an_incomplete_export_names_no_winner(cluster, run_id, has_trigg
 
 
 @xfail_with_trigger("the margin for the effects of omitted tests is approximate")
-def test_gate_covers_every_filled_comparison(has_trigger):
+def test_gate_covers_few_omitted_failures_near_a_perfect_score(has_trigger):
     with expect_no_error(AssertionError):
-        fill_property.test_comparison_covers_filled_omitted_tests(1114 if has_trigger else 0, list)
+        assert_covers_omitted_failures([30, 2], 200, 3 if has_trigger else 17, rate=0.99)

@@ -1,0 +1,13 @@
+# A gate passed a run whose smallest fork omitted its failures
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Six forks of 10 workers and one of 1 passed `compare --at-least 0` without 17 failed private tests, and not with them. The lower bound was too high in 434 of 4,438 such designs.
+
+**Cause.** A fork's size counted shared tests in full, and `--expected-tests` had no margin for effects.
+
+**Fix.** Fork sizes are weights in the estimate, and a result with forks has `fork_layout`. That alone left 61 of 814 comparisons short, mostly with one dominant fork, whose workers are the branches. The layout now uses the top fork there, and the margin covers equal weights for forks. In 2,369 new designs, 1 comparison and 8 checks are short, all at a pass rate of 0.99. Means are unchanged.
+
+**Cost.** Gates on forked runs with omitted tests are much wider: in the example, the check's lower bound is at most 0.31, where the filled run has 0.78. A result gains up to 39 numbers.
+
+**Test.** `tests/cli/test_gates_on_uneven_forks.py`. `tests/known_issues/test_untraced_gaps.py` shows what is open.
