@@ -6,7 +6,7 @@
 
 **Cause.** `FilledScores` stored every filled repeat. A comparison pooled each filled run twice.
 
-**Fix.** It stores one mean for each test of a record, computed for the repeat limit of the query. The comparison reuses the filled runs, and takes 350 rounds.
+**Fix.** It stores one mean for each test of a record, computed for the repeat limit of the query. The comparison reuses the filled runs, which skip pass@k, and takes 338 rounds.
 
 **Cost.** A filled copy still takes 8 bytes for each test of each record, outside the budget. Each reading and factor still has rounds of its own.
 

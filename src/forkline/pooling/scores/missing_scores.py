@@ -157,4 +157,5 @@ def _pool_filled_run(run: ScoredRun, fill: Fill) -> Rounds[PooledRun]:
         summaries[:, index] = value
     filled = MetricColumn(np.arange(len(test_counts)), test_counts, summaries)
     columns = replace(run.columns, metrics=replace(metrics, by_name={fill.metric: filled}))
-    return (yield from apply_fills([fill], pool_scores(columns, run.options, fill.metric)))
+    rounds = pool_scores(columns, run.options, fill.metric, needs_pass_rates=False)
+    return (yield from apply_fills([fill], rounds))

@@ -111,7 +111,9 @@ class PooledRun:
     result: Result
 
 
-def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) -> Rounds[PooledRun]:
+def pool_scores(
+    columns: RecordColumns, options: PoolingOptions, metric: str, needs_pass_rates: bool = True
+) -> Rounds[PooledRun]:
     """Pool each metric of `columns`, which must have `metric`.
 
     Raises:
@@ -136,7 +138,7 @@ def pool_scores(columns: RecordColumns, options: PoolingOptions, metric: str) ->
     conflict_count = 0
     if used_tags := sorted(filter(None, {*options.where, options.cluster_by})):
         [conflict_count] = yield [queries.TagConflictsQuery(used_tags)]
-    pass_rates = yield from _list_repeated_pass_rates(run, fit)
+    pass_rates = (yield from _list_repeated_pass_rates(run, fit)) if needs_pass_rates else ()
     floor, evidence, interval = scale.build_intervals(fit)
     worker_interval = interval if scale.is_widened_by_workers(fit) else None
     totals, shares = fit.sums.totals, _compute_variance_shares(fit, floor, evidence, interval)
