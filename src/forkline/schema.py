@@ -221,6 +221,7 @@ class RunContent(msgspec.Struct, frozen=True, kw_only=True):
     record_ids: list[str]
     late_record_ids: list[str]
     result: str | None  # the sealed reply
+    is_suspended: bool  # it served clients before it became `is_restoring`
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

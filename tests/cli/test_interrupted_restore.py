@@ -9,6 +9,7 @@ from msgspec.structs import replace
 import forkline
 from forkline.backup import backup_restorer, backup_writer, restore_backup, write_backup
 from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
+from forkline.client.batches import RequestBatch
 from forkline.errors import ConflictError, InvalidRequestError, UnavailableError
 from forkline.schema import RunRestoration
 from tests.cluster.helpers import (
@@ -81,8 +82,8 @@ def test_run_that_is_being_restored_serves_no_client_and_no_backup(
 
     assert target.get_run("a").is_restoring
     for method, path, body in (
-        ("POST", "/seal", {}),
         ("POST", "/records", generate_records(1, seed=2)),
+        ("POST", "/seal", {}),
         ("GET", "/result", None),
         ("GET", "/records", None),
         ("GET", "/late_records", None),
@@ -98,6 +99,40 @@ def test_run_that_is_being_restored_serves_no_client_and_no_backup(
         assert target.export_result(run_id) == source.export_result(run_id)
     assert len(export_raw(target, "a", late=True)) == len(LATE_RECORDS)
     assert not write_backup(target, tmp_path).failures
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_suspended_run_serves_again_with_a_record_that_it_acknowledged(
+    open_client, tmp_path, is_sealed
+):
+    source, target = open_client(), open_client()
+    create_run(source, "a", is_sealed=is_sealed)
+    write_backup(source, tmp_path)
+    target.create_run("a")
+    interrupt_restore(target, tmp_path, 10)
+    # As another ingress would store it, which has cached the run as serving.
+    target.restore_records("a", RequestBatch(json.dumps(LATE_RECORDS[0]).encode(), 1))
+    assert bool(restore_backup(target, tmp_path).restore_errors) == is_sealed
+    assert not target.get_run("a").is_restoring
+    assert len(export_raw(target, "a")) == len(RECORDS) + 1
+
+
+def test_restore_keeps_changes_that_just_precede_its_suspension(open_client, tmp_path, monkeypatch):
+    source, target = open_client(), open_client()
+    create_run(source, "a")
+    write_backup(source, tmp_path)
+    target.create_run("a")
+    get_content = target.get_run_content
+
+    def edit_run_and_get_content(run_id):
+        target.pin_run(run_id)
+        target.edit_labels(run_id, {"owner": "evals"})
+        return get_content(run_id)
+
+    monkeypatch.setattr(target, "get_run_content", edit_run_and_get_content)
+    restore_backup(target, tmp_path)
+    run = target.get_run("a")
+    assert (run.state, run.is_pinned, run.labels) == ("sealed", True, {"owner": "evals"})
 
 
 def test_unfinished_restore_fails_the_status_and_escapes_auto_seal_and_retention(

@@ -30,6 +30,7 @@ from forkline.errors import (
     ForklineError,
     InvalidRequestError,
     RunDeletedError,
+    RunExistsError,
     RunNotFoundError,
 )
 from forkline.records.encoding import deduplicate_records, split_records
@@ -89,7 +90,11 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
         raise
     if target is None or (target.is_restoring and entry.state != "deleted"):
         options = get_creation_fields(run, RunOptions)
-        target = client.begin_restore(run_id, run.created_at, roster=entry.roster, **options)
+        try:
+            target = client.begin_restore(run_id, run.created_at, roster=entry.roster, **options)
+        except RunExistsError:  # a suspended run can have been created with other labels
+            if target is None:
+                raise
     if not target.is_restoring:
         _require_same_description(target, entry)
     elif target.created_at != run.created_at:
@@ -141,13 +146,14 @@ def _add_content(client: Client, directory: Path, entry: RunEntry, target: RunIn
     record_ids = read_saved_ids(directory, run_id, entry.records_digest)
     _require_earlier_content(content, record_ids, entry, target)
     completion = RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned)
-    is_suspended = False  # whether this call has stopped the run from serving
+    is_suspended = content.is_suspended
     if content.result is None:
         missing_ids = record_ids.difference(content.record_ids)
         restoration = RunRestoration(
             created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
         )
-        if is_suspended := not target.is_restoring and bool(missing_ids or entry.result):
+        if not target.is_restoring and (missing_ids or entry.result):
+            is_suspended = True
             client.restore_run(run_id, replace(restoration, is_restoring=True))
         _send_records(client, directory, run_id, entry.records_digest, missing_ids)
         digest = entry.result and entry.records_digest
@@ -175,6 +181,8 @@ def _require_earlier_content(
         raise ConflictError(
             f"the cluster has lost {len(lost_ids)} of its records; restore into a new cluster"
         )
+    if content.is_suspended:  # it must serve again, whatever it has acknowledged since
+        return
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
     if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):

@@ -44,7 +44,7 @@ async def restore_run(
                 raise ConflictError(f"run {run_id!r} is {run.state}, expected open")
             return run
         if restoration.is_restoring and not run.is_restoring:
-            run = replace(run, is_restoring=True).advance_placement()
+            run = replace(run, is_restoring=True, is_suspended=True).advance_placement()
         stream = run.primary_stream
         # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
@@ -88,17 +88,18 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
         record_ids=await list_ids(await lifecycle.select_records(run)),
         late_record_ids=late_ids,
         result=run.result.decode() if run.result else None,
+        is_suspended=run.is_suspended,
     )
 
 
 async def finish_restore(
     lifecycle: Lifecycle, run_id: str, completion: RestoreCompletion, guard: RunRequestGuard
 ) -> None:
-    """Let the run serve clients. A run that already does is left as it is."""
+    """Let the run serve clients. A run that has served any keeps its labels and its pin."""
 
     def apply_completion(run: Run) -> Run:
-        if not run.is_restoring:
-            return run
+        if run.is_suspended or not run.is_restoring:
+            return replace(run, is_restoring=False, is_suspended=False)
         return replace(
             run,
             is_restoring=False,
