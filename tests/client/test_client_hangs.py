@@ -330,3 +330,32 @@ def test_gate_refuses_a_warning_of_a_later_release(start_node, warnings):
     ]
     process = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
     assert process.returncode == (4 if warnings else 0), process.stderr
+
+
+def test_retry_warning_does_not_wait_for_the_lock_of_a_log_handler(start_node):
+    program = """
+import logging
+handler, has_logged = logging.Handler(), threading.Event()
+handler.emit = lambda record: "is retried" in record.getMessage() and has_logged.set()
+logging.getLogger().addHandler(handler)
+with handler.lock:
+    client.get_result("r1")
+has_logged.wait()
+"""
+    refusal = reply_with(encode_reply(503, {"code": "unavailable", "detail": "no quorum"}))
+    run_program(WATCHDOG + program, start_node(refusal, answer_request).url, WATCHDOG_OUTPUT)
+
+
+def test_log_record_of_asyncio_does_not_wait_for_the_lock_of_a_log_handler(start_node):
+    program = """
+import logging
+from forkline.client.sync_client import _get_loop
+handler, has_logged = logging.Handler(), threading.Event()
+handler.emit = lambda record: record.name == "asyncio" and has_logged.set()
+logging.getLogger().addHandler(handler)
+with handler.lock:
+    _get_loop().call_soon_threadsafe(int, "not a number")
+    client.get_run("r1")
+has_logged.wait()
+"""
+    run_program(WATCHDOG + program, start_node(DESCRIBE_RUN).url, WATCHDOG_OUTPUT)

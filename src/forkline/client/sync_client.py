@@ -20,6 +20,7 @@ from forkline.client.batches import (
     encode_json,
 )
 from forkline.client.client_options import ClientArguments
+from forkline.client.log_thread import LogThread
 from forkline.documents import convert_value
 from forkline.errors import InvalidRequestError
 from forkline.records import Record
@@ -32,6 +33,7 @@ CLOSE_TIMEOUT_SECONDS = 2.0
 
 _lock = threading.RLock()  # reentrant, for finalizers
 _loop: asyncio.AbstractEventLoop | None = None
+_log_thread: LogThread | None = None
 
 
 class _LoopThread(threading.Thread):
@@ -63,7 +65,7 @@ def _schedule_cleanup(cleanup: Callable[[], Coroutine[Any, Any, None]]) -> Futur
 
 
 def _get_loop() -> asyncio.AbstractEventLoop:
-    global _loop
+    global _loop, _log_thread
     with _lock:
         if _loop is None:
             # Not the application's loop policy. Windows' select() handles too few sockets.
@@ -71,7 +73,10 @@ def _get_loop() -> asyncio.AbstractEventLoop:
                 _loop = asyncio.ProactorEventLoop()
             else:
                 _loop = asyncio.SelectorEventLoop()
-            _LoopThread(target=_loop.run_forever, name="forkline-client", daemon=True).start()
+            loop_thread = _LoopThread(target=_loop.run_forever, name="forkline-client", daemon=True)
+            loop_thread.start()
+            _log_thread = LogThread(loop_thread)
+            _log_thread.start()
         return _loop
 
 
@@ -80,8 +85,8 @@ def _reset_after_fork() -> None:
 
     It must not be closed: its epoll object and its connections are shared with the parent.
     """
-    global _lock, _loop
-    _lock, _loop = threading.RLock(), None
+    global _lock, _loop, _log_thread
+    _lock, _loop, _log_thread = threading.RLock(), None, None
 
 
 if hasattr(os, "register_at_fork"):  # Windows has no fork
@@ -233,3 +238,5 @@ _open_clients: weakref.WeakSet[Client] = weakref.WeakSet()
 def _close_open_clients() -> None:
     for client in list(_open_clients):
         client.close()
+    if _log_thread:
+        _log_thread.flush_records(CLOSE_TIMEOUT_SECONDS)
