@@ -8,7 +8,6 @@ import pytest
 import zstandard
 
 from forkline.records.record_limits import MAX_BODY_SIZE
-from forkline.server import submission
 from forkline.server.http.decompression import MAX_MEMBER_COUNT
 from tests.server.harness import compute_record_id, make_record
 
@@ -59,9 +58,9 @@ def test_damaged_or_oversized_body_stores_nothing(server, encoding):
     assert server.services.submissions == []
 
 
-def test_decompressed_bytes_have_a_budget(server, encoding, monkeypatch):
+def test_decompressed_bytes_have_a_budget(server, encoding):
     content = b"".join(LINES)
-    monkeypatch.setattr(submission, "MAX_DECOMPRESSED_BYTES", 2 * len(content))
+    server.http.application._submitter._max_decompressed_bytes = 2 * len(content)
     bodies = [COMPRESSORS[encoding](content) * count for count in (2, 3, 2)]
     assert [submit_body(server, body, encoding).status_code for body in bodies] == [200, 429, 200]
 

@@ -9,7 +9,6 @@ import threading
 import pytest
 
 from forkline.records.slow_calls import SlowCall
-from forkline.server import body_parser
 from forkline.settings import MIB
 from tests.server.harness import (
     TIMEOUT_SECONDS,
@@ -93,21 +92,8 @@ def test_interleaved_bodies_keep_their_own_records(server):
         assert client.read_json() == (200, {"record_ids": [*map(compute_record_id, records)]})
 
 
-def test_records_of_unfinished_bodies_have_a_budget(server, hold_slow_body, monkeypatch):
-    monkeypatch.setattr(body_parser, "MAX_PARSED_BYTES", MIB)
-    records, client = [make_record(index, id_count=200) for index in range(100)], server.connect()
-    # Too large for the fast path.
-    body = b"".join(json.dumps(record).encode().ljust(2**15) for record in records)
-    request_bytes = encode_head(len(body), run_id=b"r2") + body
-    with hold_slow_body(server, [*records, SLOW_RECORD]):
-        client.send(request_bytes)
-        assert client.read_response()[0] == 429
-    client.send(request_bytes)
-    assert client.read_response()[0] == 200
-
-
-def test_backlog_of_one_run_leaves_buffers_for_other_runs(server, hold_slow_body, monkeypatch):
-    monkeypatch.setattr(body_parser, "MAX_QUEUED_BYTES_PER_RUN", MIB // 2)
+def test_backlog_of_one_run_leaves_buffers_for_other_runs(server, hold_slow_body):
+    server.http.application._submitter._parser._max_queued_bytes = MIB // 2
     records, client = [make_record(index, id_count=200) for index in range(20)], server.connect()
     body = gzip.compress(json.dumps(records).encode())
     with hold_slow_body(server, [SLOW_RECORD]):

@@ -24,7 +24,11 @@ from forkline.server.access import AccessPolicy
 from forkline.server.handlers import Backend
 from forkline.server.http.decompression import CONTENT_ENCODINGS
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
-from forkline.server.http.http_limits import MAX_CONCURRENT_REQUESTS, SMALL_BODY_BYTES
+from forkline.server.http.http_limits import (
+    MAX_CONCURRENT_REQUESTS,
+    SMALL_BODY_BYTES,
+    derive_limits,
+)
 from forkline.server.http.parsing import RequestHead, parse_head
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
@@ -66,7 +70,7 @@ class Application:
         self.common_headers = f"{CLUSTER_ID_HEADER}: {self._cluster_id}\r\n".encode()
         self.signing_key = derive_signing_key(settings.secret) if settings.secret else None
         self._access = AccessPolicy(settings)
-        self._submitter = Submitter(runs, metrics)
+        self._submitter = Submitter(runs, metrics, derive_limits(settings).max_buffered_bytes)
         self._backend = Backend(
             node_name=settings.name,
             runs=runs,

@@ -25,17 +25,17 @@ from forkline.settings import MIB
 
 # Packing and sending one part delays the other requests of the process by a few milliseconds.
 PART_BYTES = 2 * MIB
-# The buffer budget of the connections counts only compressed bytes.
-MAX_DECOMPRESSED_BYTES = 2 * MAX_BODY_SIZE
 
 
 class Submitter:
     """Parses submissions and answers them once `RunService` has made them durable."""
 
-    def __init__(self, runs: RunService, metrics: Metrics) -> None:
+    def __init__(self, runs: RunService, metrics: Metrics, max_buffered_bytes: int) -> None:
         self._runs = runs
         self._metrics = metrics
-        self._parser = BodyParser()
+        self._parser = BodyParser(max_buffered_bytes)
+        # The buffer budget of the connections counts only compressed bytes.
+        self._max_decompressed_bytes = max_buffered_bytes
         self._decompressed_size = 0  # of the requests in progress
 
     def get_run_headers(self, run_id: str) -> bytes:
@@ -114,15 +114,15 @@ class Submitter:
         """Submit a body that is large or compressed."""
         if not request.content_encoding:
             return await self._submit_large_body(request, body)
-        pieces, size = [], 0
+        pieces, size, max_bytes = [], 0, self._max_decompressed_bytes
         try:
             for piece in iterate_decompressed(body, request.content_encoding, MAX_BODY_SIZE):
                 pieces.append(piece)
                 size += len(piece)
                 self._decompressed_size += len(piece)
-                if size > SMALL_BODY_BYTES and self._decompressed_size > MAX_DECOMPRESSED_BYTES:
+                if size > SMALL_BODY_BYTES and self._decompressed_size > max_bytes:
                     raise OverloadedError(
-                        f"decompressed bodies exceed the budget of {MAX_DECOMPRESSED_BYTES} bytes"
+                        f"decompressed bodies exceed the budget of {max_bytes} bytes"
                     )
                 await asyncio.sleep(0)
             body = b"".join(pieces)
