@@ -11,3 +11,6 @@
 **Cost.** The words are a fixed list. Another rotating label still splits a trend, because its values look like those of alternating benchmarks.
 
 **Test.** `test_incidental_labels_do_not_split_a_trend` in `tests/server/test_page.py`.
+
+**A regression.** An independent tester (a model) noticed that the list of provenance labels merged `job=mmlu` with `job=gsm8k`, and different
+values of `dataset_sha`. Both separate trends again: `test_label_that_can_name_a_benchmark_splits_a_trend`.

@@ -546,6 +546,17 @@ def test_trend_pairs_only_runs_of_one_subject(cluster, page, run_id):
     ]
 
 
+@pytest.mark.parametrize("name", ["job", "dataset_sha"])
+def test_label_that_can_name_a_benchmark_splits_a_trend(cluster, page, run_id, name):
+    record = make_scored_record(5, 1, test_count=10)
+    for night in range(4):
+        seal_run(cluster, f"{run_id}-{night}", record, labels={name: "ab"[night % 2]})
+
+    page.goto(f"{cluster.urls[0]}/#/trend?prefix={run_id}")
+
+    expect(page.locator("main h2")).to_have_text([f"Trend of cost, {name}={v}" for v in "ba"])
+
+
 def test_incidental_labels_do_not_split_a_trend(cluster, page, run_id):
     record = make_scored_record(5, 1, test_count=10)
     for night in range(5):

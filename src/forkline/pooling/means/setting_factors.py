@@ -81,7 +81,7 @@ def find_setting_factors(
 
     has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
     factors = yield from arrange_sets(keys, must_divide=has_test_outputs)
-    for labels in (yield from arrange_sets(ambiguous_keys, must_divide=True)):
+    for labels in (yield from arrange_sets(ambiguous_keys, must_divide=has_test_outputs)):
         if has_heterogeneous_sets(labels, residuals, 1 / columns.precisions[rows]):
             factors.append(labels)
     return factors

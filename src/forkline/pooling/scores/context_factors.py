@@ -81,7 +81,7 @@ def _divides_records(row: Integers) -> bool:
 def _arrange_ambiguous_sets(
     records: RecordSet, query: HolderSetsQuery, labels: Integers
 ) -> Rounds[list[Integers]]:
-    """Return the factors of the sets with `labels` that divide the records and differ in score."""
+    """Return the factors of the sets with `labels` that differ in score."""
     if not len(labels):
         return []
     metrics = records.columns.metrics
@@ -93,7 +93,7 @@ def _arrange_ambiguous_sets(
     return [
         row
         for row in _arrange_sets(records, answer[records.positions, :CONTEXT_GROUPS_PER_RECORD])
-        if _divides_records(row) and has_heterogeneous_sets(row[rows], estimates, variances)
+        if has_heterogeneous_sets(row[rows], estimates, variances)
     ]
 
 

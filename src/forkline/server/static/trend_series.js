@@ -3,9 +3,10 @@
 import { UNNAMED_METRIC } from "./run_summary.js";
 
 const SUBJECT_LABEL = /model|agent|bench|suite|task|data_?set|^eval(uation)?(.?name)?$/i;
+const BENCHMARK_LABEL = /bench|suite|task|data_?set/i; // another revision has other tests
 // The last word of a label that says where, when or from which revision a run was made.
 const PROVENANCE_LABEL =
-  /(^|[^a-z])(runner|host|hostname|node|machine|region|zone|user|author|trigger|commit|sha|build|job|date|weekday)(.?(id|hash))?$/i;
+  /(^|[^a-z])(runner|host|hostname|node|machine|region|zone|user|author|trigger|commit|sha|build|date|weekday)(.?(id|hash))?$/i;
 const AMENDMENT_LABELS = ["amended_from", "amendment", "incomplete_import"];
 
 export const getMetric = (run) => run.result_metric ?? UNNAMED_METRIC;
@@ -27,7 +28,8 @@ function findOriginal(run, runsById) {
 function listSubjectLabels(runs) {
   const names = new Set(runs.flatMap((run) => Object.keys(run.labels)));
   return [...names].sort().filter((name) => {
-    if (AMENDMENT_LABELS.includes(name) || PROVENANCE_LABEL.test(name)) return false;
+    const isProvenance = PROVENANCE_LABEL.test(name) && !BENCHMARK_LABEL.test(name);
+    if (AMENDMENT_LABELS.includes(name) || isProvenance) return false;
     const allValues = runs.map((run) => getLabel(run, name));
     if (SUBJECT_LABEL.test(name)) return new Set(allValues).size > 1;
     const values = allValues.filter((value) => value !== null);
