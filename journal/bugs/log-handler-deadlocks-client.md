@@ -6,5 +6,5 @@
   for the loop. The records of `asyncio` took the same path.
 - **Fix.** A filter on each logger that the loop thread uses queues its records for `LogThread`. Logging in the calling
   thread was rejected: a blocked handler would delay the call past its deadline.
-- **Cost.** One more daemon thread. The exit of the process waits up to 2 s for a blocked handler.
+- **Cost.** One more daemon thread. A handler that blocks also blocks the exit of the process, because `logging.shutdown` waits for its lock; an independent tester (a model) found that, and it is open.
 - **Tests.** The two `log_handler` tests in `tests/client/test_client_hangs.py`.

@@ -222,6 +222,7 @@ class RunContent(msgspec.Struct, frozen=True, kw_only=True):
     late_record_ids: list[str]
     result: str | None  # the sealed reply
     is_suspended: bool  # it served clients before it became `is_restoring`
+    suspension_digest: str | None  # of the records that its restore is adding
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

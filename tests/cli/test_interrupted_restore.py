@@ -117,6 +117,20 @@ def test_suspended_run_serves_again_with_a_record_that_it_acknowledged(
     assert len(export_raw(target, "a")) == len(RECORDS) + 1
 
 
+def test_earlier_manifest_does_not_resume_a_suspended_partial_run(open_client, tmp_path):
+    source, target = open_client(), open_client()
+    create_run(source, "a", RECORDS[:5], is_sealed=False)
+    write_backup(source, tmp_path / "earlier")
+    create_run(source, "a")
+    write_backup(source, tmp_path / "later")
+    restore_backup(target, tmp_path / "earlier")
+    interrupt_restore(target, tmp_path / "later", 10)
+    assert restore_backup(target, tmp_path / "earlier").restore_errors
+    assert target.get_run("a").is_restoring
+    assert not restore_backup(target, tmp_path / "later").restore_errors
+    assert target.get_result("a").record_count == len(RECORDS)
+
+
 def test_restore_keeps_changes_that_just_precede_its_suspension(open_client, tmp_path, monkeypatch):
     source, target = open_client(), open_client()
     create_run(source, "a")

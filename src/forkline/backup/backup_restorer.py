@@ -152,9 +152,10 @@ def _add_content(client: Client, directory: Path, entry: RunEntry, target: RunIn
         restoration = RunRestoration(
             created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
         )
-        if not target.is_restoring and (missing_ids or entry.result):
+        if (is_suspended or not target.is_restoring) and (missing_ids or entry.result):
             is_suspended = True
-            client.restore_run(run_id, replace(restoration, is_restoring=True))
+            suspension = {"is_restoring": True, "record_set_digest": entry.records_digest}
+            client.restore_run(run_id, replace(restoration, **suspension))
         _send_records(client, directory, run_id, entry.records_digest, missing_ids)
         digest = entry.result and entry.records_digest
         seal = {"result": entry.result, "sealed_at": run.sealed_at, "record_set_digest": digest}
@@ -181,8 +182,8 @@ def _require_earlier_content(
         raise ConflictError(
             f"the cluster has lost {len(lost_ids)} of its records; restore into a new cluster"
         )
-    if content.is_suspended:  # it must serve again, whatever it has acknowledged since
-        return
+    if content.is_suspended and content.suspension_digest == entry.records_digest:
+        return  # it must serve again, whatever it has acknowledged since
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
     if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):

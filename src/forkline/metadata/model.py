@@ -163,6 +163,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
     is_restoring: bool = False  # it has only a part of its backup, and serves no other client
     is_suspended: bool = False  # it served clients before it became `is_restoring`
+    suspension_digest: str | None = None  # of the records that its restore is adding
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False

@@ -45,6 +45,8 @@ async def restore_run(
             return run
         if restoration.is_restoring and not run.is_restoring:
             run = replace(run, is_restoring=True, is_suspended=True).advance_placement()
+        if restoration.is_restoring:
+            run = replace(run, suspension_digest=restoration.record_set_digest)
         stream = run.primary_stream
         # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
@@ -89,6 +91,7 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
         late_record_ids=late_ids,
         result=run.result.decode() if run.result else None,
         is_suspended=run.is_suspended,
+        suspension_digest=run.suspension_digest,
     )
 
 
@@ -99,7 +102,7 @@ async def finish_restore(
 
     def apply_completion(run: Run) -> Run:
         if run.is_suspended or not run.is_restoring:
-            return replace(run, is_restoring=False, is_suspended=False)
+            return replace(run, is_restoring=False, is_suspended=False, suspension_digest=None)
         return replace(
             run,
             is_restoring=False,
