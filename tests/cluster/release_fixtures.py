@@ -25,6 +25,9 @@ def extract_killed_cluster(name: str, directory: Path) -> None:
     """
     with tarfile.open(FIXTURE_DIRECTORY / f"{name}.tar.xz") as archive:
         archive.extractall(directory)
+    layout_path = directory / "metadata/layout.json"  # another test may have reserved its port
+    layout = msgspec.json.decode(layout_path.read_bytes())
+    layout_path.write_bytes(msgspec.json.encode(layout | {"ports": [0]}))
     with closing(sqlite3.connect(directory / "metadata/metadata.sqlite3")) as database, database:
         for node_directory in directory.glob("node-*"):
             process = LinuxHost(str(node_directory)).identify_process()

@@ -111,10 +111,12 @@ class LocalCluster:
             self.cluster_file.unlink(missing_ok=True)
             self._check_node_count()
             self._check_recoverable()
-            # Reserve these first, so that the metadata store's free ports avoid them.
-            ports = [self._reserve_node_port(index) for index in range(self._node_count)]
+            # Named ports are reserved before free ones, and the store names its earlier ports.
+            indexes = range(self._node_count)
+            ports = list(map(self._reserve_node_port, indexes)) if self._base_port else []
             self.metadata = self._stack.enter_context(self._run_metadata())
             self._stack.callback(self._stop_nodes)
+            ports = ports or list(map(self._reserve_node_port, indexes))
             self.nodes = [self._create_node(index, port) for index, port in enumerate(ports)]
             self._start_nodes(self.nodes, ["--recover-metadata"] * self._recover_metadata)
         except BaseException:
