@@ -107,7 +107,9 @@ def test_running_nodes_refuse_an_etcd_snapshot_and_recover_it(start_cluster, tmp
     cluster.kill_node(2)
     cluster.nodes[0].stop()
     cluster.nodes[0].start(["--recover-metadata"])
-    wait_until(lambda: cluster.nodes[0].is_running() and _has_result(cluster.nodes[0], result))
+    log_path, advice = cluster.nodes[0].log_path, "no reply from node node-2: run `forkline node"
+    wait_until(lambda: advice in log_path.read_text(), "the recovery names the stopped node")
+    assert not _has_result(cluster.nodes[0], result)
     cluster.restart_node(2)
     with forkline.Client(cluster.urls) as client:
         assert_recovered(client, result)

@@ -9,10 +9,7 @@ from forkline.errors import RunSealedError, UnavailableError
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.store_faults import restart_to_recover
-from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
-    EMPTY_STORE,
     RUN_ID,
     create_run,
     delete_files,
@@ -22,6 +19,7 @@ from tests.simulator.test_recovery_faults import (
     start_machines,
     submit_records,
 )
+from tests.simulator.test_rolled_back_disks import recover_with_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -35,14 +33,6 @@ from tests.simulator.unchecked_steps import (
     simulate,
     stop_cleanly,
 )
-
-
-async def recover_with_machines(cluster, machines):
-    cluster.replace_store(EMPTY_STORE)
-    for machine in machines:
-        restart_to_recover(machine)
-    await asyncio.sleep(15)
-    await start_machines(machines)
 
 
 async def force_recovery(cluster, machine):
@@ -110,27 +100,6 @@ def test_recovery_loses_no_pin_with_old_witness_tables(has_missed_epoch, has_tri
         run = await find_run(third)
         assert run or has_trigger
         assert_correct(run is None or run.is_pinned, "the run is described without its pin")
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a recovery finishes without a node, and trusts an old disk that looks current")
-def test_recovery_with_an_old_disk_and_a_stopped_node_denies_no_sealed_run(has_trigger):
-    async def steps(cluster):
-        first, second, third = cluster.machines
-        await stop_cleanly([third])
-        old_volume = copy_volume(first, is_block_copy=True)
-        await create_sealed_run(first)
-        first.lose_power()
-        second.lose_power()
-        if has_trigger:
-            first.file_system.mount_volume(old_volume)
-        await recover_with_machines(cluster, [first, third])
-        outcome = await get_outcome(get_result(third)) if third.ingress else "unavailable"
-        assert_correct(outcome.startswith(("ok", "unavailable")), outcome)
-        await start_machines([second])
-        await start_machines(cluster.machines)
-        await get_result(third)
 
     simulate(steps)
 
@@ -210,24 +179,6 @@ def test_log_space_of_a_lost_run_is_freed_or_reported(has_trigger):
         await asyncio.sleep(30)
         segments = list_paths(third, ".segment")
         assert_correct(not segments or await get_problems(third), f"{segments} are not reported")
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a disk that was too full to store its epoch counts as rolled back")
-def test_recovery_counts_a_node_that_started_on_a_full_disk(has_trigger):
-    async def steps(cluster):
-        first, _, third = cluster.machines
-        await create_sealed_run(first)
-        free_bytes = first.file_system.free_bytes
-        await stop_cleanly([first])
-        first.file_system.free_bytes = 0 if has_trigger else free_bytes
-        await start_machines([first])
-        for machine in cluster.machines:
-            machine.kill_node()
-        first.file_system.free_bytes = free_bytes
-        await recover_with_machines(cluster, [first, third])
-        assert_correct(await find_run(third), "two intact disks of three make no recovery")
 
     simulate(steps)
 

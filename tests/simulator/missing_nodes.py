@@ -14,6 +14,7 @@ from tests.simulator.disk import Volume
 from tests.simulator.store_faults import (
     bring_online,
     is_store_accepted,
+    list_missing_names,
     recover_store,
     restart_to_recover,
 )
@@ -90,22 +91,12 @@ class MissingNodesOperator:
         if await recover_store(cluster, self.damaged_names):
             return False
         cluster.record_event("allow_missing_nodes")
+        missing_count = len(list_missing_names(cluster, self.damaged_names))
+        may_lack_majority = missing_count > cluster.options.replication_factor // 2
         self._note_copies()
-        for checker in cluster.checker.runs.values():
-            checker.may_have_loss = True
         cluster.start_task(self._replace_diverged_disks())
-        machines = cluster.list_online_machines()
-        for machine in machines:
-            machine.settings = replace(machine.settings, allow_missing_nodes=True)
-            restart_to_recover(machine)
-        await progress.wait_until_resolved(
-            lambda: None if is_store_accepted(cluster) else "no recovery with allow_missing_nodes"
-        )
-        for checker in cluster.checker.runs.values():
-            checker.abandon_lost_facts()
-        for machine in machines:
-            machine.settings = replace(machine.settings, allow_missing_nodes=False)
-            machine.start()
+        is_undecidable = cluster.event_counts["undecidable_recovery"] > 0
+        await force_recovery(cluster, may_lose_facts=may_lack_majority or is_undecidable)
         return True
 
     def _note_copies(self) -> None:
@@ -156,6 +147,24 @@ class MissingNodesOperator:
         await progress.stop_machines(machines)
         for machine, volume in zip(machines, volumes, strict=True):
             machine.file_system.mount_volume(volume)
+
+
+async def force_recovery(cluster: Cluster, *, may_lose_facts: bool) -> None:
+    """Recover from the online machines, with `--allow-missing-nodes` for that one recovery."""
+    for checker in cluster.checker.runs.values():
+        checker.may_have_loss = True
+    machines = cluster.list_online_machines()
+    for machine in machines:
+        machine.settings = replace(machine.settings, allow_missing_nodes=True)
+        restart_to_recover(machine)
+    await progress.wait_until_resolved(
+        lambda: None if is_store_accepted(cluster) else "no recovery with allow_missing_nodes"
+    )
+    for checker in cluster.checker.runs.values() if may_lose_facts else ():
+        checker.abandon_lost_facts()
+    for machine in machines:
+        machine.settings = replace(machine.settings, allow_missing_nodes=False)
+        machine.start()
 
 
 def _find_records(records: set[bytes], contents: list[bytes]) -> set[bytes]:

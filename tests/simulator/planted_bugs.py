@@ -504,7 +504,7 @@ def ignore_accepted_loss() -> Patch:
 
 @register_bug
 def recover_from_minority() -> Patch:
-    return mock.patch.object(metadata_recovery._Recovery, "_require_few_missing")
+    return mock.patch.object(metadata_recovery._Recovery, "_require_permission")
 
 
 @register_bug

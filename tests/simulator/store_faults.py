@@ -233,6 +233,17 @@ def _list_full_starts(cluster: Cluster) -> list[str]:
     ]
 
 
+def list_missing_names(cluster: Cluster, damaged_names: Collection[str]) -> set[str]:
+    """Return the nodes whose copies of the metadata a recovery cannot count on."""
+    names = {*damaged_names, *list_unfilled_names(cluster), *_list_full_starts(cluster)}
+    return names | {machine.node_name for machine in cluster.machines if machine.is_offline}
+
+
+def _has_silent_node(cluster: Cluster) -> bool:
+    names = {*progress.list_nodes(cluster, "member"), *progress.list_nodes(cluster, "draining")}
+    return not names <= {machine.node_name for machine in cluster.list_online_machines()}
+
+
 def is_store_accepted(cluster: Cluster) -> bool:
     statuses = [machine.get_status() for machine in cluster.list_online_machines()]
     return cluster.metadata.is_in_order() and all(
@@ -243,8 +254,8 @@ def is_store_accepted(cluster: Cluster) -> bool:
 async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -> bool:
     """Act as an operator who restarts the nodes with the option if any of them asks for it.
 
-    Returns False if the recovery rightly refuses: the nodes in `damaged_names` and those that are
-    offline can be a majority, or two histories conflict and the disk that would decide is lost.
+    Returns False if the recovery rightly refuses: a node is down, the nodes in `damaged_names` can
+    be a majority, or two histories conflict and the disk that would decide is lost.
     """
     if not cluster.metadata.was_replaced:
         return True
@@ -253,8 +264,7 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     if not is_store_accepted(cluster):
         for machine in cluster.list_online_machines():
             restart_to_recover(machine)
-    missing_names = {*damaged_names, *list_unfilled_names(cluster), *_list_full_starts(cluster)}
-    missing_names.update(machine.node_name for machine in cluster.machines if machine.is_offline)
+    missing_names = list_missing_names(cluster, damaged_names)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
     earlier_conflict_count = cluster.event_counts["undecidable_recovery"]
     deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
@@ -262,7 +272,7 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     def is_refused() -> bool:
         if missing_names and cluster.event_counts["undecidable_recovery"] > earlier_conflict_count:
             return True
-        return may_lack_majority and cluster.scheduler.now > deadline
+        return (may_lack_majority or _has_silent_node(cluster)) and cluster.scheduler.now > deadline
 
     await progress.wait_until_resolved(
         lambda: None if is_store_accepted(cluster) or is_refused() else "no recovery"

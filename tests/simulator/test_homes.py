@@ -20,6 +20,7 @@ from tests.simulator.checker import require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.cluster_client import ClusterClient
+from tests.simulator.missing_nodes import force_recovery
 from tests.simulator.script import Script, check_race, run_script
 from tests.simulator.store_faults import EMPTY_IMAGE, bring_online, list_holders, recover_store
 from tests.simulator.test_store_loss import block_store, restore_and_catch_up
@@ -200,7 +201,7 @@ def test_slot_without_a_majority_refuses_and_the_others_go_on():
     run_script(steps, node_count=9)
 
 
-def test_recovery_needs_only_a_majority_of_each_group():
+def test_recovery_without_one_node_of_each_group_needs_permission_and_loses_nothing():
     async def steps(script: Script) -> None:
         cluster, groups = script.cluster, list_groups(script.cluster)
         clients = [build_client(cluster, group) for group in groups]
@@ -208,7 +209,8 @@ def test_recovery_needs_only_a_majority_of_each_group():
             await progress.finish_run(cluster, client)
         take_offline(offline := [group[0] for group in groups])
         cluster.replace_store(EMPTY_IMAGE)
-        require(await recover_store(cluster), "one node of each group stopped the recovery")
+        require(not await recover_store(cluster), "the recovery did not wait for every node")
+        await force_recovery(cluster, may_lose_facts=False)
         for client in clients:
             assert await client.get_result(groups[0][1]) == "ok"
         bring_online(offline)
@@ -235,7 +237,7 @@ def test_new_group_has_the_copies_when_the_handoff_ends():
         await asyncio.sleep(1)
         take_offline(source)
         cluster.replace_store(EMPTY_IMAGE)
-        require(await recover_store(cluster), "the recovery waited for the former home")
+        await force_recovery(cluster, may_lose_facts=False)
         for client in clients:
             assert await client.create_run(target[0]) == "run_deleted"
         bring_online(source)

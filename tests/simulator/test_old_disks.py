@@ -23,7 +23,7 @@ from tests.simulator.checker import PromiseViolationError, require
 from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, ClusterOptions, Machine
 from tests.simulator.disk import Volume
-from tests.simulator.missing_nodes import MissingNodesOperator
+from tests.simulator.missing_nodes import MissingNodesOperator, force_recovery
 from tests.simulator.planted_bugs import PLANTED_BUGS
 from tests.simulator.reducers import Document, create_record
 from tests.simulator.script import RECORD, Script, check_race, run_script
@@ -31,9 +31,7 @@ from tests.simulator.simulation import run_scenario
 from tests.simulator.store_faults import (
     EMPTY_IMAGE,
     bring_online,
-    is_store_accepted,
     recover_store,
-    restart_to_recover,
 )
 from tests.simulator.test_homes import take_offline
 from tests.simulator.test_store_loss import hide_changes, restore_and_catch_up
@@ -62,20 +60,6 @@ def reboot_with_volume(machine: Machine, volume: Volume) -> None:
     machine.lose_power()
     machine.file_system.mount_volume(volume)
     machine.start()
-
-
-async def force_recovery(cluster: Cluster) -> None:
-    for checker in cluster.checker.runs.values():
-        checker.may_have_loss = True
-    machines = cluster.list_online_machines()
-    for machine in machines:
-        machine.settings = replace(machine.settings, allow_missing_nodes=True)
-        restart_to_recover(machine)
-    await progress.wait_until_resolved(lambda: None if is_store_accepted(cluster) else "a recovery")
-    for checker in cluster.checker.runs.values():
-        checker.abandon_lost_facts()
-    for machine in machines:
-        machine.start()
 
 
 async def lose_creation(script: Script, old_volume: Volume) -> None:
@@ -207,7 +191,7 @@ def test_forced_recovery_reports_one_missing_replica():
         cluster.replace_store(EMPTY_IMAGE)
         reboot_with_volume(a, volume if is_rolled_back else a.file_system.export_volume())
         bring_online([c])
-        await force_recovery(cluster)
+        await force_recovery(cluster, may_lose_facts=True)
         assert is_rolled_back or not script.checker.forfeited
         b.file_system.mount_volume(EMPTY_VOLUME)
         bring_online([b, *others[:2]])
@@ -276,7 +260,7 @@ def test_forced_recovery_excuses_only_the_late_records_of_streams_that_it_lacks(
         take_offline([a, b])
         cluster.replace_store(EMPTY_IMAGE)
         bring_online([c])
-        await force_recovery(cluster)
+        await force_recovery(cluster, may_lose_facts=True)
         assert script.checker.known.late_records == {kept_record}
         bring_online([a, b])
         await asyncio.sleep(2)

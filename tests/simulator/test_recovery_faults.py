@@ -663,6 +663,8 @@ def test_store_that_is_emptied_during_a_start_leaves_the_disk_complete(monkeypat
         monkeypatch.setattr(cluster.metadata, "get_entry", empty_store_and_read)
         restart_to_recover(first)
         await start_machines(cluster.machines[:2])
+        delete_files(cluster.machines[2], "")
+        await start_machines(cluster.machines)
         assert cluster.metadata.was_replaced
         assert cluster.metadata.is_in_order()
 

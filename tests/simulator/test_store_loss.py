@@ -278,8 +278,10 @@ def test_recovery_waits_for_a_node_that_has_the_seal(bug_name):
         require(not script.cluster.metadata.is_in_order(), "one disk of three made a recovery")
         b.start()
         await asyncio.sleep(2)
-        require(await script.client.get_result(c) == "ok", "two disks of three made no recovery")
-        a.start()
+        require(not script.cluster.metadata.is_in_order(), "two disks of three made a recovery")
+        await script.restart(a, wipe=True)
+        await asyncio.sleep(2)
+        require(await script.client.get_result(c) == "ok", "two intact disks made no recovery")
 
     check_race(steps, bug_name)
 
@@ -434,10 +436,10 @@ def test_interrupted_start_does_not_make_a_disk_look_rolled_back():
             machine.lose_power()
         script.unblock(*cluster.network.blockages)
         cluster.replace_store(EMPTY_STORE)
-        for machine in a, b:
+        c.file_system.restore_snapshot({})
+        for machine in a, b, c:
             restart_to_recover(machine)
         await asyncio.sleep(4)
         assert await script.client.get_result(b) == "ok"
-        c.start()
 
     run_script(steps)

@@ -4,10 +4,10 @@
    and begins a generation in the state recovering. Every node that sees this restarts into it, so
    no older process can acknowledge.
 2. Each node merges its copies of the nodes' entries into the store, and serves its copies of runs.
-3. The responding node with the first name merges the copies of each run, if every majority of
-   every home group has a member among the responding nodes. It then makes the generation current.
+3. The responding node with the first name merges the copies of each run, once every node responds
+   and every majority of every home group has a complete disk. It then makes the generation current.
 4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
-   If step 3 went on without a majority, such a copy may be confirmed. The node then adds it to the
+   If step 3 went on without the node, such a copy may be confirmed. The node then adds it to the
    store, or refuses to start if the run has taken another course since.
 
 Every step can be repeated, and is a compare-and-swap on the generation.
@@ -50,6 +50,7 @@ from forkline.metadata.registry import (
     get_revision,
 )
 from forkline.metadata.store import Entry
+from forkline.replication.recovery.blockers import advise_start
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.forced_recovery import (
     mark_lost_disks,
@@ -70,7 +71,7 @@ Serve: TypeAlias = Callable[[Handlers], AbstractAsyncContextManager[object]]
 
 POLL_INTERVAL_SECONDS = 0.1
 PROBE_TIMEOUT_SECONDS = 1.0
-# A recovery waits this long for nodes that it could do without. With them, open runs serve sooner.
+# A recovery waits this long for all nodes before it names the others, or gives them up.
 JOIN_SECONDS = 5.0
 PAGE_SIZE = 500
 # etcd allows 128 operations and 1.5 MiB in a transaction, and a run takes up to two keys.
@@ -318,7 +319,8 @@ class _Recovery:
         names = {name for name, node in nodes.items() if node.membership != "removed"}
         replica_count = get_replication_factor(settings, nodes.values())
         unknown_count = max(replica_count - len(names), 0)
-        have_all_joined = names <= pages.keys() and not unknown_count
+        silent_names = sorted(names - pages.keys())
+        have_all_joined = not (silent_names or unknown_count)
         if not (have_all_joined or may_omit_nodes):
             return
         # A start on a full disk also outdates it, so that alone does not stop a recovery.
@@ -338,6 +340,11 @@ class _Recovery:
                 for group in layout.list_groups() if layout.has_homes else layout.groups:
                     absent = set(group.names) - (names - missing)  # removed ones too
                     self._require_few_missing(len(absent), len(group.names), absent)
+            if silent_names:  # only they may show that a disk which looks complete is old
+                self._require_permission(
+                    f"no reply from {advise_start(silent_names)}; or add --allow-missing-nodes, "
+                    "after which their open runs report lost_disks"
+                )
             await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
             # The node that began the recovery may have `allow_missing_nodes`.
