@@ -1,4 +1,4 @@
-"""Uneven forks and prompts, on which both methods undercover or refuse an unbiased run."""
+"""Uneven forks and prompts, on which the method for means undercovers."""
 
 from collections.abc import Sequence
 
@@ -10,7 +10,7 @@ from tests.known_issues.expected_failures import assert_correct, xfail_with_trig
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.means.builders import list_ids
 
-pytestmark = pytest.mark.parametrize("has_scores", [False, True], ids=["means", "scores"])
+pytestmark = pytest.mark.parametrize("has_scores", [False], ids=["means"])
 
 
 def build_private_record(
@@ -62,7 +62,7 @@ def test_second_prompt_of_one_worker_is_covered(has_scores, has_trigger):
     assert_coverage(draw_records, 0)
 
 
-@xfail_with_trigger("the t test for a slope in branch size assumes equal variances")
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_informative_branch_size_is_rare_without_selection(has_scores, has_trigger):
     """A gate refuses every run with this warning, whose significance level is 2%."""
     sizes = np.arange(1, 13) if has_trigger else np.resize([6, 7], 12)

@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_critical_value, compute_mean, sum_ordered
+from forkline.pooling.means.arithmetic import compute_mean
 from forkline.pooling.queries import Floats
+from forkline.pooling.scores.fork_sizes import correlate_sizes, is_correlation_significant
 
 _SLOPE_CONFIDENCE = 0.98
 # A bias of this fraction of the margin lowers the coverage of a 95% interval to 92%.
@@ -20,10 +21,7 @@ def is_size_informative(sizes: Floats, means: Floats, margin: float) -> bool:
     means = means - compute_mean(np.ones(len(means)), means)
     if abs(compute_mean(sizes, means)) <= _MIN_BIAS_TO_MARGIN_RATIO * margin:
         return False
-    # The square root keeps the largest branch from setting the slope alone.
-    roots = np.sqrt(sizes)
-    roots -= compute_mean(np.ones(len(roots)), roots)
-    product = sum_ordered(roots * means)
-    squares = sum_ordered(roots * roots) * sum_ordered(means * means)
-    value = compute_critical_value(_SLOPE_CONFIDENCE, len(sizes) - 2)
-    return product * product * (len(sizes) - 2 + value * value) > value * value * squares
+    correlations = correlate_sizes(np.zeros(len(sizes), np.int64), sizes, means)
+    return is_correlation_significant(
+        min(map(abs, correlations)), len(sizes) - 2, _SLOPE_CONFIDENCE
+    )

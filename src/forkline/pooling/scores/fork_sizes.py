@@ -1,7 +1,7 @@
 """Measures the bias from forks whose size depends on their score, at any depth of the tree."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -24,18 +24,68 @@ class SiblingFit:
     shift: float  # from the estimate with the forks' own weights
     variance: float  # between the subtrees of the first fork
     degrees_of_freedom: int
-    # By uneven depth: the correlation of siblings' sizes and means, and its degrees of freedom.
-    correlations: list[tuple[float, int]]
+    # By uneven depth: the result of `correlate_sizes`, and its degrees of freedom.
+    correlations: list[tuple[list[float], int]]
+    share: float = 1.0  # of the estimate's weight that the fitted forks have
 
-    def is_size_predictive(self, confidence: float) -> bool:
+    def is_size_predictive(self, confidence: float, is_weighted: bool = False) -> bool:
         """Apply the t test to each depth, and to all together."""
-        total_count = sum(count for _, count in self.correlations)
-        pooled = math.fsum(r * count for r, count in self.correlations) / max(1, total_count)
-        for r, count in [*self.correlations, (pooled, total_count)]:
-            value = compute_critical_value(confidence, max(1, count - 1))
-            if count > 1 and r * r * (count - 1 + value * value) > value * value:
-                return True
-        return False
+        rows = [(pair[is_weighted], count) for pair, count in self.correlations]
+        total_count = sum(count for _, count in rows)
+        pooled = math.fsum(r * count for r, count in rows) / max(1, total_count)
+        rows.append((pooled, total_count))
+        return any(is_correlation_significant(r, count - 1, confidence) for r, count in rows)
+
+
+def is_correlation_significant(r: float, degrees_of_freedom: int, confidence: float) -> bool:
+    """Apply the two-sided t test to the correlation `r`."""
+    value = compute_critical_value(confidence, max(1, degrees_of_freedom))
+    return degrees_of_freedom > 0 and r * r * (degrees_of_freedom + value * value) > value * value
+
+
+def correlate_sizes(groups: Integers, sizes: Floats, means: Floats) -> list[float]:
+    """Return the correlation of `sizes` and `means` within `groups`, unweighted and by size.
+
+    A mean's variance is constant if effects dominate, and inverse to its size if noise does. The t
+    test of the first correlation is exact in the first case, and that of the second in the second.
+    """
+    correlations = []
+    for weights in (np.ones(len(sizes)), sizes):
+        totals = sum_by_group(groups, weights)
+        # The square root keeps the largest fork from setting the slope alone.
+        roots, residuals = (
+            row - (sum_by_group(groups, weights * row) / totals)[groups]
+            for row in (np.sqrt(sizes), means)
+        )
+        norm = math.sqrt(math.prod(sum_ordered(weights * row * row) for row in (roots, residuals)))
+        correlations.append(sum_ordered(weights * roots * residuals) / norm if norm else 0.0)
+    return correlations
+
+
+def fit_forked_branches(
+    parents: Integers, branch_nodes: Integers, nodes: Integers, weights: Floats, means: Floats
+) -> SiblingFit | None:
+    """Apply `fit_siblings` to the branches that are forks, as if they had one parent.
+
+    Selection by score does not bias this estimate. Small forks can be too noisy to show selection,
+    so an interval must contain this estimate's own interval whatever a test finds.
+
+    Returns:
+        None if all siblings are even, or if fewer than two of `branch_nodes` are in a lineage.
+        Workers outside those branches keep their weights, and add nothing to the variance.
+    """
+    is_branch = np.bincount(branch_nodes[branch_nodes > 0], minlength=len(parents)) > 0
+    roots = nodes
+    while (is_below := (roots > 0) & ~is_branch[roots]).any():
+        roots = np.where(is_below, parents[roots], roots)
+    is_forked = roots > 0
+    if len(np.unique(roots[is_forked])) < 2:
+        return None
+    fit = fit_siblings(parents * ~is_branch, nodes[is_forked], weights[is_forked], means[is_forked])
+    if not fit.correlations:
+        return None
+    share = sum_ordered(weights[is_forked]) / sum_ordered(weights)
+    return replace(fit, shift=share * fit.shift, variance=share * share * fit.variance, share=share)
 
 
 def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Floats) -> SiblingFit:
@@ -51,18 +101,13 @@ def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Flo
         fork_weights = sum_by_group(groups, weights[is_child])
         fork_means = sum_by_group(groups, means[is_child]) / counts
         residuals = means[is_child] - fork_means[groups]
-        squares = sum_ordered(np.square(residuals))
         if len(forks) == 1 < len(groups):
             degrees_of_freedom = len(groups) - 1
-            variance = squares / (degrees_of_freedom * len(groups))
+            variance = sum_ordered(np.square(residuals)) / (degrees_of_freedom * len(groups))
         sizes = weights[is_child] * (counts / fork_weights)[groups]
         if np.abs(sizes - 1).max() > _MAX_EVEN_DEVIATION:
-            # The square root keeps the largest fork from setting the slope alone.
-            roots = np.sqrt(sizes)
-            roots -= (sum_by_group(groups, roots) / counts)[groups]
-            norm = math.sqrt(sum_ordered(np.square(roots)) * squares)
-            correlation = sum_ordered(roots * residuals) / norm if norm else 0.0
-            correlations.append((correlation, len(groups) - len(forks)))
+            pair = correlate_sizes(groups, sizes, residuals)
+            correlations.append((pair, len(groups) - len(forks)))
         nodes = np.r_[nodes[~is_child], parents[forks]]
         depths = np.r_[depths[~is_child], np.full(len(forks), depth - 1)]
         weights, means = (

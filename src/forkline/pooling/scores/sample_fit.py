@@ -23,7 +23,7 @@ from forkline.pooling.means.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.fork_sizes import fit_siblings
+from forkline.pooling.scores.fork_sizes import fit_forked_branches, fit_siblings
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
@@ -272,22 +272,33 @@ def _fit_sums(
 
 
 def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats) -> SampleFit:
-    """If sizes may predict scores, cover the estimate with equal weights for sibling forks."""
+    """Cover the estimate with equal weights for the branches and for sibling forks within them.
+
+    If sizes predict scores, also cover the one with equal weights at every depth of the tree.
+    """
     factor, unit = lineages.factor, lineages.sums.unit
     groups = np.flatnonzero(weights * lineages.exposures)
-    parents, deviations = factor.records.columns.node_parents, lineages.deviations[groups]
-    siblings = fit_siblings(parents, factor.labels[groups], weights[groups], deviations)
-    if not siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
-        return fit
-    shift, margin = siblings.shift * unit, math.sqrt(fit.total_square) * fit.unit
-    square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
-    excess = max(0.0, math.sqrt(square) * unit - margin)
+    parents, margin = factor.records.columns.node_parents, math.sqrt(fit.total_square) * fit.unit
+    columns = factor.labels[groups], weights[groups], lineages.deviations[groups]
+    estimates = [(0.0, margin)]  # the shift and the margin of each
+    if forks := fit_forked_branches(parents, fit.branches.factor.labels, *columns):
+        variance = forks.variance * (unit / fit.unit) * (unit / fit.unit)
+        square = compute_square(fit.confidence, variance, forks.degrees_of_freedom)
+        # This replaces the square of the branches' spread under their own weights.
+        square -= forks.share * max(_compute_squares(fit, fit.branches, fit.branches.exposures))
+        square = max(fit.evidence_square, fit.total_square + square)
+        estimates.append((forks.shift * unit, math.sqrt(square) * fit.unit))
+    siblings = fit_siblings(parents, *columns)
+    if siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
+        square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
+        estimates.append((siblings.shift * unit, max(margin, math.sqrt(square) * unit)))
     is_certain = siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE)
+    is_certain &= siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, is_weighted=True)
     return replace(
         fit,
-        shift_below=max(0.0, excess - shift),
-        shift_above=max(0.0, excess + shift),
-        has_informative_sizes=is_certain and 4 * abs(shift) > margin,
+        shift_below=max(own_margin - margin - shift for shift, own_margin in estimates),
+        shift_above=max(own_margin - margin + shift for shift, own_margin in estimates),
+        has_informative_sizes=is_certain and 4 * abs(siblings.shift) * unit > margin,
     )
 
 
@@ -365,16 +376,26 @@ def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> Fac
     term = FactorTerm(effects, 0.0, group_size)
     if not effects.degrees_of_freedom:
         return term
-    unit_ratio = sums.query.unit / fit.unit
-    exposure = sum_ordered(np.square(exposures)) * unit_ratio * unit_ratio
-    total = compute_square(fit.confidence, exposure * effects.variance, effects.degrees_of_freedom)
-    degrees_of_freedom = max(effects.degrees_of_freedom, fit.cluster_degrees_of_freedom)
-    noise = compute_square(fit.confidence, exposure * effects.noise_variance, degrees_of_freedom)
-    square = relevance * max(0.0, total - min(noise, fit.cluster_square))
+    total, explained = _compute_squares(fit, effects, exposures)
+    square = relevance * max(0.0, total - explained)
     # The effects of the other groups sum to minus a group's own, so their copies cancel a part.
     copied_share = (sum_ordered(effects.exposures) - 1) / (effects.replicate_count - 1)
     retained_share = 1 - min(0.5, copied_share)
     return replace(term, square=square / (retained_share * retained_share))
+
+
+def _compute_squares(
+    fit: SampleFit, effects: GroupEffects, exposures: Floats
+) -> tuple[float, float]:
+    """Return the square of the groups' spread, and the part of `cluster_square` that it has."""
+    if not effects.degrees_of_freedom:
+        return 0.0, 0.0
+    unit_ratio = effects.sums.query.unit / fit.unit
+    exposure = sum_ordered(np.square(exposures)) * unit_ratio * unit_ratio
+    total = compute_square(fit.confidence, exposure * effects.variance, effects.degrees_of_freedom)
+    degrees_of_freedom = max(effects.degrees_of_freedom, fit.cluster_degrees_of_freedom)
+    noise = compute_square(fit.confidence, exposure * effects.noise_variance, degrees_of_freedom)
+    return total, min(noise, fit.cluster_square)
 
 
 def _remove_overlaps(terms: list[FactorTerm], record_weights: Floats) -> tuple[FactorTerm, ...]:
