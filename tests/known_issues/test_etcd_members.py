@@ -2,53 +2,16 @@
 
 import asyncio
 import re
-from contextlib import AsyncExitStack, suppress
+from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
-
 from forkline.errors import UnavailableError
-from forkline.metadata import etcd_messages, open_store
+from forkline.metadata import etcd_messages
 from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.metadata.mock_members import KEY, answer_request, build_refusal, run_with_members
 from tests.simulator.unchecked_steps import get_outcome
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-KEY = "forkline/key"
-
-
-def build_reply(revision, **fields):
-    """Return a reply in which `KEY` was last written at `revision`."""
-    pair = etcd_messages.KeyValue(KEY.encode(), b"value", revision)
-    reply = etcd_messages.EtcdResponse(
-        etcd_messages.Header(revision), [pair], succeeded=True, **fields
-    )
-    return web.Response(body=msgspec.json.encode(reply))
-
-
-def build_refusal(status, message):
-    return web.json_response({"message": f"etcdserver: {message}"}, status=status)
-
-
-async def answer_request(request, revision=7):
-    document = await request.json()
-    pair = etcd_messages.KeyValue(KEY.encode(), b"value", revision)
-    response = etcd_messages.OperationResponse(etcd_messages.EtcdResponse(kvs=[pair]))
-    return build_reply(revision, responses=[response for _ in document.get("success", ())])
-
-
-def run_with_members(handlers, use_store):
-    """Run `use_store` on a client of one member for each handler. It tries the first one first."""
-
-    async def start_and_run():
-        async with AsyncExitStack() as stack:
-            servers = [await stack.enter_async_context(RawTestServer(item)) for item in handlers]
-            store = open_store([str(server.make_url("")) for server in servers], timeout_seconds=3)
-            stack.push_async_callback(store.close)
-            return await use_store(store)
-
-    return asyncio.run(start_and_run())
 
 
 @xfail_with_trigger("the known revision is reset only if every member answers or refuses")
@@ -74,28 +37,6 @@ def test_emptied_store_is_read_although_one_member_is_silent(has_trigger):
     run_with_members(handlers, read_across_replacement)
 
 
-@xfail_with_trigger("only a refused write starts a compaction, and a node reads first")
-def test_concurrent_reads_succeed_on_etcd_3_4_16_past_its_quota(has_trigger):
-    async def answer_as_member(request):
-        nonlocal is_full
-        is_full &= request.path != etcd_messages.DEFRAGMENT_PATH
-        if is_full and request.path == etcd_messages.TXN_PATH:  # also one that only reads
-            return build_refusal(429, "mvcc: database space exceeded")
-        if is_full and request.path == etcd_messages.ALARM_PATH:
-            return build_reply(7, alarms=[etcd_messages.Alarm("1", "NOSPACE")])
-        return await answer_request(request)
-
-    async def read_keys(store):
-        for _ in range(2):
-            reads = (store.get(f"forkline/{index}") for index in range(10))
-            outcomes = await asyncio.gather(*reads, return_exceptions=True)
-        errors = [outcome for outcome in outcomes if isinstance(outcome, Exception)]
-        assert_correct(not errors, errors[:1])
-
-    is_full = has_trigger
-    run_with_members([answer_as_member], read_keys)
-
-
 @xfail_with_trigger("from etcd 3.4.42, 3.5.28 and 3.6.9 on, only the role root may compact")
 def test_history_is_compacted_under_the_etcd_user_of_the_deployment_guide(has_trigger):
     async def answer_as_member(request):
@@ -119,15 +60,3 @@ def test_request_fails_over_from_a_learner(has_trigger):
     with expect_no_error():
         entry = run_with_members([answer_as_learner, answer_request], lambda store: store.get(KEY))
     assert entry.revision == 7
-
-
-@xfail_with_trigger("a read that bypasses the Raft log can be stale after a member's pause")
-def test_first_read_of_a_process_is_not_stale_on_a_member_that_was_paused(has_trigger):
-    """See https://github.com/etcd-io/etcd/issues/20418. A txn with a write takes the Raft log."""
-
-    async def answer_as_member(request):
-        has_write = re.search(b"request_put|request_delete_range", await request.read())
-        return await answer_request(request, 6 if has_trigger and not has_write else 7)
-
-    entry = run_with_members([answer_as_member], lambda store: store.get(KEY))
-    assert_correct(entry.revision == 7, f"read revision {entry.revision} after the commit of 7")

@@ -5,7 +5,7 @@ import asyncio
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
-from forkline.metadata import etcd_messages, open_store
+from forkline.metadata import open_store
 from forkline.metadata.authentication import AUTHENTICATE_PATH
 from forkline.settings import MetadataLogin
 
@@ -23,8 +23,10 @@ class ClosingGateway:
         if request.headers["Authorization"] != self.token:
             request.transport.close()
         else:
-            self.transaction_count += request.path == etcd_messages.TXN_PATH
-        return web.json_response({"header": {"revision": "7"}, "succeeded": True})
+            self.transaction_count += b"request_put" in await request.read()
+        return web.json_response(
+            {"header": {"revision": "7"}, "succeeded": True, "responses": [{}]}
+        )
 
 
 def test_client_logs_in_again_after_a_closed_connection() -> None:

@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager
 
 import msgspec
 from msgspec.structs import replace
@@ -42,6 +43,8 @@ MAX_BATCH_BYTES = 2**19  # etcd's default limit is 1.5 MiB
 PREFIX_END = b"\xff"
 # Never written, and within the prefix to which an etcd role may confine the nodes.
 REVISION_PROBE_KEY = b"forkline/"
+# etcd orders a txn in its Raft log if either branch has a write. A deletion needs no quota.
+UNREACHABLE_WRITES = [Operation(request_delete_range=KeyValue(REVISION_PROBE_KEY))]
 
 logger = logging.getLogger(__name__)
 
@@ -59,7 +62,10 @@ def open_store(
 
 
 class EtcdStore:
-    """Implements `KeyValueStore`. Reads are linearizable, which is etcd's default."""
+    """Implements `KeyValueStore`. Reads are linearizable because they pass through the Raft log.
+
+    etcd's own linearizable read can be stale after a member's pause (etcd-io/etcd#20418).
+    """
 
     def __init__(self, endpoints: Endpoints) -> None:
         self._endpoints = endpoints
@@ -74,7 +80,10 @@ class EtcdStore:
     async def list_prefix(self, prefix: str, *, after: str = "", limit: int = 0) -> Snapshot:
         start = max(prefix.encode(), _encode_key(after) + b"\0")
         request = RangeRequest(start, prefix.encode() + PREFIX_END, limit)
-        return await (self._reads.call(request) if limit else self._read_range(request))
+        if limit:
+            return await self._reads.call(request)
+        response = await self._read_large_range(request)
+        return Snapshot(_list_entries(response), response.header.revision)
 
     async def iterate_keys(self, prefix: str) -> AsyncIterator[list[str]]:
         """etcd visits every key of a range, so each range is about twice as wide as the last page.
@@ -104,7 +113,7 @@ class EtcdStore:
 
     async def count_prefix(self, prefix: str) -> int:
         request = RangeRequest(prefix.encode(), prefix.encode() + PREFIX_END, count_only=True)
-        return (await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, request)).count
+        return (await self._read_large_range(request)).count
 
     async def commit(
         self, expected_revisions: Mapping[str, int], writes: Mapping[str, bytes | None]
@@ -116,23 +125,20 @@ class EtcdStore:
             ],
             [_build_operation(key, value) for key, value in writes.items()],
         )
-        try:
+        async with self._compact_on_quota_error():
             if _invalidates_own_comparison(expected_revisions, writes):
                 return await self._commits.call(request)
             # A second attempt could overwrite a later write. The read selects a live member.
             await self._read_revision()
             url = self._endpoints.preferred_url
             response = await self._endpoints.send_once(url, etcd_messages.TXN_PATH, request)
-        except MetadataQuotaError:
-            # A node cannot start without a write, so periodic compaction alone may never come.
-            if time.monotonic() >= self._next_quota_compaction_time:
-                self._next_quota_compaction_time = time.monotonic() + QUOTA_COMPACTION_SECONDS
-                await self.compact()
-            raise
         return response.header.revision if response.succeeded else None
 
     async def compact(self) -> None:
-        revision = await self._read_revision()
+        # Past its quota, etcd 3.4.16 refuses every txn. An outdated revision only compacts less.
+        probe = RangeRequest(REVISION_PROBE_KEY)
+        response = await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, probe)
+        revision = response.header.revision
         response = await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, Alarm())
         alarms = [alarm for alarm in response.alarms if alarm.alarm == "NOSPACE"]
         if alarms:
@@ -145,9 +151,20 @@ class EtcdStore:
         await self._commits.close()
         await self._endpoints.close()
 
+    @asynccontextmanager
+    async def _compact_on_quota_error(self) -> AsyncIterator[None]:
+        try:
+            yield
+        except MetadataQuotaError:
+            # A node cannot start without a write, so periodic compaction alone may never come.
+            if time.monotonic() >= self._next_quota_compaction_time:
+                self._next_quota_compaction_time = time.monotonic() + QUOTA_COMPACTION_SECONDS
+                await self.compact()
+            raise
+
     async def _read_key_page(self, request: RangeRequest) -> list[bytes]:
         """Hedging a range of millions of keys would overload every member."""
-        await self._read_revision()  # selects a live member
+        await self._read_revision()  # selects a live member, and excludes a stale reply
         url = self._endpoints.preferred_url
         response = await self._endpoints.send_once(
             url, etcd_messages.RANGE_PATH, request, MAINTENANCE_TIMEOUT_SECONDS
@@ -155,11 +172,11 @@ class EtcdStore:
         return [pair.key for pair in response.kvs]
 
     async def _read_ranges(self, requests: Sequence[RangeRequest]) -> list[Snapshot]:
-        """A txn of reads alone is linearizable without a write to etcd's log."""
-        if len(distinct := dict.fromkeys(requests)) == 1:
-            return [await self._read_range(requests[0])] * len(requests)
-        txn = TxnRequest([], [Operation(request_range=request) for request in distinct])
-        response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, txn)
+        distinct = dict.fromkeys(requests)
+        reads = [Operation(request_range=request) for request in distinct]
+        txn = TxnRequest([], reads, UNREACHABLE_WRITES)
+        async with self._compact_on_quota_error():
+            response = await self._endpoints.send_hedged(etcd_messages.TXN_PATH, txn)
         snapshots = {
             request: Snapshot(
                 _list_entries(item.response_range or EtcdResponse()), response.header.revision
@@ -215,11 +232,12 @@ class EtcdStore:
         await self._endpoints.send_once(url, path, request, MAINTENANCE_TIMEOUT_SECONDS)
 
     async def _read_revision(self) -> int:
-        return (await self._read_range(RangeRequest(REVISION_PROBE_KEY))).revision
+        return (await self._reads.call(RangeRequest(REVISION_PROBE_KEY))).revision
 
-    async def _read_range(self, request: RangeRequest) -> Snapshot:
-        response = await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, request)
-        return Snapshot(_list_entries(response), response.header.revision)
+    async def _read_large_range(self, request: RangeRequest) -> EtcdResponse:
+        """Read outside the Raft log, whose later entries would wait for the range."""
+        await self._read_revision()  # `Endpoints` rejects a reply with a lower revision
+        return await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, request)
 
 
 def _decode_key(key: bytes) -> str:

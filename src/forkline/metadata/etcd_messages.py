@@ -51,9 +51,10 @@ class Operation(msgspec.Struct, omit_defaults=True):
     request_txn: "TxnRequest | None" = None
 
 
-class TxnRequest(msgspec.Struct):
+class TxnRequest(msgspec.Struct, omit_defaults=True):
     compare: list[RevisionComparison]
     success: list[Operation]
+    failure: list[Operation] = []  # only of a txn without comparisons, so never applied
 
 
 class CompactionRequest(msgspec.Struct):
