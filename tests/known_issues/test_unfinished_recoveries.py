@@ -6,16 +6,13 @@ from unittest import mock
 from msgspec.structs import replace
 
 from forkline.errors import ConfigurationError
-from forkline.metadata.registry import RUNS_PREFIX
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.store_faults import is_store_accepted, restart_to_recover
-from tests.simulator.test_metadata_damage import populate_cluster
 from tests.simulator.test_recovery_faults import (
     EMPTY_STORE,
     create_run,
     delete_files,
     get_problems,
-    recover_store,
     seal_run,
     start_machines,
     submit_records,
@@ -38,29 +35,6 @@ async def wait_until_healthy(cluster):
             ):
                 machine.start()
                 await asyncio.sleep(0.005)
-
-
-@xfail_with_trigger("rewrite_entries skips an entry whose revision exceeds the store's")
-def test_recovery_repairs_a_revision_above_that_of_the_store(has_trigger):
-    async def steps(cluster):
-        first = cluster.machines[0]
-        await create_run(first, "old")
-        await submit_records(first, range(2), "old")
-        await populate_cluster(cluster)
-        for machine in cluster.machines:
-            machine.kill_node()
-        entry = cluster.metadata.entries[RUNS_PREFIX + "old"]
-        revision = entry.revision + (2**20 if has_trigger else -1)
-        cluster.metadata.entries[entry.key] = entry._replace(revision=revision)
-        await recover_store(cluster, cluster.metadata.take_image())
-        for machine in cluster.machines:
-            machine.kill_node()
-            machine.settings = replace(machine.settings, recover_metadata=False)
-        await start_machines(cluster.machines)
-        assert_correct(is_store_accepted(cluster), first.exit_error)
-        assert (await seal_run(first, "old")).record_count == 2
-
-    simulate(steps)
 
 
 @xfail_with_trigger("the first node ignores another node's allow_missing_nodes")

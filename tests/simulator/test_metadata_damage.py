@@ -234,7 +234,9 @@ def test_damaged_key_does_not_serve_one_run_as_another():
         ("active/old", "abtive/old", 0),
         ("active/old", "active/ole", 0),
         ("active/old", "active/old", -1),
+        ("active/old", "active/old", 2**20),
         ("runs/old", "runs/old", -1),
+        ("runs/old", "runs/old", 2**20),
     ],
 )
 def test_keys_of_an_active_run_that_disagree_are_recovered(

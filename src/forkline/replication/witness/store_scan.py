@@ -42,9 +42,10 @@ async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
 
     An entry can be intact on the etcd member that answers, and damaged on another. Those written
     since `stale_revision` are skipped, so that nodes share the work and a retry continues it.
+    No active run is, because damage can raise the revision of one of its two keys.
     """
 
-    async def rewrite_entry(entry: Entry) -> None:
+    async def rewrite_entry(entry: Entry, store_revision: int) -> None:
         writes: dict[str, bytes | None] = {entry.key: entry.value}
         try:
             run = _verify_any_entry(entry)
@@ -55,7 +56,7 @@ async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
             logger.warning("moving the damaged entry %r under %s", entry.key, DAMAGED_PREFIX)
             writes = {entry.key: None, DAMAGED_PREFIX + entry.key: entry.value}
         else:
-            if entry.revision > stale_revision:
+            if stale_revision < entry.revision <= store_revision and not (run and run.is_active):
                 return
             if run:  # also writes its entry under active/
                 await registry.restore_runs([(run, run)])
@@ -63,7 +64,8 @@ async def rewrite_entries(registry: Registry, stale_revision: int) -> None:
         await registry.commit({entry.key: entry.revision}, writes)
 
     async for entries in _iterate_entries(registry):
-        await asyncio.gather(*map(rewrite_entry, entries))
+        _, revision = await registry.store.list_prefix(CLUSTER_ID_KEY, limit=1)
+        await asyncio.gather(*(rewrite_entry(entry, revision) for entry in entries))
 
 
 async def _iterate_entries(registry: Registry) -> AsyncIterator[list[Entry]]:
