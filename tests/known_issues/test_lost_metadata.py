@@ -22,11 +22,9 @@ from tests.simulator.test_recovery_faults import (
 from tests.simulator.test_rolled_back_disks import recover_with_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
-    delete_run,
     disconnect_store,
     get_cluster_status,
     get_outcome,
-    get_result,
     get_run,
     pin_run,
     restart_with_settings,
@@ -100,25 +98,6 @@ def test_recovery_loses_no_pin_with_old_witness_tables(has_missed_epoch, has_tri
         run = await find_run(third)
         assert run or has_trigger
         assert_correct(run is None or run.is_pinned, "the run is described without its pin")
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a restored store's sealed run is served without its home group")
-def test_restored_store_serves_no_deleted_run(has_trigger):
-    async def steps(cluster):
-        first, second, third = cluster.machines
-        await create_sealed_run(first)
-        await stop_cleanly([third])
-        image = cluster.metadata.take_image()
-        await delete_run(first)
-        first.kill_node()
-        second.kill_node()
-        if has_trigger:
-            cluster.replace_store(image)
-        await start_machines([third])
-        outcome = await get_outcome(get_result(third))
-        assert_correct(outcome.startswith(("run_deleted", "unavailable")), outcome)
 
     simulate(steps)
 

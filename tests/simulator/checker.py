@@ -220,13 +220,6 @@ class RunChecker:
         self.created_at = info.created_at
         self.update_view(is_created=True)
 
-    def excuse_lost_changes(self, before: ClientView) -> ClientView:
-        """Return what a sealed reply must reflect while its home group may have no majority."""
-        if self.committed_seals is None or not self.stored or self.stored.state != "sealed":
-            return before
-        is_pinned = before.is_pinned and self.stored.is_pinned
-        return replace(before, is_deleted=False, is_pinned=is_pinned)
-
     def check_description(self, before: ClientView, info: RunInfo) -> None:
         require(info.state in self.stored_states, f"the run was never {info.state}")
         if before.is_created:

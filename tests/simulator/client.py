@@ -20,7 +20,6 @@ from forkline.service.scaling.run_mover import RunMover
 from tests.simulator.checker import ClientView, attribute_violations, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
-from tests.simulator.old_disks import list_unfilled_names
 from tests.simulator.reducers import split_records
 
 Operation = Callable[[RunService, ClientView], Awaitable[None]]
@@ -49,7 +48,7 @@ class RunClient:
     def get_run(self, machine: Machine) -> asyncio.Future[str]:
         async def get_run(runs: RunService, before: ClientView) -> None:
             info = await runs.get_run(self.run_id)
-            self.checker.check_description(self._excuse(before), info)
+            self.checker.check_description(before, info)
 
         return self._start_request(machine, get_run)
 
@@ -68,14 +67,14 @@ class RunClient:
     def get_result(self, machine: Machine, include_record_ids: bool = False) -> asyncio.Future[str]:
         async def get_result(runs: RunService, before: ClientView) -> None:
             result = await runs.get_result(self.run_id, include_record_ids)
-            self.checker.check_document(self._excuse(before), result)
+            self.checker.check_document(before, result)
 
         return self._start_request(machine, get_result)
 
     def get_explanation(self, machine: Machine) -> asyncio.Future[str]:
         async def get_explanation(runs: RunService, before: ClientView) -> None:
             explanation = await runs.get_explanation(self.run_id)
-            self.checker.check_document(self._excuse(before), explanation)
+            self.checker.check_document(before, explanation)
 
         return self._start_request(machine, get_explanation)
 
@@ -83,7 +82,7 @@ class RunClient:
         async def seal(runs: RunService, before: ClientView) -> None:
             self.checker.may_be_incomplete |= allow_incomplete
             result = await runs.seal(self.run_id, allow_incomplete)
-            self.checker.check_document(self._excuse(before), result)
+            self.checker.check_document(before, result)
             require(result == self.checker.sealed_result, "the seal returned another result")
 
         return self._start_request(machine, seal)
@@ -165,17 +164,6 @@ class RunClient:
                 self._cluster.record_event("accepted_loss", self.run_id)
 
         return self._start_request(machine, accept_loss)
-
-    def _excuse(self, before: ClientView) -> ClientView:
-        """A restored store's sealed run is served while no majority of its home group can vote."""
-        cluster = self._cluster
-        if not cluster.metadata.was_replaced:
-            return before
-        up_names = {name for name, machine in cluster.nodes.items() if machine.is_listening()}
-        up_names.difference_update(list_unfilled_names(cluster))
-        homes = cluster.list_homes(self.run_id)
-        has_quorum = all(len(up_names.intersection(h.names)) >= h.quorum_size for h in homes)
-        return before if has_quorum else self.checker.excuse_lost_changes(before)
 
     def _start_request(
         self, machine: Machine, operation: Operation, detail: object = ""

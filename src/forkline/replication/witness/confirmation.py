@@ -14,7 +14,7 @@ from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run, Stream
 from forkline.metadata.registry import ConditionReader
 from forkline.replication.quorum import Quorums
-from forkline.replication.witness.homes import MIN_DEFAULT_REPLICA_COUNT, HomeGroups
+from forkline.replication.witness.homes import HomeGroups
 from forkline.replication.witness.witness_messages import (
     CheckStore,
     CopyReply,
@@ -44,22 +44,15 @@ class StoreAudit:
 
     async def require_majority(self) -> None:
         """Raise if a node finds the store stale, or if no majority of all nodes answers."""
-        await self._audits.get(True)
+        await self._audits.get(None)
 
-    async def require_any(self) -> None:
-        """Raise if a node finds the store stale, or if none answers."""
-        await self._audits.get(False)
-
-    async def _audit_store(self, needs_majority: bool) -> None:
+    async def _audit_store(self, _: None) -> None:
+        """The only witness of a change in a majority may have lost its disk, so all are asked."""
         context, settings = self._context, self._context.settings
         await context.directory.refresh()
         nodes = context.directory.nodes.values()
         names = sorted({settings.name, *(n.name for n in nodes if n.membership != "removed")})
-        min_count = len(names) // 2 + 1 if needs_majority else 1
-        # So many nodes include a member of every majority that has witnessed a run.
-        full_count = len(names) - (settings.replication_factor or MIN_DEFAULT_REPLICA_COUNT) // 2
-        if needs_majority:  # that member may have lost its disk, so hear every prompt node
-            full_count = len(names)
+        min_count = len(names) // 2 + 1
         timeout_seconds = settings.request_timeout_seconds
         calls = [
             context.transport.call(Endpoint(name), CheckStore({}), object, timeout_seconds)
@@ -81,7 +74,7 @@ class StoreAudit:
                         f"with their disks: {errors[0]}"
                     )
                 await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            elif reply_count >= full_count or not pending or loop.time() >= deadline:
+            elif not pending or loop.time() >= deadline:
                 return
             else:
                 await asyncio.wait(
@@ -102,7 +95,6 @@ class ConfirmedRuns:
     """
 
     def __init__(self, context: NodeContext, quorums: Quorums) -> None:
-        self.audit = StoreAudit(context)
         self.homes = HomeGroups(context, quorums)
         self._context = context
         self._registry = context.registry
@@ -114,6 +106,7 @@ class ConfirmedRuns:
         """Return the run, and whether it is confirmed.
 
         If not, only its replicas are unreachable, or it is a seal that was confirmed earlier.
+        Either way, it includes every confirmed value.
         """
         return await self._inspections.get(run_id)
 
@@ -123,7 +116,7 @@ class ConfirmedRuns:
         return run if is_confirmed else await self.confirm_run(run)
 
     async def read_result_run(self, run_id: str) -> Run:
-        """Like `read_run`, but a sealed run needs either the store or its home, not both.
+        """Like `read_run`, but a sealed run needs only its home group.
 
         Its list of late streams may therefore be incomplete.
         """
@@ -202,9 +195,7 @@ class ConfirmedRuns:
 
     async def is_absent(self, run_id: str) -> bool:
         """Whether a majority of the home group has no copy of the run."""
-        build_request = functools.partial(ReadCopy, run_id, False)
-        replies = await self.homes.gather(run_id, build_request, CopyReply, None)
-        return not any(reply.run for reply in replies)
+        return not await self._read_home_copies(run_id)
 
     async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
         try:
@@ -221,14 +212,17 @@ class ConfirmedRuns:
                 if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
                     raise
                 return run, False
-            await self.audit.require_any()
-            # The audit may have seen another store than the first read.
-            current = await self._registry.find_run(run_id)
-            if current is None or not (includes_run(current, run) and _is_confirmed_final(current)):
+            # A restored store can lack a deletion or a pin. This vote needs no free disk space.
+            if not all(includes_run(run, copy) for copy in await self._read_home_copies(run_id)):
                 raise UnavailableError(
                     f"run {run_id!r} has changed in the metadata store"
                 ) from None
-            return current, False
+            return run, False
+
+    async def _read_home_copies(self, run_id: str) -> list[Run]:
+        build_request = functools.partial(ReadCopy, run_id, False)
+        replies = await self.homes.gather(run_id, build_request, CopyReply, None)
+        return [reply.run for reply in replies if reply.run]
 
     async def _require_absent(self, run_id: str) -> None:
         if not await self.is_absent(run_id):

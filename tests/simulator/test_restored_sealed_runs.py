@@ -1,0 +1,75 @@
+"""A sealed run is served only if its home group shows that the store has its last change."""
+
+import pytest
+
+from forkline.schema import RunFilter
+from tests.simulator.test_recovery_faults import RUN_ID, call_ingress, recover_store
+from tests.simulator.unchecked_steps import (
+    create_sealed_run,
+    delete_run,
+    get_outcome,
+    get_result,
+    get_run,
+    get_stored_run,
+    pin_run,
+    restart_with_settings,
+    simulate,
+    stop_cleanly,
+)
+
+READS = (
+    lambda ingress: ingress.runs.get_run(RUN_ID),
+    lambda ingress: ingress.runs.get_result(RUN_ID, False),
+    lambda ingress: ingress.runs.get_explanation(RUN_ID),
+    lambda ingress: ingress.runs.seal(RUN_ID, True),
+    lambda ingress: ingress.runs.compare_runs(RUN_ID, RUN_ID, {}),
+    lambda ingress: ingress.runs.select_export(RUN_ID, False),
+    lambda ingress: ingress.runs.select_export(RUN_ID, True),
+    lambda ingress: ingress.runs.list_runs(RunFilter(), 10, None),
+)
+
+
+async def edit_labels(machine):
+    await call_ingress(
+        machine, lambda ingress: ingress.runs.edit_labels(RUN_ID, {"stage": "final"})
+    )
+
+
+@pytest.mark.parametrize("change_run", [delete_run, pin_run, edit_labels])
+def test_restored_store_serves_no_sealed_run_without_its_home_group(change_run):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        await stop_cleanly([third])
+        image = cluster.metadata.take_image()
+        await change_run(first)
+        expected = get_stored_run(cluster)
+        first.kill_node()
+        second.kill_node()
+        cluster.replace_store(image)
+        await restart_with_settings([third], retention_seconds=1)
+        for read in READS:
+            assert (await get_outcome(call_ingress(third, read))).startswith("unavailable")
+        assert not get_stored_run(cluster).is_deleted  # by retention
+        await restart_with_settings([third], retention_seconds=None)
+        await recover_store(cluster, cluster.metadata.take_image())
+        run = get_stored_run(cluster)
+        for name in "is_deleted", "is_pinned", "labels":
+            assert getattr(run, name) == getattr(expected, name)
+
+    simulate(steps)
+
+
+def test_sealed_run_is_served_by_disks_that_are_too_full_to_store_its_last_value():
+    async def steps(cluster):
+        first = cluster.machines[0]
+        await create_sealed_run(first)
+        expected = await get_result(first)
+        for machine in cluster.machines:
+            machine.file_system.free_bytes = 0
+        assert (await get_outcome(edit_labels(first))).startswith("storage_full")
+        for machine in cluster.machines:
+            assert await get_result(machine) == expected
+            assert (await get_run(machine)).state == "sealed"
+
+    simulate(steps)
