@@ -7,8 +7,10 @@ import random
 import socket
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing
 from dataclasses import dataclass
+
+import msgspec
 
 from forkline.concurrency import retry_until_available
 from forkline.errors import ConfigurationError, UnavailableError
@@ -17,7 +19,10 @@ from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.endpoints import MetadataAccessError
 from forkline.metadata.model import Generation, Node
 from forkline.metadata.registry import Registry
+from forkline.metadata.store import Entry
+from forkline.restart_memory import RestartMemory
 from forkline.rpc.liveness import LivenessMonitor
+from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION, derive_key
 from forkline.rpc.peers import Peers
 from forkline.rpc.server import start_server
@@ -44,7 +49,9 @@ class NodeContext:
 
     @functools.cached_property
     def liveness(self) -> LivenessMonitor:
-        return LivenessMonitor(self.transport, self.settings.name)
+        monitor = LivenessMonitor(self.transport, self.settings.name)
+        self.directory.listeners.append(monitor.record_start)
+        return monitor
 
     @property
     def peer_namespace(self) -> bytes:
@@ -60,11 +67,15 @@ def format_peer_namespace(cluster_id: bytes, generation: Generation) -> bytes:
 
 @asynccontextmanager
 async def open_context(
-    settings: NodeSettings, role: str, addresses: Mapping[str, tuple[str, int]]
+    settings: NodeSettings,
+    role: str,
+    addresses: Mapping[str, tuple[str, int]],
+    memory: RestartMemory,
 ) -> AsyncIterator[NodeContext]:
     """Connect to the metadata store, waiting for as long as `role` cannot use it.
 
     `addresses` are those of this node's own processes, which then need no store to be reached.
+    Any process but the replica continues with the store that its predecessor left in `memory`.
     """
     # Each node prefers another member, so that they share the cost of etcd's JSON gateway.
     urls = random.Random(settings.name).sample(settings.metadata_urls, len(settings.metadata_urls))
@@ -84,9 +95,15 @@ async def open_context(
                 "with --recover-metadata, an empty data directory waits for a node that has data; "
                 "omit the option to start a new cluster"
             )
-        cluster_id = await retry_until_available(
-            functools.partial(_join_cluster, settings, role, registry, rng.randbytes(16))
-        )
+        if role != REPLICA_ROLE and (saved := memory.read_value()):
+            cluster, generation = msgspec.msgpack.decode(saved, type=tuple[Entry, Entry | None])
+            registry.adopt_generation(cluster, generation)
+            cluster_id = cluster.value
+        else:
+            cluster_id = await retry_until_available(
+                functools.partial(_join_cluster, settings, role, registry, rng.randbytes(16))
+            )
+            memory.write_value(msgspec.msgpack.encode(registry.generation_entries))
         namespace = format_peer_namespace(cluster_id, registry.generation)
 
         async def resolve_address(endpoint: Endpoint) -> tuple[str, int]:
@@ -99,7 +116,16 @@ async def open_context(
             lambda endpoint: derive_key(settings.secret, namespace, endpoint.resolve_alias()),
             create_client_context(settings.tls),
         )
-        with closing(peers):
+
+        def close_outdated(node: Node, _: Node | None) -> None:
+            own_addresses = addresses.values() if node.name == settings.name else ()
+            peers.close_outdated(node.name, [*node.addresses.values(), *own_addresses])
+
+        directory.listeners.append(close_outdated)
+        with closing(peers), ExitStack() as stack:
+            if role != REPLICA_ROLE:
+                following = follow_replica_nodes(directory, peers, settings.name)
+                stack.callback(asyncio.create_task(following).cancel)
             yield NodeContext(settings, cluster_id, registry, directory, peers, rng, time.time)
     finally:
         await store.close()

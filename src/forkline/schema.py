@@ -272,9 +272,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     archive_bytes: int
     log_bytes: int
     free_bytes: int
+    is_storage_full: bool = False  # whether `free_bytes` is below its own reserve
     corruption_count: int  # checksum failures found since the process started
     is_scrubbing: bool  # also while it compares the runs with its disk, after a start or a drain
-    has_metadata_copy: bool = True  # whether its disk suffices to rebuild its part of the store
+    has_metadata_copy: bool = True  # whether its disk has its part of the store, and may vote on it
     metadata_error: str | None = None  # why it refuses the metadata store
 
 

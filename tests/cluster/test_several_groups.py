@@ -34,10 +34,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
     """Two groups, which spread any run that receives records."""
     directory = tmp_path_factory.mktemp("cluster")
     with LocalCluster(directory, 6, processes=1, node_arguments=NODE_ARGUMENTS) as shared_cluster:
-        # An ingress builds `Forkline-Urls` from the nodes that it has last read, which can lack one
-        # that started after it. tests/known_issues/test_stale_addresses.py shows that cache.
-        for node in shared_cluster.nodes:
-            send_request(node, "GET", "/v1/cluster").raise_for_status()
         yield shared_cluster
 
 

@@ -210,7 +210,7 @@ class ReduceCluster:
         }
         settings = NodeSettings(name=name, data_directory="", metadata_urls=(), **self._settings)
         peers = Peers(resolve_address, lambda endpoint: derive_key(None, b"", endpoint), None)
-        directory = SimpleNamespace(nodes=nodes)
+        directory = SimpleNamespace(nodes=nodes, listeners=[])
         return NodeContext(
             settings, b"", Registry(None), directory, peers, random.Random(0), time.time
         )

@@ -23,6 +23,7 @@ from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.replication.replica_messages import GetStatus
 from forkline.rpc.liveness import Ping
+from forkline.rpc.node_updates import follow_replica_nodes
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE, Handlers
 from forkline.schema import ReplicaStatus
@@ -371,6 +372,8 @@ class Machine:
             cluster.rng,
             self._read_wall_clock,
         )
+        if loop.name != self.replica_name:
+            loop.create_task(follow_replica_nodes(directory, context.transport, self.node_name))
         disk = SimulatedDisk(
             self.file_system, loop, cluster.controller, cluster.rng, self._handle_disk_event
         )

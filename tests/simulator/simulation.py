@@ -14,7 +14,7 @@ from forkline.metadata import registry
 from forkline.reduce import client, local_storage
 from forkline.replication import archive_manager, metadata_poller, reconciler, replica
 from forkline.replication.recovery import checkpoints, repair, startup
-from forkline.replication.witness import confirmation, handoff, metadata_recovery, witness_service
+from forkline.replication.witness import confirmation, handoff, metadata_recovery, run_recall
 from forkline.rpc import liveness
 from forkline.service import cluster_service, run_service
 from forkline.service.background import maintenance, replica_node
@@ -63,7 +63,7 @@ SHORT_DELAYS = {
     (metadata_recovery, "JOIN_SECONDS"): 0.2,
     (metadata_recovery, "POLL_INTERVAL_SECONDS"): 0.03,
     (metadata_recovery, "PROBE_TIMEOUT_SECONDS"): 0.1,
-    (witness_service, "COPY_TIMEOUT_SECONDS"): 0.2,
+    (run_recall, "COPY_TIMEOUT_SECONDS"): 0.2,
     (maintenance, "TAKEOVER_SECONDS"): 0.2,
     (repair, "LISTING_TIMEOUT_SECONDS"): 0.3,
     (replica, "FETCH_TIMEOUT_SECONDS"): 0.4,

@@ -313,6 +313,7 @@ def test_seal_does_not_count_the_fence_of_a_superseded_process():
         recovery = script.block("ListStreams", sources=[new], targets=[c], is_holding=True)
         script.block("Append", targets=[old, c])
         script.block("CheckStore", sources=[new])  # like a survey, it tells the new epoch
+        script.block("AnnounceNode", sources=[new])
         new.start()
         await wait_one_step()
         submission = script.client.submit(new, [RECORD])

@@ -73,10 +73,12 @@ def test_every_kind_of_stream_follows_a_higher_replication_factor(old_count, new
 @pytest.mark.parametrize("is_sealed", [False, True])
 def test_status_names_a_run_that_counts_on_a_removed_node(is_sealed):
     async def steps(script: Script) -> None:
-        cluster, (lost, other, _) = script.cluster, script.list_replicas()
+        cluster = script.cluster
         if is_sealed:
-            assert await script.client.seal(other) == "ok"
+            assert await script.client.seal(cluster.machines[0]) == "ok"
             await progress.wait_until_resolved(lambda: progress.find_unfinished_work(cluster))
+            await asyncio.sleep(3)  # the archive can move to a node that joined later
+        lost, other, _ = script.list_replicas()
         await progress.stop_machines([lost])
         del cluster.nodes[lost.node_name]
         repairs = script.block("GetLoad"), script.block("CheckArchive")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
@@ -19,6 +19,8 @@ class NodeDirectory:
     def __init__(self, registry: Registry) -> None:
         self.nodes: dict[str, Node] = {}
         self.revision = 0  # of the newest entry at the last refresh; 0: unknown
+        # Each receives every changed entry, and the one that it replaces.
+        self.listeners: list[Callable[[Node, Node | None], None]] = []
         self._registry = registry
         self._listing: list[Node] = []
         self._refresh_task: asyncio.Task[dict[str, Node]] | None = None
@@ -30,20 +32,15 @@ class NodeDirectory:
         if (listing := await self._registry.list_nodes()) is not self._listing:
             self._listing, self.revision = listing, self._registry.get_nodes_revision()
             # A restore can lose a drain that no disk has stored, so only the epochs are compared.
-            self.nodes = self.nodes | {
-                n.name: n for n in listing if n.epoch >= self.nodes.get(n.name, n).epoch
-            }
+            self._replace_nodes(n for n in listing if n.epoch >= self.nodes.get(n.name, n).epoch)
         self._refresh_started_at = max(self._refresh_started_at, started_at)
         return self.nodes
 
     def remember_nodes(self, nodes: Iterable[Node]) -> None:
         """Add newer entries from another process. The next refresh compares them with the store."""
-        self._listing = []
-        self.nodes = self.nodes | {
-            node.name: node
-            for node in nodes
-            if includes_node(node, self.nodes.get(node.name, node))
-        }
+        if newer := [node for node in nodes if not includes_node(self.nodes.get(node.name), node)]:
+            self._listing, self.revision = [], 0
+            self._replace_nodes(n for n in newer if n.epoch >= self.nodes.get(n.name, n).epoch)
 
     def list_removed_names(self) -> list[str]:
         return [name for name, node in self.nodes.items() if node.membership == "removed"]
@@ -63,3 +60,10 @@ class NodeDirectory:
         with contextlib.suppress(KeyError):
             return self.nodes[name]
         raise UnavailableError(f"the address of node {name!r} is unknown")
+
+    def _replace_nodes(self, nodes: Iterable[Node]) -> None:
+        previous = self.nodes
+        self.nodes = previous | {node.name: node for node in nodes}
+        for name, node in self.nodes.items():
+            for listener in self.listeners if node != previous.get(name) else ():
+                listener(node, previous.get(name))

@@ -100,6 +100,7 @@ class Registry:
     def __init__(self, store: KeyValueStore) -> None:
         self.store = store
         self.generation = Generation()
+        self.generation_entries: tuple[Entry | None, Entry | None] = None, None
         self._guards: dict[str, int] = {}  # revisions that every commit compares
         # The last values read, with the entries that change with them.
         self._nodes: tuple[Entry | None, list[Node]] = None, []
@@ -111,6 +112,7 @@ class Registry:
         A process that has used one generation must restart to use another.
         """
         self.generation = decode_generation(generation)
+        self.generation_entries = cluster, generation
         self._guards = {
             CLUSTER_ID_KEY: get_revision(cluster),
             GENERATION_KEY: get_revision(generation),

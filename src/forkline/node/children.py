@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from forkline.errors import ConfigurationError, SupersededError
 from forkline.metadata.model import NodeRestartError
 from forkline.node.linux import exit_with_parent, set_process_name
+from forkline.restart_memory import RestartMemory
 
 TERMINATION_SIGNALS = frozenset({signal.SIGTERM, signal.SIGINT})
 # Children block the termination signals and stop on this one. A SIGTERM or Ctrl-C sent to the
@@ -32,6 +33,7 @@ class Child:
     role: str
     listener: socket.socket
     run: Callable[[], None]  # raises ConfigurationError if a restart cannot help
+    memory: RestartMemory  # emptied when all children restart
     pid: int | None = None
     start_time: float = 0.0  # monotonic; in the future while a restart is pending
     restart_delay_seconds: float = MIN_RESTART_DELAY_SECONDS
@@ -87,6 +89,7 @@ class ChildGroup:
         for child in self._children:
             if child.pid is not None:
                 _kill_child(child)
+            child.memory.write_value(b"")
 
     def _reap_children(self) -> list[tuple[Child, int]]:
         exits = []

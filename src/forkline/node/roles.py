@@ -21,6 +21,7 @@ from forkline.node.linux_host import LinuxHost
 from forkline.node.listeners import open_listener, open_shared_listeners
 from forkline.reduce.reducer_process import run_archiver, run_reducer
 from forkline.replication.witness.witness_store import WitnessFormatError
+from forkline.restart_memory import RestartMemory
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
 from forkline.server.ingress_process import run_ingress
 from forkline.server.shared_counters import create_counter_file
@@ -56,7 +57,9 @@ def create_children(settings: NodeSettings) -> list[list[Child]]:
     metrics_fd = create_counter_file()
 
     def create_child(role: str, listener: socket.socket, main: Main) -> Child:
-        return Child(role, listener, partial(_run_role, settings, role, addresses, listener, main))
+        memory = RestartMemory()
+        run = partial(_run_role, settings, role, addresses, listener, memory, main)
+        return Child(role, listener, run, memory)
 
     replica_main = partial(
         run_replica, addresses=addresses, host=LinuxHost(settings.data_directory)
@@ -80,11 +83,12 @@ def _run_role(
     role: str,
     addresses: dict[str, tuple[str, int]],
     listener: socket.socket,
+    memory: RestartMemory,
     main: Main,
 ) -> None:
     configure_logging(settings.log_level, node=settings.name, role=role)
     try:
-        uvloop.run(_serve_role(open_context(settings, role, addresses), listener, main))
+        uvloop.run(_serve_role(open_context(settings, role, addresses, memory), listener, main))
     except (IdentityError, WitnessFormatError) as error:
         raise ConfigurationError(str(error)) from error
     except ExceptionGroup as group:

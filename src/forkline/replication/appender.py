@@ -11,7 +11,7 @@ import msgspec
 
 from forkline.concurrency import BackgroundTasks
 from forkline.context import NodeContext
-from forkline.errors import ForklineError
+from forkline.errors import ForklineError, UnavailableError
 from forkline.metadata.model import Stream
 from forkline.replication.append_pacer import AppendPacer
 from forkline.replication.quorum import Quorums
@@ -61,6 +61,7 @@ class StreamWriter:
     queue: "_GroupQueue"
     quota_bytes: float
     is_full: bool = False  # a replica holds more than `quota_bytes` of the stream
+    failing_since: float = math.inf  # event loop time of the first error after the last reply
     next_sequence: int = 0
     submissions: deque[Submission] = field(default_factory=deque)  # not yet sent
     queued_bytes: int = 0
@@ -97,7 +98,7 @@ class _SentBatch(NamedTuple):
 
 
 class Appender:
-    """Calls either `on_done` or `on_closed` exactly once for each submission.
+    """Calls one of `on_done`, `on_closed` and `on_unavailable` exactly once for each submission.
 
     `on_closed` reports a stream that is fenced or full. A fenced submission may still be in the
     stream: another replica may have stored it. A full stream takes those with `may_be_stored`.
@@ -113,6 +114,7 @@ class Appender:
         *,
         on_done: Callable[[list[Submission], BaseException | None], None],
         on_closed: Callable[[StreamWriter, list[Submission]], None],
+        on_unavailable: Callable[[StreamWriter, list[Submission], UnavailableError], None],
         on_outdated: Callable[[Stream], None] = lambda _: None,
     ) -> None:
         self._context = context
@@ -120,6 +122,7 @@ class Appender:
         self._pack_batch = pack_batch
         self._on_done = on_done
         self._on_closed = on_closed
+        self._on_unavailable = on_unavailable  # no majority of the stream has answered
         self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
@@ -245,7 +248,7 @@ class Appender:
             replies = await self._replicate_batches(batches, is_paced=is_paced)
         except Exception as error:
             for sent in batches:
-                self._on_done(sent.submissions, error)
+                self._report_error(sent, error)
         else:
             remarks = [reply for reply in replies.values() if reply.has_remarks()]
             for sent in batches:
@@ -272,7 +275,7 @@ class Appender:
         try:
             replies = await self._replicate_batches([sent], known_replies, get_refusal)
         except Exception as error:
-            self._on_done(sent.submissions, error)
+            self._report_error(sent, error)
         else:
             self._report_outcome(sent, list(replies.values()))
 
@@ -296,8 +299,16 @@ class Appender:
             get_refusal=get_refusal,
         )
 
+    def _report_error(self, sent: _SentBatch, error: Exception) -> None:
+        if isinstance(error, UnavailableError):
+            sent.writer.failing_since = min(sent.writer.failing_since, self._loop.time())
+            self._on_unavailable(sent.writer, sent.submissions, error)
+        else:
+            self._on_done(sent.submissions, error)
+
     def _report_outcome(self, sent: _SentBatch, replies: list[AppendReply]) -> None:
         writer, stream = sent.writer, sent.writer.stream
+        writer.failing_since = math.inf
         if replies and any(stream.stream_id in reply.fenced_stream_ids for reply in replies):
             self._on_closed(writer, sent.submissions)
             return

@@ -45,6 +45,11 @@ class MetadataPoller:
         )
         witness.listeners.append(self._track_run)
 
+    @property
+    def is_disk_current(self) -> bool:
+        """Whether the disk lacks no run of this node, but for those with a notification."""
+        return self._is_disk_current or self._witness.has_all_runs
+
     def list_logged_streams(self, run: Run) -> list[Stream]:
         name = self._replica.name
         streams = () if run.is_deleted else run.streams
@@ -145,7 +150,7 @@ class MetadataPoller:
 
     async def _clear_notifications(self, notifications: list[Notification], revision: int) -> None:
         name, witness = self._replica.name, self._witness
-        is_current = self._is_disk_current or witness.has_all_runs
+        is_current = self.is_disk_current
         cursor, header = self._cursor, witness.copies.header
         if not is_current and header.is_complete and header.notified_revision:
             return  # until the sweep ends, a later cursor would make this disk look rolled back

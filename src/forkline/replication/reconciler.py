@@ -216,8 +216,13 @@ class Reconciler:
         return await replica.check_archive(CheckArchive(stream))
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
-        free_bytes = self._replica.store.log.disk.get_free_bytes()
-        return NodeLoad(len(self.poller.open_run_ids), free_bytes)
+        return NodeLoad(len(self.poller.open_run_ids), self._is_storage_full())
+
+    def _is_storage_full(self) -> bool:
+        replica = self._replica
+        return (
+            replica.store.log.disk.get_free_bytes() < replica.context.settings.reserved_disk_bytes
+        )
 
     async def get_status(self, request: GetStatus) -> ReplicaStatus:
         replica, log = self._replica, self._replica.store.log
@@ -240,9 +245,10 @@ class Reconciler:
             archive_bytes=sum(replica.archives.sizes.values()),
             log_bytes=sum(segment.size for segment in log.segments.values()),
             free_bytes=log.disk.get_free_bytes(),
+            is_storage_full=self._is_storage_full(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
-            has_metadata_copy=self._witness.has_metadata_copy,
+            has_metadata_copy=self._witness.has_metadata_copy and self._witness.may_vote,
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 

@@ -228,7 +228,7 @@ class GetLoad(PeerRequest, frozen=True):
 
 class NodeLoad(msgspec.Struct, frozen=True):
     open_run_count: int
-    free_bytes: int
+    is_storage_full: bool
 
 
 class PlaceStream(PeerRequest, frozen=True):

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from forkline.errors import ForklineError, UnavailableError
+from forkline.metadata.model import Node
 from forkline.rpc.transport import Endpoint, PeerRequest, RefusedConnectionError, Transport
 
 PING_INTERVAL_SECONDS = 0.1
@@ -14,6 +15,8 @@ PING_TIMEOUT_SECONDS = 2
 MAX_PROBE_SECONDS = 300
 # Several TCP retransmissions long, so that packet loss alone does not make a node unreachable.
 UNREACHABLE_SECONDS = 1.0
+# Likewise for a node that refuses connections. It may be restarting, or behind a firewall.
+MAX_REFUSAL_SECONDS = 2.0
 
 
 class Ping(PeerRequest, frozen=True):
@@ -28,7 +31,7 @@ class IsolatedError(UnavailableError):
 class _Probe:
     checked_at: float  # event loop time
     silence_seconds: float = 0.0  # as of `checked_at`
-    is_refused: bool = False  # the process is down, but its machine answers
+    is_refused: bool = False  # its machine or a firewall answers that no process listens
     repeated_at: float = -math.inf  # event loop time of the last `repeat_ping`
     task: asyncio.Task[None] = field(init=False)
 
@@ -71,20 +74,26 @@ class LivenessMonitor:
         if probe := self._probes.get(endpoint):
             probe.checked_at, probe.silence_seconds = now, 0.0
 
+    def record_start(self, node: Node, previous: Node | None) -> None:
+        """Forget the silence of a node's earlier processes, if `node` has a later epoch."""
+        for endpoint, probe in self._probes.items():
+            if endpoint.node == node.name and previous and node.epoch > previous.epoch:
+                probe.checked_at, probe.silence_seconds = probe.task.get_loop().time(), 0.0
+
     def get_silence_seconds(self, endpoint: Endpoint) -> float:
         """Return for how long a probe of `endpoint`, or of its node's replica, has had no reply."""
         probes = filter(None, map(self._probes.get, (endpoint, Endpoint(endpoint.node))))
         return max(map(_measure_silence, probes), default=0.0)
 
     def list_unreachable(self, node_names: Collection[str]) -> list[str]:
-        """Return the other nodes whose replicas neither answer nor refuse connections."""
+        """Return the other nodes whose replicas have failed their pings for too long."""
         return [
             name
             for name in node_names
             if name != self._node_name
             and (probe := self._probes.get(Endpoint(name)))
-            and not probe.is_refused
-            and _measure_silence(probe) >= UNREACHABLE_SECONDS
+            and _measure_silence(probe)
+            >= (MAX_REFUSAL_SECONDS if probe.is_refused else UNREACHABLE_SECONDS)
         ]
 
     async def require_contact(self, node_names: Collection[str]) -> None:
@@ -92,18 +101,22 @@ class LivenessMonitor:
         endpoints = [Endpoint(name) for name in node_names if name != self._node_name]
         tasks = {endpoint: self._start_probe(endpoint) for endpoint in endpoints}
         while True:
+            if 2 * (count := len(self.list_unreachable(node_names))) > len(node_names):
+                raise IsolatedError(f"this node cannot reach {count} of {len(node_names)} nodes")
             pending = [
                 task
                 for endpoint, task in tasks.items()
-                if not task.done() and not self._probes[endpoint].is_refused
+                if not (task.done() or self._may_start_later(endpoint))
             ]
             if 2 * len(pending) <= len(node_names):
                 return
-            if 2 * (count := len(self.list_unreachable(node_names))) > len(node_names):
-                raise IsolatedError(f"this node cannot reach {count} of {len(node_names)} nodes")
             await asyncio.wait(
                 pending, timeout=PING_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
             )
+
+    def _may_start_later(self, endpoint: Endpoint) -> bool:
+        """An operator can start a stopped cluster by waiting for each node in turn."""
+        return self._probes[endpoint].is_refused and endpoint not in self._replied_at
 
     def _start_probe(self, endpoint: Endpoint) -> asyncio.Task[None]:
         if endpoint not in self._probes:

@@ -5,7 +5,7 @@ import functools
 import itertools
 import math
 import ssl
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any, NamedTuple
 
 import msgspec
@@ -21,6 +21,8 @@ MAX_UNSENT_REPLICA_BYTES = 16 * 2**20
 # One round of a reduce sends several vectors with an element for each record.
 MAX_UNSENT_REDUCER_BYTES = 256 * 2**20
 RECONNECT_DELAY_SECONDS = 0.1
+# A kernel or a proxy can keep a connection alive on which no reply will ever arrive.
+MAX_SILENCE_SECONDS = 5.0
 
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
 
@@ -39,7 +41,11 @@ class _ClientConnection(PeerConnection):
         self.failure: str | None = None
         self.failed_at = 0.0
         self.is_refused = False
-        self._endpoint = endpoint
+        self.is_silent = False  # it gets no further call, and closes after those in progress
+        self.endpoint = endpoint
+        self.address: tuple[str, int] | None = None  # once it is resolved
+        self.connect_task: asyncio.Task[None] | None = None
+        self._unanswered_since = math.inf  # event loop time of the first call after the last byte
         self._max_unsent_bytes = (
             MAX_UNSENT_REPLICA_BYTES if endpoint.role == REPLICA_ROLE else MAX_UNSENT_REDUCER_BYTES
         )
@@ -59,6 +65,7 @@ class _ClientConnection(PeerConnection):
             return future
         call_id, deadline = next(self._call_ids), self._loop.time() + timeout_seconds
         self._calls[call_id] = _Call(future, reply_type, deadline)
+        self._unanswered_since = min(self._unanswered_since, self._loop.time())
         if deadline < self._timer_deadline:
             self._set_timer(deadline)
         if self.is_authenticated:
@@ -68,7 +75,13 @@ class _ClientConnection(PeerConnection):
             self._queued_bytes += len(body)
         return future
 
+    def buffer_updated(self, nbytes: int) -> None:
+        self._unanswered_since = math.inf
+        super().buffer_updated(nbytes)
+
     def handle_authenticated(self) -> None:
+        if self.failure:  # aborted during the handshake
+            self.transport.abort()
         for call_id, body in self._queued:
             self.send_frame(call_id, body)
         self._queued.clear()
@@ -83,7 +96,18 @@ class _ClientConnection(PeerConnection):
     def connection_lost(self, exc: Exception | None) -> None:
         self.fail(f"connection lost ({exc})" if exc else "connection closed")
 
+    def abort(self, reason: str) -> None:
+        """Fail the calls in progress. The next call needs no `RECONNECT_DELAY_SECONDS`."""
+        self.fail(reason)
+        self.failed_at = -math.inf
+        if self.connect_task:
+            self.connect_task.cancel()
+        if self.is_authenticated:
+            self.transport.abort()
+
     def fail(self, reason: str) -> None:
+        if self.failure:
+            return
         self.failure = reason
         self.failed_at = self._loop.time()
         self._queued.clear()
@@ -101,6 +125,7 @@ class _ClientConnection(PeerConnection):
     def _expire_calls(self) -> None:
         now = max(self._loop.time(), self._timer_deadline)
         for call_id in [call_id for call_id, call in self._calls.items() if call.deadline <= now]:
+            self.is_silent |= now >= self._unanswered_since + MAX_SILENCE_SECONDS
             self._fail_call(call_id, "timed out")
         self._set_timer(min((call.deadline for call in self._calls.values()), default=math.inf))
 
@@ -110,7 +135,7 @@ class _ClientConnection(PeerConnection):
         return self._queued_bytes
 
     def _build_error(self, reason: str) -> UnavailableError:
-        message = f"{self._endpoint.role} of {self._endpoint.node}: {reason}"
+        message = f"{self.endpoint.role} of {self.endpoint.node}: {reason}"
         return RefusedConnectionError(message) if self.is_refused else UnavailableError(message)
 
     def _fail_call(self, call_id: int, reason: str) -> None:
@@ -118,6 +143,8 @@ class _ClientConnection(PeerConnection):
 
     def _finish_call(self, call_id: int, outcome: object) -> None:
         future = self._calls.pop(call_id).future
+        if self.is_silent and not self._calls:
+            self.abort("timed out")
         if future.cancelled():
             return
         if isinstance(outcome, ForklineError):
@@ -144,30 +171,39 @@ class Peers:
         self._get_key = get_key
         self._tls_context = tls_context
         self._connections: dict[Endpoint, _ClientConnection] = {}
-        self._connect_tasks: dict[Endpoint, asyncio.Task[None]] = {}
+        self._silent_connections: list[_ClientConnection] = []  # replaced, with calls in progress
         self._encoded: tuple[PeerRequest, bytes] | None = None
 
     def call(
         self, endpoint: Endpoint, request: PeerRequest, reply_type: type[R], timeout_seconds: float
     ) -> asyncio.Future[R]:
         connection = self._connections.get(endpoint)
+        if connection and connection.is_silent:
+            replaced = (*self._silent_connections, connection)
+            self._silent_connections, connection = [c for c in replaced if not c.failure], None
         if connection is None or (
             connection.failure
             and asyncio.get_running_loop().time() > connection.failed_at + RECONNECT_DELAY_SECONDS
         ):
             connection = _ClientConnection(self._get_key(endpoint), endpoint)
             self._connections[endpoint] = connection
-            self._connect_tasks[endpoint] = asyncio.create_task(
+            connection.connect_task = asyncio.create_task(
                 self._open_connection(endpoint, connection)
             )
         return connection.call(self._encode_request(request), reply_type, timeout_seconds)
 
+    def close_outdated(self, node_name: str, addresses: Collection[tuple[str, int]]) -> None:
+        """End the connections to the node that lead to none of its current `addresses`."""
+        for connection in (*self._connections.values(), *self._silent_connections):
+            if connection.endpoint.node == node_name and connection.address not in (
+                None,
+                *addresses,
+            ):
+                connection.abort("the node has another address")
+
     def close(self) -> None:
-        for task in self._connect_tasks.values():
-            task.cancel()
-        for connection in self._connections.values():
-            if connection.is_authenticated:
-                connection.transport.abort()
+        for connection in (*self._connections.values(), *self._silent_connections):
+            connection.abort("connection closed")
 
     def _encode_request(self, request: PeerRequest) -> bytes:
         """Encode a request once if one callback sends it to several endpoints."""
@@ -183,7 +219,7 @@ class Peers:
     async def _open_connection(self, endpoint: Endpoint, connection: _ClientConnection) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-                host, port = await self._resolve_address(endpoint)
+                host, port = connection.address = await self._resolve_address(endpoint)
                 await asyncio.get_running_loop().create_connection(
                     lambda: connection,
                     sock=await dial_repeatedly(host, port),

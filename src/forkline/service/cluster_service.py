@@ -35,6 +35,7 @@ METADATA_TIMEOUT_SECONDS = 2.0
 # The replicas learn of an operator's change at their next poll, for which its request waits.
 ADOPTION_TIMEOUT_SECONDS = 2.0
 ADOPTION_POLL_SECONDS = 0.1
+NO_VOTE_MESSAGE = "votes once it has copied the metadata and reached the other nodes of its group"
 
 Membership = Literal["member", "draining", "removed"]
 
@@ -86,6 +87,12 @@ class ClusterService:
                 f"only {member_count} of the {replication_factor} nodes that the replication "
                 "factor needs have joined, so no run can be created; start more nodes"
             )
+        else:
+            problems += (
+                f"node {n} {NO_VOTE_MESSAGE}"
+                for n, r in replicas.items()
+                if not r.has_metadata_copy
+            )
         problems += describe_handoff(self._context, layout) if is_metadata_available else []
         is_metadata_available &= not refusals
         is_ready = all(status.state == "ready" for status in statuses)
@@ -112,9 +119,7 @@ class ClusterService:
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
             )
         if not status.has_metadata_copy:
-            raise UnavailableError(
-                f"the node is still copying the metadata to its disk, or {FORMING_CLUSTER_MESSAGE}"
-            )
+            raise UnavailableError(f"the node {NO_VOTE_MESSAGE}; or {FORMING_CLUSTER_MESSAGE}")
         if count := status.recovering_run_count:
             # The message is served without a token, so it names no run.
             hint = "; see `forkline cluster status`" if status.blocked_run_count else ""
@@ -241,7 +246,7 @@ class ClusterService:
         state: Literal["ready", "recovering", "storage_full", "unreachable"] = "ready"
         if replica is None:
             state = "unreachable"
-        elif replica.free_bytes < self._context.settings.reserved_disk_bytes:
+        elif replica.is_storage_full:
             state = "storage_full"
         elif replica.recovering_run_count or not replica.has_metadata_copy:
             state = "recovering"

@@ -60,6 +60,7 @@ class RosterWriter:
             pack_raw_batch,
             on_done=_finish_submissions,
             on_closed=_fail_submissions,
+            on_unavailable=lambda _, submissions, error: _finish_submissions(submissions, error),
         )
 
     async def store_roster(self, run: Run, records: Sequence[bytes]) -> Run:

@@ -151,10 +151,8 @@ class RunService:
         return await self._retry_attempt(count_records)
 
     async def get_score_policy(self, run_id: str) -> ScorePolicy:
-        run = self._submissions.open_runs.get(run_id)
-        return build_score_policy(
-            run or await self._retry_attempt(lambda: self._lifecycle.read_run(run_id))
-        )
+        run = await self._retry_attempt(partial(self._submissions.find_run, run_id))
+        return build_score_policy(run)
 
     async def get_roster(self, run_id: str) -> bytes:
         async def read_roster() -> bytes:
@@ -326,7 +324,7 @@ class RunService:
         self, run_id: str, *, needs_result: bool = True
     ) -> tuple[Run, Selection]:
         """Return the run and its records. With `needs_result`, finish a seal that has begun."""
-        if run := self._submissions.open_runs.get(run_id):
+        if run := self._submissions.get_confirmed_run(run_id):
             try:
                 return run, await self._lifecycle.select_records(run)
             except StaleStreamError:

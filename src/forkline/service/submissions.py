@@ -8,18 +8,22 @@ from contextlib import suppress
 from itertools import takewhile
 from typing import NamedTuple
 
-from forkline.concurrency import MAX_RETRY_DELAY_SECONDS, limit_duration, retry_while_unavailable
+from forkline.concurrency import (
+    MAX_RETRY_DELAY_SECONDS,
+    BackgroundTasks,
+    limit_duration,
+    retry_while_unavailable,
+)
 from forkline.errors import (
     ForklineError,
     InvalidRecordError,
     LimitExceededError,
     OverloadedError,
-    RunDeletedError,
     RunSealedError,
     StorageFullError,
     UnavailableError,
 )
-from forkline.metadata.model import Run, Stream, get_run_id
+from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.records.encoding import split_records
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
@@ -43,6 +47,8 @@ MAX_BACKLOG_SECONDS = 0.1
 # that is older than its group by this fraction of the timeout expires alone.
 EXPIRY_DELAY_FRACTION = 0.02
 MAX_RETRY_LOOKUP_SECONDS = 0.5  # after which the submissions wait for the seal
+# For this long after a stream's first error, its submissions wait to learn if the run has left it.
+MAX_REFRESH_WAIT_SECONDS = 0.5
 
 
 class _RouterKey(NamedTuple):
@@ -70,6 +76,7 @@ class Submissions:
         self.open_runs: dict[str, Run] = {}
         # Those of them whose groups have changed, with the URLs that take their records.
         self.moved_urls: dict[str, str] = {}
+        self._unconfirmed_ids: set[str] = set()  # of those that no read may use
         self._lifecycle = lifecycle
         self._loop = asyncio.get_running_loop()
         self._timeout_seconds = settings.request_timeout_seconds
@@ -89,6 +96,7 @@ class Submissions:
             pack_batch,
             on_done=self._finish_submissions,
             on_closed=self._reroute_submissions,
+            on_unavailable=self._handle_unavailable,
             on_outdated=self._refresh_later,
         )
         self.send_appends = self._appender.send_now
@@ -99,7 +107,9 @@ class Submissions:
         self._unrouted: dict[_RouterKey, list[Submission]] = {}
         self._routers: dict[_RouterKey, asyncio.Task[None]] = {}
         self._refreshes: dict[str, asyncio.Task[None]] = {}
+        self._tasks = BackgroundTasks()
         self._node_name = settings.name
+        lifecycle.context.directory.listeners.append(self._update_moved_urls)
 
     def submit(
         self,
@@ -148,7 +158,18 @@ class Submissions:
             self._appender.append(writer, submission, arrival_times)
         return future
 
-    def remember_run(self, run: Run) -> None:
+    def get_confirmed_run(self, run_id: str) -> Run | None:
+        """Return the cached value of an open run, if a read may use it."""
+        return None if run_id in self._unconfirmed_ids else self.open_runs.get(run_id)
+
+    async def find_run(self, run_id: str, *, needs_current: bool = False) -> Run:
+        """Return the value by which submissions are checked and routed."""
+        if needs_current or (run := self.open_runs.get(run_id)) is None:
+            run, is_confirmed = await self._lifecycle.runs.read_or_recall_open_run(run_id)
+            self.remember_run(run, is_confirmed=is_confirmed)
+        return require_live(run)
+
+    def remember_run(self, run: Run, *, is_confirmed: bool = True) -> None:
         """Update the cache of open runs with `run`."""
         if run.state != "open" or run.awaits_roster or (run.is_restoring and not self._is_restore):
             self.forget_run(run.run_id)
@@ -160,23 +181,38 @@ class Submissions:
                 run.choose_record_stream(self._node_name), self._quota_bytes
             )
             self._policies[run.run_id] = build_score_policy(run)
-        elif run.placement_version > cached.placement_version:
+        elif run.placement_version > cached.placement_version or (
+            is_confirmed and run.run_id in self._unconfirmed_ids
+        ):
             self.open_runs[run.run_id] = run
             stream, writer = run.choose_record_stream(self._node_name), self._writers[run.run_id]
             if stream.stream_id == writer.stream.stream_id:
                 writer.stream = stream
             else:
                 self._writers[run.run_id] = self._appender.create_writer(stream, self._quota_bytes)
-        if run.placement_version and self.open_runs.get(run.run_id) is run:
-            nodes = self._lifecycle.context.directory.nodes
-            names = dict.fromkeys(name for s in run.routed_streams for name in s.replicas)
-            self.moved_urls[run.run_id] = ",".join(nodes[n].url for n in names if n in nodes)
+        if self.open_runs.get(run.run_id) is run:
+            self._set_moved_urls(run)
+            if is_confirmed:
+                self._unconfirmed_ids.discard(run.run_id)
+            else:
+                self._unconfirmed_ids.add(run.run_id)
 
     def forget_run(self, run_id: str) -> None:
+        self._unconfirmed_ids.discard(run_id)
         self.moved_urls.pop(run_id, None)
         self.open_runs.pop(run_id, None)
         self._writers.pop(run_id, None)
         self._policies.pop(run_id, None)
+
+    def _set_moved_urls(self, run: Run) -> None:
+        if run.placement_version:
+            nodes = self._lifecycle.context.directory.nodes
+            names = dict.fromkeys(name for s in run.routed_streams for name in s.replicas)
+            self.moved_urls[run.run_id] = ",".join(nodes[n].url for n in names if n in nodes)
+
+    def _update_moved_urls(self, node: Node, previous: Node | None) -> None:
+        for run_id in self.moved_urls if previous is None or node.url != previous.url else ():
+            self._set_moved_urls(self.open_runs[run_id])
 
     def _admit_submission(self, policy: ScorePolicy, submission: Submission) -> bool:
         """Return whether `submission` satisfies `policy`, and otherwise fail it."""
@@ -190,10 +226,6 @@ class Submissions:
     def _finish_submissions(
         self, submissions: list[Submission], error: BaseException | None
     ) -> None:
-        if isinstance(error, UnavailableError):  # the run may have left replicas that are gone
-            for run_id in dict.fromkeys(submission.run_id for submission in submissions):
-                if writer := self._writers.get(run_id):
-                    self._refresh_later(writer.stream)
         for submission in submissions:
             self._pending_bytes -= submission.size
             if run_bytes := self._pending_run_bytes.pop(submission.run_id, 0) - submission.size:
@@ -227,6 +259,27 @@ class Submissions:
             self._late_writers.pop(writer.stream.stream_id, None)
         self._route_later(run_id, submissions)
 
+    def _handle_unavailable(
+        self, writer: StreamWriter, submissions: list[Submission], error: UnavailableError
+    ) -> None:
+        self._refresh_later(writer.stream)
+        self._tasks.start(self._reroute_if_moved(writer, submissions, error))
+
+    async def _reroute_if_moved(
+        self, writer: StreamWriter, submissions: list[Submission], error: UnavailableError
+    ) -> None:
+        """Fail `submissions` with `error`, unless their run has left the stream of `writer`."""
+        run_id = get_run_id(writer.stream.stream_id)
+        deadline = max(submission.deadline for submission in submissions)
+        wait_until = min(deadline, writer.failing_since + MAX_REFRESH_WAIT_SECONDS)
+        if (refresh := self._refreshes.get(run_id)) and self._loop.time() < wait_until:
+            await asyncio.wait([refresh], timeout=wait_until - self._loop.time())
+        has_moved = writer.stream.kind == "records" and self._writers.get(run_id) is not writer
+        if has_moved and self._loop.time() < deadline:
+            self._route_later(run_id, submissions)
+        else:
+            self._finish_submissions(submissions, error)
+
     def _refresh_later(self, stream: Stream) -> None:
         """Read the run's placement. Its submissions meanwhile go to the same stream."""
         run_id = get_run_id(stream.stream_id)
@@ -236,12 +289,10 @@ class Submissions:
 
     async def _refresh_run(self, run_id: str) -> None:
         try:
-            self.remember_run(await self._lifecycle.read_run(run_id))
-        except RunDeletedError:
-            self.forget_run(run_id)
+            await self.find_run(run_id, needs_current=True)
         except ForklineError:
-            await asyncio.sleep(MAX_RETRY_DELAY_SECONDS)
-        finally:
+            self._loop.call_later(MAX_RETRY_DELAY_SECONDS, self._refreshes.pop, run_id)
+        else:
             del self._refreshes[run_id]
 
     def _route_later(
@@ -269,8 +320,11 @@ class Submissions:
 
     async def _route_submissions(self, key: _RouterKey, submissions: list[Submission]) -> None:
         """Remove the invalid `submissions`. Pass all others on, or raise and pass none."""
-        run = await self._find_run(key.run_id, submissions)
-        self.remember_run(require_stored_roster(run if self._is_restore else require_restored(run)))
+        # Only a submission that reaches the replicas would meet the fence of a stale value.
+        writer = self._writers.get(key.run_id)
+        needs_current = bool(writer and writer.is_full) or not all(s.buffers for s in submissions)
+        run = await self.find_run(key.run_id, needs_current=needs_current)
+        require_stored_roster(run if self._is_restore else require_restored(run))
         policy = build_score_policy(run)
         submissions[:] = [item for item in submissions if self._admit_submission(policy, item)]
         if run.state == "open":
@@ -280,14 +334,6 @@ class Submissions:
             await self._answer_retries(run, submissions)
         else:
             await self._route_late(run, submissions)
-
-    async def _find_run(self, run_id: str, submissions: list[Submission]) -> Run:
-        # Only a submission that reaches the replicas would meet the fence of a stale value.
-        writer = self._writers.get(run_id)
-        if (writer and writer.is_full) or not all(s.buffers for s in submissions):
-            return await self._lifecycle.read_run(run_id)
-        run = self.open_runs.get(run_id)
-        return run or require_live(await self._lifecycle.runs.read_or_recall_open_run(run_id))
 
     async def _answer_retries(self, run: Run, submissions: list[Submission]) -> None:
         """Acknowledge what is sure to be in the sealed set. The rest waits for the seal."""

@@ -26,6 +26,7 @@ from forkline.replication.witness.witness_messages import (
     WitnessReply,
     WitnessRuns,
 )
+from forkline.rpc.liveness import IsolatedError
 from forkline.rpc.transport import Endpoint
 
 # How long a caller waits for further replies when it could also proceed without them.
@@ -131,23 +132,28 @@ class ConfirmedRuns:
             await asyncio.wait([inspection], timeout=RECALL_DELAY_SECONDS)
             if not inspection.done() or isinstance(inspection.exception(), UnavailableError):
                 with suppress(UnavailableError):
-                    return await self._recall_run(RecallRun(run_id)), True
+                    return await self._recall_run(RecallRun(run_id))
             return await inspection
         finally:
             inspection.cancel()
 
-    async def read_or_recall_open_run(self, run_id: str) -> Run:
-        """Like `read_run`, but find an open run on the disks if the store fails or is slow."""
+    async def read_or_recall_open_run(self, run_id: str) -> tuple[Run, bool]:
+        """Like `read_run`, but find an open run on the disks if the store fails or is slow.
+
+        Also returns whether the value is confirmed. If not, it serves only to route records.
+        """
         reading = asyncio.create_task(self.read_run(run_id))
         recall = asyncio.create_task(self._recall_open_run(run_id))
         for task in (reading, recall):
             task.add_done_callback(discard_outcome)
         try:
             await asyncio.wait([reading, recall], return_when=asyncio.FIRST_COMPLETED)
-            if not reading.done() or isinstance(reading.exception(), UnavailableError):
+            error = reading.exception() if reading.done() else UnavailableError("")
+            # The recall needs the nodes that an `IsolatedError` names.
+            if isinstance(error, UnavailableError) and not isinstance(error, IsolatedError):
                 with suppress(UnavailableError, StorageFullError):
                     return await recall
-            return await reading
+            return await reading, True
         finally:
             reading.cancel()
             recall.cancel()
@@ -249,22 +255,17 @@ class ConfirmedRuns:
             self._tasks.start(self._publish_confirmation(run))
         return True
 
-    async def _recall_open_run(self, run_id: str) -> Run:
+    async def _recall_open_run(self, run_id: str) -> tuple[Run, bool]:
         await asyncio.sleep(OPEN_RECALL_DELAY_SECONDS)
-        run = await self._recall_run(RecallOpenRun(run_id))
-        for stream in _list_logged_streams(run).values():
-            replies = await self._send_to_replicas(stream, run, RECALL_TIMEOUT_SECONDS)
-            if any(reply.outdated_run_ids for reply in replies):
-                raise UnavailableError(f"run {run_id!r} is changing")
-        return run
+        return await self._recall_run(RecallOpenRun(run_id))
 
-    async def _recall_run(self, request: RecallRun | RecallOpenRun) -> Run:
+    async def _recall_run(self, request: RecallRun | RecallOpenRun) -> tuple[Run, bool]:
         context = self._context
         witnessed_run = await context.transport.call(
             Endpoint(context.settings.name), request, WitnessedRun, RECALL_TIMEOUT_SECONDS
         )
         context.directory.remember_nodes(witnessed_run.nodes)
-        return witnessed_run.run
+        return witnessed_run.run, witnessed_run.is_confirmed
 
     async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
         build_request = functools.partial(WitnessRuns, [run])

@@ -58,17 +58,22 @@ class CopySlots(PeerRequest, frozen=True):
 
 
 class ReadCopy(PeerRequest, frozen=True):
-    """Reply: `CopyReply`. Needs no metadata store if the node has stored the layout."""
+    """Reply: `CopyReply`."""
 
     run_id: str
-    needs_sweep: bool  # fail unless this process has compared every run with its disk
+    # Use no metadata store, and fail unless this process has found its disk to be current.
+    needs_sweep: bool
     replicas: tuple[str, ...]
-    layout_id: LayoutId
-    needs_copy: bool = False  # fail without one, so that the quorum is of other nodes
+    layout_id: LayoutId | None  # None: `replicas` are those of a stream, not a home group
+    # Fail unless the copy has accepted records, so that the quorum is of other nodes.
+    needs_copy: bool = False
+    is_handoff_target: bool = False  # `needs_copy` then applies only once the slot is copied
 
 
 class CopyReply(HomeReply, frozen=True):
     run: Run | None
+    # With `needs_sweep`, a node votes under any layout, and the caller compares it with its own.
+    other_layout: Layout | None = None
 
 
 class SearchCopies(PeerRequest, frozen=True):
@@ -101,6 +106,7 @@ class RecallOpenRun(PeerRequest, frozen=True):
 class WitnessedRun(msgspec.Struct, frozen=True):
     run: Run
     nodes: list[Node]  # its replicas
+    is_confirmed: bool  # False: `run` can route records, but no read may use it
 
 
 class CheckExpiry(PeerRequest, frozen=True):

@@ -21,9 +21,11 @@ from forkline.replication.reducers import Reducers
 from forkline.replication.replica import Replica
 from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.metadata_recovery import open_witness
+from forkline.replication.witness.run_recall import RunRecall
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_service import WitnessService
+from forkline.rpc.node_updates import NodeUpdateService
 from forkline.rpc.transport import Handlers
 from forkline.service.background.maintenance import Maintenance
 from forkline.service.background.retention import Retention
@@ -122,14 +124,22 @@ async def _serve_and_maintain(
         await retry_until_available(lambda: _load_first_metadata(reconciler))
         homes = lifecycle.runs.homes
         handoffs = Handoffs(homes, replica, witness, Jobs(group))
-        services = WitnessService(replica, witness, homes), Placer(replica.context, homes)
+        services = (
+            WitnessService(replica, witness, reconciler.poller),
+            RunRecall(replica.context, witness, homes, lifecycle.quorums),
+            Placer(replica.context, homes),
+        )
         meters = (
             LoadMeter(replica, reconciler.poller, host),
             RunSizeService(replica, reconciler.poller),
         )
         monitor = RunMonitor(lifecycle, replica, reconciler.poller, Jobs(group))
-        parts = (replica, reconciler, retention, handoffs, *meters, *services)
+        updates = NodeUpdateService(
+            replica.context.directory, replica.context.transport, replica.name, replica.epoch
+        )
+        parts = (replica, reconciler, retention, handoffs, updates, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
+            group.create_task(updates.announce_start())
             group.create_task(handoffs.run())
             group.create_task(retention.run())
             group.create_task(monitor.run())

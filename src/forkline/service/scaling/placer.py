@@ -167,5 +167,5 @@ class Placer:
         self._healthy_names.discard(name)
         if not (call.cancelled() or call.exception()):
             self._loads[name] += call.result().open_run_count - asked_load
-            if call.result().free_bytes > self._context.settings.reserved_disk_bytes:
+            if not call.result().is_storage_full:
                 self._healthy_names.add(name)

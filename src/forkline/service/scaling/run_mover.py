@@ -88,7 +88,7 @@ class RunMover:
             if not all(
                 name in loads
                 and name in nodes
-                and loads[name].free_bytes > context.settings.reserved_disk_bytes
+                and not loads[name].is_storage_full
                 and (nodes[name].membership, nodes[name].damaged_before_epoch) == ("member", 0)
                 for name in group
             ):

@@ -2,16 +2,12 @@
 
 import asyncio
 import functools
+import itertools
 import math
-import os
-import signal
-from concurrent.futures import ThreadPoolExecutor
 
-import httpx
+import pytest
 
 from forkline.metadata.registry import RUNS_PREFIX
-from tests.cluster.helpers import generate_records, send_request, wait_until
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
     EMPTY_STORE,
     RUN_ID,
@@ -53,11 +49,10 @@ async def interrupt_drain(cluster, node_name, commit_count):
 async def assert_served_everywhere(cluster, send_request):
     for machine in cluster.machines:
         outcome = await get_outcome(send_request(machine))
-        assert_correct(outcome == "ok", f"{machine.node_name}: {outcome}")
+        assert outcome == "ok", f"{machine.node_name}: {outcome}"
 
 
-@xfail_with_trigger("a run cannot be recalled while the copies of its evacuation differ")
-def test_open_run_accepts_records_if_the_outage_interrupts_its_evacuation(has_trigger):
+def test_open_run_accepts_records_if_the_outage_interrupts_its_evacuation():
     async def steps(commit_count, cluster):
         names = await create_run(cluster.machines[0])
         for machine in cluster.machines:
@@ -65,20 +60,17 @@ def test_open_run_accepts_records_if_the_outage_interrupts_its_evacuation(has_tr
         await interrupt_drain(cluster, names[0], commit_count)
         await assert_served_everywhere(cluster, lambda machine: submit_records(machine, [1]))
 
-    for commit_count in range(1, 8) if has_trigger else [math.inf]:
+    for commit_count in (*range(1, 8), math.inf):
         simulate(functools.partial(steps, commit_count), node_count=6)
 
 
-@xfail_with_trigger(
-    "a node that has missed the end of a handoff cannot learn the layout from peers"
-)
-def test_sealed_result_is_served_if_the_outage_interrupts_a_handoff(has_trigger):
+def test_sealed_result_is_served_if_the_outage_interrupts_a_handoff():
     async def steps(cluster):
         await create_sealed_run(cluster.machines[0])
         drained, other, _ = (cluster.nodes[name] for name in cluster.list_homes(RUN_ID)[0].names)
         await set_draining(other, drained.node_name, True)
-        if has_trigger:  # its last poll precedes the handoff's last commit
-            disconnect_store(cluster, [drained])
+        # its last poll precedes the handoff's last commit
+        disconnect_store(cluster, [drained])
         await asyncio.sleep(15)
         disconnect_store(cluster, cluster.machines)
         await assert_served_everywhere(cluster, get_result)
@@ -86,55 +78,46 @@ def test_sealed_result_is_served_if_the_outage_interrupts_a_handoff(has_trigger)
     simulate(steps, node_count=6)
 
 
-@xfail_with_trigger("the recall of an open run requires equal copies, the node's own included")
-def test_node_without_etcd_accepts_records_after_a_label_edit(has_trigger):
+def test_node_without_etcd_accepts_records_after_a_label_edit():
     async def steps(cluster):
         first, second, third = cluster.machines
         await create_run(first)
         await asyncio.sleep(2)
         disconnect_store(cluster, [third])
-        if has_trigger:
-            await call_ingress(first, lambda i: i.runs.edit_labels(RUN_ID, {"stage": "2"}))
+        await call_ingress(first, lambda i: i.runs.edit_labels(RUN_ID, {"stage": "2"}))
         await asyncio.sleep(2)
         # The first majority then includes the node's own copy, as on a real network.
         block_messages(cluster, [third.replica_name], [second.replica_name], "ReadCopy")
         outcome = await get_outcome(submit_records(third, [0]))
-        assert_correct(outcome == "ok", outcome)
+        assert outcome == "ok", outcome
 
     simulate(steps)
 
 
-@xfail_with_trigger("the score policy for a request of several parts is read from etcd alone")
-def test_large_submission_finds_the_score_policy_of_an_unseen_run(has_trigger):
+def test_large_submission_finds_the_score_policy_of_an_unseen_run():
     async def steps(cluster):
         first, second, _ = cluster.machines
         await create_run(first)
         await asyncio.sleep(2)
-        if has_trigger:
-            disconnect_store(cluster, cluster.machines)
+        disconnect_store(cluster, cluster.machines)
         outcome = await get_outcome(call_ingress(second, lambda i: i.runs.get_score_policy(RUN_ID)))
-        assert_correct(outcome == "ok", outcome)
+        assert outcome == "ok", outcome
 
     simulate(steps)
 
 
-@xfail_with_trigger("a witness that refuses the store also refuses a value that it has stored")
-def test_unseen_run_accepts_records_while_etcd_is_empty(has_trigger):
+def test_unseen_run_accepts_records_while_etcd_is_empty():
     async def steps(cluster):
         await create_run(cluster.machines[0])
         await asyncio.sleep(2)
-        if has_trigger:
-            cluster.replace_store(EMPTY_STORE)
-        else:
-            disconnect_store(cluster, cluster.machines)
+        cluster.replace_store(EMPTY_STORE)
         await asyncio.sleep(3)
         await assert_served_everywhere(cluster, lambda machine: submit_records(machine, [0]))
 
     simulate(steps)
 
 
-@xfail_with_trigger("a restarted replica recalls no run until it has compared its runs with etcd")
-def test_sealed_result_is_served_if_the_outage_follows_a_clean_restart(has_trigger):
+def test_sealed_result_is_served_if_the_outage_follows_a_clean_restart():
     async def steps(cluster):
         await create_sealed_run(cluster.machines[0])
         restarted = cluster.machines[1:]
@@ -143,7 +126,6 @@ def test_sealed_result_is_served_if_the_outage_follows_a_clean_restart(has_trigg
             machine.start()
             while not machine.get_status():
                 await asyncio.sleep(0.0001)
-            await asyncio.sleep(0 if has_trigger else 3)
             disconnect_store(cluster, [machine])
         disconnect_store(cluster, cluster.machines)
         await assert_served_everywhere(cluster, get_result)
@@ -151,27 +133,37 @@ def test_sealed_result_is_served_if_the_outage_follows_a_clean_restart(has_trigg
     simulate(steps)
 
 
-@xfail_with_trigger("a restarted ingress waits for etcd while its listener takes connections")
-def test_node_accepts_records_after_one_of_its_ingress_processes_died(start_cluster, has_trigger):
-    def submit_record(record):
-        try:
-            path = "/v1/runs/r/records"
-            return send_request(node, "POST", path, json=record, timeout=10).status_code
-        except httpx.TimeoutException:
-            return "timeout"
+@pytest.mark.parametrize("delay_seconds", [step / 20 for step in range(24)])
+def test_every_run_is_served_if_the_outage_begins_at_any_time_of_a_drain(delay_seconds):
+    async def steps(cluster):
+        first, numbers = cluster.machines[0], range(4)
+        for number in numbers:
+            await create_run(first, f"open-{number}")
+        await asyncio.gather(*(create_sealed_run(first, f"sealed-{number}") for number in numbers))
+        drain = asyncio.create_task(get_outcome(set_draining(first, first.node_name, True)))
+        await asyncio.sleep(delay_seconds)
+        disconnect_store(cluster, cluster.machines)
+        await drain
+        for number, machine in itertools.product(numbers, cluster.machines):
+            assert await get_outcome(submit_records(machine, [0], f"open-{number}")) == "ok"
+            assert await get_outcome(get_result(machine, f"sealed-{number}")) == "ok"
 
-    cluster = start_cluster(1, metadata="etcd", node_arguments=["--ingress-count=2"])
-    [node], [etcd] = cluster.nodes, cluster.metadata.etcd_members
-    # The kernel chooses a listener for each connection, so one gets none with probability 2**-40.
-    records = generate_records(40)
-    send_request(node, "PUT", "/v1/runs/r").raise_for_status()
-    for record in records:
-        send_request(node, "POST", "/v1/runs/r/records", json=record).raise_for_status()
-    etcd.kill()
-    if has_trigger:
-        pid = cluster.read_role_pids(0)["ingress-0"]
-        os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: cluster.read_role_pids(0)["ingress-0"] != pid, "the ingress has exited")
-    with ThreadPoolExecutor(len(records)) as executor:
-        statuses = set(executor.map(submit_record, records))
-    assert_correct(statuses == {200}, statuses)
+    simulate(steps, node_count=6)
+
+
+def test_open_runs_accept_records_before_a_handoff_has_copied_them():
+    async def steps(cluster):
+        first, run_ids = cluster.machines[0], [f"open-{number}" for number in range(8)]
+        for run_id in run_ids:
+            await create_run(first, run_id)
+        for _ in range(3):
+            cluster.add_node()
+        names = [machine.replica_name for machine in cluster.machines]
+        block_messages(cluster, names, names, "CopySlots")
+        await asyncio.sleep(10)
+        assert any(len(cluster.list_homes(run_id)) == 2 for run_id in run_ids)
+        disconnect_store(cluster, cluster.machines)
+        for run_id, machine in itertools.product(run_ids, cluster.machines):
+            assert await get_outcome(submit_records(machine, [0], run_id)) == "ok"
+
+    simulate(steps)
