@@ -6,7 +6,6 @@ import multiprocessing
 from types import SimpleNamespace
 
 from forkline.errors import UnavailableError
-from forkline.metadata.registry import Registry
 from forkline.pooling.pool import encode_records
 from forkline.reduce import dispatch
 from forkline.reduce.archive_builder import iterate_pages
@@ -52,20 +51,3 @@ def test_export_page_has_a_bounded_rendered_size(has_trigger):
     files = SimpleNamespace(archive_path=None, iterate_buffers=lambda: [buffer])
     size = max(len(page.ndjson) for page in iterate_pages([files], b""))
     assert_correct(size <= 8 * MIB, size)
-
-
-@xfail_with_trigger("the active runs are one range without a limit, which hedges repeat")
-def test_listing_reads_the_store_in_pages(has_trigger):
-    limits = []
-
-    async def list_prefix(prefix, *, after="", limit=0):
-        limits.append(limit)
-        return [], 1
-
-    async def list_entries():
-        registry = Registry(SimpleNamespace(list_prefix=list_prefix))
-        await (registry.list_active_runs() if has_trigger else registry.list_notifications("a", ""))
-
-    asyncio.run(list_entries())
-    assert limits
-    assert_correct(all(limits), limits)

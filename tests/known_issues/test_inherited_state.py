@@ -1,12 +1,10 @@
 """State that 0.3.0 wrote, and that an upgrade does not correct."""
 
-import asyncio
 from contextlib import closing
 from unittest import mock
 
 from forkline.errors import CorruptDataError
 from forkline.metadata import history
-from forkline.service.background import maintenance
 from forkline.storage.sorted_table import SqliteTable
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
@@ -14,25 +12,9 @@ from tests.simulator.test_recovery_faults import (
     recover_from_third_node,
     run_steps,
     start_machines,
-    submit_records,
 )
 from tests.simulator.test_returning_disks import apply_edits, archive_run, return_volume
-from tests.simulator.unchecked_steps import create_sealed_run, get_outcome, get_run, simulate
-
-
-@xfail_with_trigger("a late stream's quota depends on its index, not on the earlier streams' sizes")
-def test_many_small_late_streams_leave_the_quota_available(has_trigger):
-    async def steps(cluster):
-        first = cluster.machines[0]
-        await create_sealed_run(first)
-        for number in range(1, 6 if has_trigger else 1):
-            assert (await get_outcome(submit_records(first, [number]))).startswith("run_sealed")
-            await asyncio.sleep(maintenance.LATE_STREAM_SECONDS + 5)
-        for start in range(100, 400, 50):
-            outcome = await get_outcome(submit_records(first, range(start, start + 50)))
-            assert_correct(outcome.startswith("run_sealed"), outcome)
-
-    simulate(steps, run_quota_bytes=40_000)  # 1,000 simulated records
+from tests.simulator.unchecked_steps import get_run
 
 
 @xfail_with_trigger("SQLite takes a damaged frame for the end of the WAL that 0.3.0 left")

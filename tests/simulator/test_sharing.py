@@ -52,8 +52,8 @@ def test_late_records_have_a_quota():
     async def steps(script):
         a, _, _ = script.list_replicas()
         assert await script.client.seal(a) == "ok"
-        assert 0 < await submit_until_refused(script, a, 100) <= QUOTA_RECORD_COUNT
-        # The next late stream has a quota of its own.
+        assert await submit_until_refused(script, a, 100) == QUOTA_RECORD_COUNT + 1
+        # The next late stream reports the excess with its first append.
         await progress.wait_until_resolved(lambda: progress.find_unfinished_work(script.cluster))
         assert await script.client.submit(a, [create_record(RUN_ID, 300)]) == "run_sealed"
         await progress.wait_until_resolved(lambda: progress.find_unfinished_work(script.cluster))

@@ -61,6 +61,8 @@ EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archi
 PAGE_SIZE = 250
 # The largest labels, options and result take 1.3 MB, and etcd's requests are limited to 1.5 MiB.
 MAX_ACTIVE_COPY_BYTES = 2**18
+ACTIVE_PAGE_BYTES = 2**22  # etcd needs many times the size of a reply
+FIRST_ACTIVE_PAGE_SIZE = ACTIVE_PAGE_BYTES // MAX_ACTIVE_COPY_BYTES
 NOTIFICATION_PAGE_SIZE = 1000
 
 P = ParamSpec("P")
@@ -342,7 +344,7 @@ class Registry:
     @_mark_stale_on_damage
     async def list_active_runs(self) -> tuple[list[Run], int]:
         """Return all active runs, and the store revision at which that list is complete."""
-        entries, revision = await self.store.list_prefix(ACTIVE_PREFIX)
+        entries, revision = await self._list_active_entries()
         # A copy without a checksum is ignored, since witnesses compare only the entry under runs/.
         entries = [e._replace(value=b"") if e.value.startswith(b"\x01") else e for e in entries]
         large_ids = [entry.key.removeprefix(ACTIVE_PREFIX) for entry in entries if not entry.value]
@@ -415,6 +417,19 @@ class Registry:
         # No run has the ID "-". The node finds its cursor missing when it clears that notification.
         writes = {CURSORS_PREFIX + node_name: None, _format_notification_key(node_name, "-"): b"0"}
         await self.commit({}, writes)
+
+    async def _list_active_entries(self) -> tuple[list[Entry], int]:
+        """Return the entries, and the lowest revision at which a page was read."""
+        entries: list[Entry] = []
+        revisions, after, limit = [], "", FIRST_ACTIVE_PAGE_SIZE
+        while True:
+            page, revision = await self.store.list_prefix(ACTIVE_PREFIX, after=after, limit=limit)
+            entries += page
+            revisions.append(revision)
+            if len(page) < limit:
+                return entries, min(revisions)
+            entry_size = max(len(entry.key) + len(entry.value) for entry in page)
+            after, limit = page[-1].key, min(ACTIVE_PAGE_BYTES // entry_size, PAGE_SIZE)
 
     async def _commit_run(
         self, run: Run, previous: Run | None, read_conditions: ConditionReader | None = None

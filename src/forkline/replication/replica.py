@@ -19,7 +19,7 @@ from forkline.errors import (
     SupersededError,
     UnavailableError,
 )
-from forkline.metadata.model import Stream
+from forkline.metadata.model import Stream, get_run_id
 from forkline.replication.append_pacer import GATHER_SECONDS
 from forkline.replication.quorum import Epochs, build_recovery_error
 from forkline.replication.recovery.blockers import describe_blocker
@@ -87,6 +87,8 @@ class Replica:
         self.blockers: dict[str, Blocker] = {}  # by stream ID, as of the last listing
         # By stream ID: what its run lacks beyond that stream's log. Such a stream takes no batch.
         self.run_blockers: dict[str, Blocker] = {}
+        # By run ID and stream ID: the run's other streams that count toward that stream's quota.
+        self.quota_stream_ids: dict[str, dict[str, list[str]]] = {}
         self.streams = streams
         self.store = store
         self.archives = archives
@@ -131,7 +133,7 @@ class Replica:
             elif state.may_confirm or self.streams.may_confirm(stream_id, item.opened_epochs):
                 state.may_confirm = True
                 batches.append(item.batch)
-                if self.store.get_size(stream_id) + len(item.batch.data) > item.quota_bytes:
+                if self._count_quota_bytes(stream_id) + len(item.batch.data) > item.quota_bytes:
                     full_ids.append(stream_id)
                 if state.placement_version:
                     versions[stream_id] = state.placement_version
@@ -237,6 +239,14 @@ class Replica:
                 f"node {self.name!r} was started again elsewhere, in epoch {epoch}; "
                 f"this process of epoch {self.epoch} stops"
             )
+
+    def _count_quota_bytes(self, stream_id: str) -> int:
+        size = self.store.get_size(stream_id)
+        if stream_ids := self.quota_stream_ids.get(get_run_id(stream_id)):
+            for other_id in stream_ids.get(stream_id, ()):
+                archive_size = self.archives.sizes.get(self.archives.get_path(other_id))
+                size += archive_size or self.store.get_size(other_id)
+        return size
 
     def _wait_for_tick_end(self) -> asyncio.Future[None]:
         """Resume all appends of a tick in one iteration of the loop, so they share a commit."""

@@ -10,14 +10,16 @@ from forkline.errors import LimitExceededError
 
 COUNT_INTERVAL_SECONDS = 1.0
 COMMIT_SECONDS = 1.0  # an admitted run counts for this long even if the store lacks it
-# While the cluster is at its limit, listing the open runs takes at most this share of the time.
+# While the cluster is at its limit, creations wait so that listings take this share of the time.
 MAX_LISTING_SHARE = 0.1
 MIN_LISTING_DELAY_SECONDS = 0.1  # a shorter delay is dropped
+MAX_LISTING_DELAY_SECONDS = 2.0
 
 
 class OpenRunLimit:
     """Keeps an upper bound of the open runs, and lists them only when that reaches the limit.
 
+    Only a listing that began after a request refuses it.
     Runs that another replica has admitted since the last count can exceed the limit.
     """
 
@@ -31,10 +33,11 @@ class OpenRunLimit:
         self._counts = Coalescer(self._count_open_runs)
 
     async def admit_run(self, run_id: str) -> None:
-        now = self._loop.time()
-        is_due = self._open_count >= self._limit or now > self._counted_at + COUNT_INTERVAL_SECONDS
-        if is_due and now >= self._listed_until:
-            await self._counts.get(None)
+        is_exact = False
+        if self._loop.time() > self._counted_at + COUNT_INTERVAL_SECONDS:
+            is_exact = await self._counts.get(None)
+        while self._open_count >= self._limit and not (is_exact or run_id in self._admitted_at):
+            is_exact = await self._counts.get(None)
         if run_id in self._admitted_at:
             return
         if self._open_count >= self._limit:
@@ -45,17 +48,24 @@ class OpenRunLimit:
         self._open_count += 1
         self._admitted_at[run_id] = self._loop.time()
 
-    async def _count_open_runs(self, _: None) -> None:
+    async def _count_open_runs(self, _: None) -> bool:
+        """Return whether the count is exact."""
         started_at, admitted_at = self._loop.time(), self._admitted_at
         cutoff = started_at - COMMIT_SECONDS
         for run_id in list(itertools.takewhile(lambda i: admitted_at[i] < cutoff, admitted_at)):
             del admitted_at[run_id]
         count = await self._registry.count_active_runs() + len(admitted_at)
-        if count >= self._limit:
+        if is_exact := count >= self._limit:
+            await asyncio.sleep(max(self._listed_until - self._loop.time(), 0))
+            started_at = self._loop.time()
             runs = await self._registry.find_runs(list(admitted_at))
             runs += (await self._registry.list_active_runs())[0]
             states = dict.fromkeys(admitted_at, "open") | {run.run_id: run.state for run in runs}
             count = sum(state in ("open", "sealing") for state in states.values())
             delay_seconds = (self._loop.time() - started_at) / MAX_LISTING_SHARE
-            self._listed_until = self._loop.time() + delay_seconds - MIN_LISTING_DELAY_SECONDS
-        self._open_count, self._counted_at = count, started_at
+            delay_seconds = min(
+                delay_seconds - MIN_LISTING_DELAY_SECONDS, MAX_LISTING_DELAY_SECONDS
+            )
+            self._listed_until = self._loop.time() + delay_seconds
+        self._open_count, self._counted_at = count, max(started_at, self._listed_until)
+        return is_exact

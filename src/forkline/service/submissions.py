@@ -396,13 +396,14 @@ class Submissions:
                 self._finish_submissions([submission], None)
 
     def _get_late_writer(self, run: Run) -> StreamWriter:
-        """Return the writer of the last late stream. The quotas of all of them sum to a run's."""
-        stream, count = run.late_streams[-1], len(run.late_streams)
+        """Return the writer of the last late stream."""
+        stream = run.late_streams[-1]
         if stream.stream_id not in self._late_writers:
             if len(self._late_writers) >= self._max_cached_runs:
                 del self._late_writers[next(iter(self._late_writers))]
-            quota_bytes = self._quota_bytes // (count * (count + 1))
-            self._late_writers[stream.stream_id] = self._appender.create_writer(stream, quota_bytes)
+            self._late_writers[stream.stream_id] = self._appender.create_writer(
+                stream, self._quota_bytes
+            )
         return self._late_writers[stream.stream_id]
 
 
