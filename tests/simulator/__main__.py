@@ -13,7 +13,7 @@ import traceback
 from collections import Counter
 
 from tests.simulator.planted_bugs import PLANTED_BUGS
-from tests.simulator.simulation import NOT_PROMISED_EVENT, run_seed
+from tests.simulator.simulation import run_seed
 
 PROGRESS_INTERVAL_SEEDS = 2000
 
@@ -61,8 +61,6 @@ def main() -> int:
             if failure:
                 failure_count += 1
                 print(f"seed {seed} failed: {failure}", flush=True)
-            elif counts[NOT_PROMISED_EVENT]:
-                print(f"seed {seed} ended at an old disk that nothing could detect", flush=True)
             if (done_count := seed - seeds.start + 1) % PROGRESS_INTERVAL_SEEDS == 0:
                 print(f"{failure_count} of {done_count} seeds failed so far", flush=True)
         pool.close()

@@ -213,7 +213,6 @@ class Machine:
         self.replica_loop: ProcessLoop | None = None
         self.reducer_loop: ProcessLoop | None = None
         self.may_be_corrupt = False
-        self.was_full = False  # its disk has had no free byte, and may lack an epoch for that
         self.is_offline = False  # nothing starts its processes
         self.exit_error: Exception | None = None  # of the last replica that has exited
         self._restart_delay_seconds = RESTART_DELAY_SECONDS

@@ -7,22 +7,23 @@ from forkline.errors import CorruptDataError
 from forkline.metadata.model import Stream, decode_value
 from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory, hash_stream_id
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.storage.archive_store import ArchiveStore
 from forkline.storage.segment import TableEntry, scan_segment
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.disk import File, Volume
-from tests.simulator.old_disks import reaches_checkpoint
+from tests.simulator.old_disks import is_copy_of_running_node, reaches_checkpoint
 from tests.simulator.reducers import decode_archive
 
 
 class DamageBudget:
-    """Allows any damage that the metadata store can prove, and other damage to a minority only.
+    """Allows any damage that a start can prove, and other damage to a minority only.
 
     Damage lasts until the replica itself reports that it is settled. An old process that keeps
     running beside its replacement is no damage.
 
     A seed that replaces the store counts all its damage, since a recovered store can have forgotten
-    a repair. There, only an empty disk or a checkpoint of the restored store is proof.
+    a repair. There, only the disk itself or a checkpoint of the restored store is proof.
     """
 
     def __init__(self, cluster: Cluster) -> None:
@@ -61,17 +62,25 @@ class DamageBudget:
     def exceeds_minority(self) -> bool:
         return len(self._damaged_nodes) > self._cluster.options.replication_factor // 2
 
-    def try_swap(self, machine: Machine, volume: Volume) -> bool:
+    def try_swap(self, machine: Machine, volume: Volume, *, is_reboot: bool) -> bool:
         """Like `try_damage`, for putting `volume` in the place of the machine's disk."""
         cluster, name = self._cluster, machine.node_name
+        needs_memory = False
         if not self.is_cumulative:
-            is_provable = is_provable_swap(cluster, name, volume)
-        elif not volume.files:
+            entry = cluster.metadata.entries.get(CHECKPOINTS_PREFIX + name)
+            last = entry and decode_value(entry.value, Checkpoint)
+            absent_disks = _read_history(cluster, name).list_absent_disks()
+            is_provable = not any(_can_pass_for(cluster, volume, disk) for disk in absent_disks)
+            if needs_memory := bool(last and _can_pass_for(cluster, volume, last)):
+                memory = machine.kernel.read_memory(last.process.memory_name)
+                is_provable &= not is_reboot and memory.has_owner(last.process.supervisor_id)
+        elif not volume.files or is_copy_of_running_node(volume) or _has_old_table(machine, volume):
             is_provable = self.is_empty_disk_provable()
         else:
             is_provable = cluster.metadata.was_replaced and _has_lost_log(cluster, machine, volume)
         if is_allowed := self.try_damage(machine, is_provable=is_provable):
             self.has_only_empty_disks &= not volume.files
+            machine.kernel.is_reboot_deferred |= needs_memory and is_provable
         return is_allowed
 
     def is_empty_disk_provable(self) -> bool:
@@ -101,17 +110,20 @@ class DamageBudget:
         return all(files.get(path) is not file for path, file in self._damaged_nodes[node_name])
 
 
-def is_provable_swap(cluster: Cluster, node_name: str, volume: Volume) -> bool:
-    """Whether `volume` differs from the checkpoint of every other volume that ended in a crash."""
-    last = cluster.metadata.entries.get(CHECKPOINTS_PREFIX + node_name)
-    checkpoints = _read_history(cluster, node_name).list_absent_disks()
-    checkpoints += [decode_value(last.value, Checkpoint)] if last else []
-    return all(
-        checkpoint.is_final
-        or _get_label(cluster, checkpoint) == volume.label
-        or not reaches_checkpoint(volume, checkpoint)
-        for checkpoint in checkpoints
+def _can_pass_for(cluster: Cluster, volume: Volume, checkpoint: Checkpoint) -> bool:
+    """Whether `volume` is a block copy that reaches the checkpoint of a volume that has crashed."""
+    return (
+        not checkpoint.is_final
+        and _get_label(cluster, checkpoint) != volume.label
+        and checkpoint.process.directory_inode == volume.inode
+        and reaches_checkpoint(volume, checkpoint)
     )
+
+
+def _has_old_table(machine: Machine, volume: Volume) -> bool:
+    """Whether `volume` is the machine's disk with another copy of the metadata."""
+    other_table = {WITNESS_FILE_NAME: b""}
+    return volume.files | other_table == machine.file_system.take_snapshot() | other_table
 
 
 def has_lost_majority(cluster: Cluster, stream: Stream, lost_names: Collection[str]) -> bool:

@@ -7,7 +7,9 @@ import itertools
 from collections.abc import Awaitable, Callable, Iterable
 
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from forkline.service.cluster_service import ClusterService
+from forkline.storage.identity import IDENTITY_PATH
 from tests.simulator.cluster import MAX_NODE_COUNT, RESERVED_DISK_BYTES, Cluster, Machine
 from tests.simulator.damage import DamageBudget
 from tests.simulator.disk import CAPACITY_BYTES, InjectedDiskError, Interrupted, Volume
@@ -106,7 +108,6 @@ class FaultInjector:
 
     def fill_disk(self, machine: Machine) -> None:
         free_bytes = self._rng.choice((0, RESERVED_DISK_BYTES // 16, RESERVED_DISK_BYTES // 2))
-        machine.was_full |= free_bytes == 0
         self._set_temporarily(machine.file_system, "free_bytes", free_bytes, CAPACITY_BYTES)
 
     def wipe_disk(self, machine: Machine) -> None:
@@ -114,6 +115,16 @@ class FaultInjector:
 
     def roll_back_disk(self, machine: Machine) -> None:
         self._restore_disk(machine, self._rng.choice(self._snapshots.get(machine.host) or [{}]))
+
+    def roll_back_metadata_copy(self, machine: Machine) -> None:
+        """Put an earlier `witness.sqlite3` among the current files."""
+        snapshot = self._rng.choice(self._snapshots.get(machine.host) or [{}])
+        files = machine.file_system.take_snapshot()
+        is_own = WITNESS_FILE_NAME in snapshot and snapshot[IDENTITY_PATH] == files.get(
+            IDENTITY_PATH
+        )
+        if is_own and not self.budget.may_hide_damage(machine):
+            self._restore_disk(machine, files | {WITNESS_FILE_NAME: snapshot[WITNESS_FILE_NAME]})
 
     def remove_segment(self, machine: Machine) -> None:
         files = machine.file_system.take_snapshot()
@@ -238,10 +249,11 @@ class FaultInjector:
 
     def _swap_volume(self, machine: Machine, volume: Volume, event: str) -> None:
         is_reversible = not self.budget.may_hide_damage(machine)
-        if machine.is_offline or not self.budget.try_swap(machine, volume):
+        is_reboot = self._rng.choice((True, False))
+        if machine.is_offline or not self.budget.try_swap(machine, volume, is_reboot=is_reboot):
             return
         self._cluster.record_event(event, machine.host)
-        self._rng.choice((machine.lose_power, machine.kill_node))()
+        (machine.lose_power if is_reboot else machine.kill_node)()
         self._restart_later(machine)
         if is_reversible:
             original = machine.file_system.export_volume()
@@ -270,7 +282,7 @@ class FaultInjector:
     def _return_to_machine(self, machine: Machine) -> None:
         current = self._cluster.nodes.get(machine.node_name)
         volume = machine.file_system.export_volume()
-        if current and self.budget.try_swap(current, volume):
+        if current and self.budget.try_swap(current, volume, is_reboot=True):
             self._cluster.reinstate_machine(machine)
 
     def _set_temporarily(self, target: object, name: str, value: float, normal: float) -> None:

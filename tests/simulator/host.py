@@ -1,6 +1,9 @@
 """A machine's kernel and supervisor, as a starting replica sees them."""
 
+import zlib
+
 from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
+from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 from tests.simulator.disk import FileSystem
 
@@ -10,25 +13,48 @@ class SimulatedHost:
         self._file_system = file_system
         self._volume_labels = volume_labels
         self._boot_count = self._supervisor_count = 0
+        # Set by the damage budget while only this kernel's memory proves the disk to be old.
+        self.is_reboot_deferred = False
+        self._published_memories: dict[str, bytearray] = {}
         self.restart_supervisor()
 
     def restart_supervisor(self) -> None:
         self._supervisor_count += 1
-        self.commit_memory = CommitMemory(bytearray(COMMIT_MEMORY_BYTES))
+        self._supervisor_id = f"{self._file_system.name} {self._supervisor_count}"
+        self._memory = bytearray(COMMIT_MEMORY_BYTES)
+        self.commit_memory = CommitMemory(self._memory)
+        self.commit_memory.set_owner(self._supervisor_id)
 
     def reboot(self) -> None:
-        self._boot_count += 1
+        if not self.is_reboot_deferred:
+            self._boot_count += 1
+            self._published_memories.clear()
         self.restart_supervisor()
 
     def identify_process(self) -> ProcessIdentity:
         """The process ID is the index of its volume's label in `volume_labels`."""
         self._volume_labels.append(self._file_system.label)
         return ProcessIdentity(
-            supervisor_id=f"{self._file_system.name} {self._supervisor_count}",
+            supervisor_id=self._supervisor_id,
             boot_id=self.get_boot_id(),
             directory_inode=self._file_system.inode,
             pid=len(self._volume_labels) - 1,
+            memory_name=self._derive_memory_name(),
         )
+
+    def publish_memory(self) -> None:
+        self._published_memories[self._derive_memory_name()] = self._memory
+        self.is_reboot_deferred = False
+
+    def read_memory(self, name: str) -> CommitMemory:
+        return CommitMemory(bytearray(self._published_memories.get(name, COMMIT_MEMORY_BYTES)))
+
+    def detect_restored_files(self, process: ProcessIdentity) -> None:
+        """A simulated copy of files always has another inode."""
+
+    def _derive_memory_name(self) -> str:
+        identity = self._file_system.files[IDENTITY_PATH].cached
+        return f"{self._file_system.name} {zlib.crc32(identity)}"
 
     def has_exited(self, process: ProcessIdentity) -> bool:
         return process.boot_id == self.get_boot_id()  # a machine runs one replica at a time

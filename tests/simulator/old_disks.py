@@ -1,12 +1,11 @@
-"""Which violations follow from an old disk and a lost store that nothing could have detected."""
+"""Which disks are intact, and which are old although no start could tell."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
-from forkline.metadata.history import Fact
 from forkline.metadata.model import Node, NotificationCursor, decode_value
 from forkline.metadata.registry import (
     CURSORS_PREFIX,
@@ -19,17 +18,15 @@ from forkline.replication.recovery import local_checkpoint
 from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
 from forkline.replication.recovery.disk_history import Checkpoint
 from forkline.replication.witness.witness_store import (
-    COPIES_PREFIX,
     HEADER_KEY,
     NODES_KEY,
     WITNESS_FILE_NAME,
-    RunCopy,
     WitnessHeader,
 )
 from forkline.storage.identity import IDENTITY_PATH, Identity
 from forkline.storage.log import Segment
 from forkline.storage.segment import scan_segment
-from tests.simulator.checker import list_promised_facts, require
+from tests.simulator.checker import require
 from tests.simulator.disk import Volume
 from tests.simulator.metadata import Writes
 
@@ -40,7 +37,6 @@ if TYPE_CHECKING:
 class _DiskAtStart(NamedTuple):
     node_name: str
     volume: Volume
-    boot_id: str
 
 
 class OldDiskOracle:
@@ -48,23 +44,19 @@ class OldDiskOracle:
 
     A node has *forked* once another volume than that of its last epoch has begun an epoch or taken
     part in a recovery, and neither that volume, the store nor enough other disks showed it.
+    Only then may a run lack records after a minority of its nodes was given up, with `lost_disks`.
     """
 
     def __init__(self, cluster: "Cluster") -> None:
         self.witness_writes: defaultdict[str, list[Writes]] = defaultdict(list)  # by node name
         self._cluster = cluster
-        self._exposed_run_ids: set[str] = set()  # at a fork; a returning disk can end that later
         self._epoch_labels: dict[str, str] = {}  # by node name: the volume of its last epoch
-        self._highest_epochs: Counter[str] = Counter()  # by node name, in any history of the store
         self._starts: dict[str, _DiskAtStart] = {}  # by volume label
 
     def observe_start(self, machine: "Machine") -> None:
         volume = machine.file_system.export_volume()
-        start = _DiskAtStart(machine.node_name, volume, machine.kernel.get_boot_id())
+        start = _DiskAtStart(machine.node_name, volume)
         self._starts[volume.label] = start
-        name = machine.node_name
-        if read_witnessed_epoch(machine, name) >= self._highest_epochs[name]:
-            machine.was_full = machine.file_system.free_bytes == 0
         labels = [label for label, s in self._starts.items() if s.node_name == start.node_name]
         is_intact = len(labels) == 1 and not (
             machine.may_be_corrupt or machine.file_system.displaced_contents
@@ -82,46 +74,10 @@ class OldDiskOracle:
                 earlier = {k: v for k, v in cluster.metadata.entries.items() if k not in writes}
                 self._classify_volume(label, {**earlier, **replaced})
                 self._epoch_labels[name] = label
-                self._highest_epochs |= {
-                    name: decode_value(writes[NODES_PREFIX + name], Node).epoch
-                }
         if GENERATION_KEY in writes and cluster.metadata.is_in_order():  # a recovery ends
             for machine in cluster.machines:
                 if machine.file_system.label in self._starts:
                     self._classify_volume(machine.file_system.label, cluster.metadata.entries)
-
-    def is_undetectable(self, run_id: str) -> bool:
-        """Whether a quorum may have answered for the run without a fact, through a fork."""
-        return run_id in self._exposed_run_ids or self._is_exposed(run_id)
-
-    def _is_exposed(self, run_id: str) -> bool:
-        """Whether the store and a quorum with a forked node lack a fact that it had stored."""
-        cluster, checker = self._cluster, self._cluster.checker.runs[run_id]
-        groups = [(group.names, group.quorum_size) for group in cluster.list_homes(run_id)]
-        groups += (
-            [(s.replicas, s.majority) for s in checker.stored.streams] if checker.stored else []
-        )
-        voters = [
-            machine
-            for machine in cluster.machines
-            if cluster.event_counts["allow_missing_nodes"]
-            or _is_complete(_read_header(machine.file_system.take_snapshot()))
-        ]
-        for name in cluster.checker.forked_names:
-            values = [writes.get(COPIES_PREFIX + run_id) for writes in self.witness_writes[name]]
-            for fact in checker.lost_facts & set().union(*map(_list_copy_facts, values)):
-                unaware_names = {
-                    machine.node_name
-                    for machine in voters
-                    if fact
-                    not in _list_copy_facts(_read_table(machine).get(COPIES_PREFIX + run_id))
-                }
-                if name in unaware_names and any(
-                    name in names and len(unaware_names.intersection(names)) >= quorum_size
-                    for names, quorum_size in groups
-                ):
-                    return True
-        return False
 
     def _classify_volume(self, label: str, entries: Mapping[str, Entry]) -> None:
         start = self._starts[label]
@@ -129,18 +85,15 @@ class OldDiskOracle:
             start, entries
         ):
             self._cluster.checker.handle_fork(start.node_name)
-            self._exposed_run_ids.update(filter(self._is_exposed, self._cluster.checker.runs))
 
     def _has_evidence(self, start: _DiskAtStart, entries: Mapping[str, Entry]) -> bool:
-        name, volume, boot_id = start
+        name, volume = start
         header, slot = _read_header(volume.files), _read_slot(volume)
         if not _is_complete(header):
             return True
         if slot is None:
             return False
-        process = slot.checkpoint.process
-        is_copy = process.directory_inode != volume.inode and process.boot_id != boot_id
-        if is_copy and not slot.checkpoint.is_final:
+        if is_copy_of_running_node(volume):
             return True
         node, checkpoint, cursor = (
             (entry := entries.get(prefix + name)) and decode_value(entry.value, value_type)
@@ -180,6 +133,14 @@ def _read_header(files: Mapping[str, bytes]) -> WitnessHeader | None:
     return _decode_header(msgspec.msgpack.decode(content)[HEADER_KEY]) if content else None
 
 
+def is_copy_of_running_node(volume: Volume) -> bool:
+    """Whether `volume` is a copy of the files of a node that had not stopped cleanly."""
+    slot = _read_slot(volume)
+    if slot is None or slot.checkpoint.is_final:
+        return False
+    return slot.checkpoint.process.directory_inode != volume.inode
+
+
 def reaches_checkpoint(volume: Volume, checkpoint: Checkpoint) -> bool:
     identity = volume.files.get(IDENTITY_PATH)
     if not identity or msgspec.json.decode(identity, type=Identity).directory_id != (
@@ -204,10 +165,6 @@ def _is_complete(header: WitnessHeader | None) -> bool:
 def _read_table(machine: "Machine") -> dict[str, bytes]:
     content = machine.file_system.take_snapshot().get(WITNESS_FILE_NAME)
     return msgspec.msgpack.decode(content) if content else {}
-
-
-def _list_copy_facts(value: bytes | None) -> set[Fact]:
-    return list_promised_facts(msgspec.msgpack.decode(value, type=RunCopy).run if value else None)
 
 
 def read_witnessed_epoch(machine: "Machine", node_name: str) -> int:

@@ -30,6 +30,7 @@ from forkline.replication.witness import metadata_recovery, store_witness
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.handoff import Handoffs
 from forkline.replication.witness.homes import HomeGroups
+from forkline.replication.witness.run_recall import RunRecall
 from forkline.replication.witness.witness_service import WitnessService
 from forkline.replication.witness.witness_store import ClockReading, WitnessStore
 from forkline.service import lifecycle, run_listing, submissions
@@ -310,8 +311,20 @@ def never_rebuild_archives() -> Patch:
 
 
 @register_bug
-def seal_without_reading_epochs() -> Patch:
-    return mock.patch.object(lifecycle.Lifecycle, "read_epochs", do_nothing)
+def recover_without_fence() -> Patch:
+    async def list_streams(original, replica, request):
+        reply = await original(replica, request)
+        items = {key: replace(item, is_fenced=False) for key, item in reply.items.items()}
+        return replace(reply, items=items)
+
+    return wrap_method(Replica, "list_streams", list_streams)
+
+
+@register_bug
+@contextmanager
+def seal_without_reading_epochs() -> Iterator[None]:
+    with recover_without_fence(), mock.patch.object(lifecycle.Lifecycle, "read_epochs", do_nothing):
+        yield
 
 
 @register_bug
@@ -337,8 +350,10 @@ def count_refusal_as_confirmation() -> Patch:
 
 
 @register_bug
-def confirm_beside_old_process() -> Patch:
-    return mock.patch.object(StreamTable, "may_confirm", return_value=True)
+@contextmanager
+def confirm_beside_old_process() -> Iterator[None]:
+    with vote_after_reboot(), mock.patch.object(StreamTable, "may_confirm", return_value=True):
+        yield
 
 
 @register_bug
@@ -456,11 +471,25 @@ def vote_with_new_disk() -> Patch:
 
 
 @register_bug
-def vote_with_old_disk() -> Patch:
+def vote_after_reboot() -> Patch:
+    async def load(original, local_checkpoint, host):
+        await original(local_checkpoint, host)
+        local_checkpoint.is_continuous = True
+
+    return wrap_method(LocalCheckpoint, "load", load)
+
+
+@register_bug
+@contextmanager
+def vote_with_old_disk() -> Iterator[None]:
     async def mark_incomplete(owner):
         owner.copies.header = replace(owner.copies.header, completeness="complete")
 
-    return mock.patch.object(store_witness.Witness, "mark_incomplete", mark_incomplete)
+    with (
+        vote_after_reboot(),
+        mock.patch.object(store_witness.Witness, "mark_incomplete", mark_incomplete),
+    ):
+        yield
 
 
 @register_bug
@@ -521,7 +550,7 @@ def recall_from_own_disk() -> Patch:
         copy = await service._witness.read_copy(run_id)
         return copy.run if copy and copy.run.result else await original(service, run_id)
 
-    return wrap_method(WitnessService, "_recall_run", recall_run)
+    return wrap_method(RunRecall, "_recall_run", recall_run)
 
 
 @register_bug

@@ -51,7 +51,8 @@ async def stop_machines(machines: list[Machine]) -> None:
         lambda: next((f"{m.host} does not stop" for m in machines if m.replica_loop), None)
     )
     for machine in machines:
-        machine.lose_power()
+        machine.kill_node()
+        machine.file_system.lose_power()  # a clean stop relies on no unsynced write
 
 
 async def retire_node(cluster: Cluster, machine: Machine) -> None:

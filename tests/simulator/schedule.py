@@ -223,7 +223,7 @@ class FaultSchedule:
             *(f.stop_cleanly, f.pause),
             *(f.interrupt_write, f.fail_write, f.slow_disk, f.fill_disk),
             *(f.wipe_disk, f.roll_back_disk, f.roll_back_stopped, f.flip_bit, f.replace_machine),
-            *(f.remove_segment, f.clone_machine, f.revert_damage),
+            *(f.remove_segment, f.roll_back_metadata_copy, f.clone_machine, f.revert_damage),
             *(f.block_links, f.split_network, f.block_metadata),
             *(f.add_node, f.drain_node, f.remove_node, f.start_scrub),
         ]

@@ -20,7 +20,7 @@ from forkline.service import cluster_service, run_service
 from forkline.service.background import maintenance, replica_node
 from forkline.storage import batch_store, log
 from tests.simulator import progress
-from tests.simulator.checker import PromiseViolationError, require
+from tests.simulator.checker import require
 from tests.simulator.cluster import Cluster, ClusterOptions
 from tests.simulator.faults import FaultInjector
 from tests.simulator.missing_nodes import MissingNodesOperator
@@ -74,7 +74,6 @@ PRODUCTION_DELAY_PROBABILITY = 0.15
 RETIREMENT_PROBABILITY = 0.06
 UNCHECKED_REMOVAL_PROBABILITY = 0.3  # 0.2.0 removed a run's majority without a refusal
 MAX_SEED_SECONDS = 1000.0
-NOT_PROMISED_EVENT = "not_promised"  # the simulation has ended at a fault that nothing could detect
 # The weight of each node count and replication factor.
 CLUSTER_SHAPES = {(3, 3): 15, (4, 3): 4, (5, 3): 3, (5, 5): 7, (6, 3): 2, (6, 5): 3}
 CLUSTER_SHAPES |= {(7, 3): 2, (8, 5): 1, (9, 3): 2, (11, 5): 0.5, (12, 3): 0.5}
@@ -116,7 +115,7 @@ def run_seed(
     try:
         with _patch_constants(constants):
             scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
-            return run_scenario(scenario, options, rng, is_verbose=is_verbose, may_fork=True)
+            return run_scenario(scenario, options, rng, is_verbose=is_verbose)
     except Exception as error:
         arguments = {"--first-seed": seed, "--fault": fault_name, "--nodes": node_count}
         words = " ".join(f"{name} {value}" for name, value in arguments.items() if value)
@@ -130,12 +129,8 @@ def run_scenario(
     rng: random.Random,
     *,
     is_verbose: bool = False,
-    may_fork: bool = False,
 ) -> Cluster:
-    """Run `scenario` on the controller's loop, after all nodes have started.
-
-    With `may_fork`, a violation that `OldDiskOracle` explains ends the simulation without an error.
-    """
+    """Run `scenario` on the controller's loop, after all nodes have started."""
 
     async def start_and_run() -> None:
         cluster.start_nodes()
@@ -155,12 +150,6 @@ def run_scenario(
             task = cluster.controller.create_task(start_and_run())
             cluster.scheduler.run_until(task.done)
             task.result()
-        except PromiseViolationError as error:
-            is_excusable = may_fork and error.is_excusable and error.run_id
-            if not (is_excusable and cluster.old_disks.is_undetectable(error.run_id)):
-                raise
-            cluster.record_event(NOT_PROMISED_EVENT, error)
-            return cluster
         finally:
             for loop in cluster.list_loops():
                 loop.kill()

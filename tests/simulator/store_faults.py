@@ -11,7 +11,7 @@ from tests.simulator.client import RunClient
 from tests.simulator.cluster import Cluster, Machine
 from tests.simulator.faults import FaultInjector
 from tests.simulator.metadata import METADATA_NAME, StoreImage
-from tests.simulator.old_disks import list_unfilled_names, read_witnessed_epoch
+from tests.simulator.old_disks import list_unfilled_names
 from tests.simulator.workload import Workload
 
 DAY_SECONDS = 86_400
@@ -114,14 +114,17 @@ class StoreFaults:
             client, (old, *holders), others = self._choose_majority()
             self._take_offline(others)
             images = [EMPTY_IMAGE, self._cluster.metadata.take_image()]
-            faults.take_snapshot(old)
+            for machine in old, *holders:
+                faults.take_snapshot(machine)
             faults.inject(rng.choice((faults.restart_replica, faults.take_snapshot)), old)
             await asyncio.sleep(rng.choice((0, 0.1, 0.4)))
             images.append(self._cluster.metadata.take_image())
             await self._workload.repeat_job(client, rng.choice(holders))
             bring_online(others)
             if self._try_replace_store(rng.choice(images)):
-                faults.inject(faults.roll_back_disk, old)
+                kinds = faults.roll_back_disk, faults.roll_back_disk, faults.roll_back_metadata_copy
+                for machine in rng.choice(([old], [old, *holders])):
+                    faults.inject(rng.choice(kinds), machine)
                 self._take_offline(rng.choice(([], holders, holders)))
 
         self._start_task(change_and_replace)
@@ -222,20 +225,9 @@ def restart_to_recover(machine: Machine) -> None:
     machine.start()
 
 
-def _list_full_starts(cluster: Cluster) -> list[str]:
-    """Return the nodes whose full disks have not stored an epoch, and so look rolled back."""
-    return [
-        name
-        for name, machine in cluster.nodes.items()
-        if machine.was_full
-        and read_witnessed_epoch(machine, name)
-        < max(read_witnessed_epoch(peer, name) for peer in cluster.machines)
-    ]
-
-
 def list_missing_names(cluster: Cluster, damaged_names: Collection[str]) -> set[str]:
     """Return the nodes whose copies of the metadata a recovery cannot count on."""
-    names = {*damaged_names, *list_unfilled_names(cluster), *_list_full_starts(cluster)}
+    names = {*damaged_names, *list_unfilled_names(cluster)}
     return names | {machine.node_name for machine in cluster.machines if machine.is_offline}
 
 

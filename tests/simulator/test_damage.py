@@ -413,10 +413,11 @@ def test_manifest_is_kept_until_a_majority_holds_the_archive():
 def test_refused_run_does_not_fail_another_in_the_same_group_commit():
     async def steps(script):
         a, b, c = script.list_replicas()
-        c.lose_power()
+        listings = script.block("ListStreams", sources=[a], is_holding=True)
         a.lose_power()
-        a.start()  # after a reboot it confirms nothing for `run` until it hears from c
-        await wait_one_step()
+        a.start()  # after a reboot it confirms nothing for `run` until its peers have listed it
+        await asyncio.sleep(CHECKPOINT_SECONDS)
+        c.lose_power()
         other = RunClient(script.cluster, "other", RunConfig())
         assert await other.create_run(b) == "ok"
         refused = []
@@ -424,6 +425,7 @@ def test_refused_run_does_not_fail_another_in_the_same_group_commit():
             refused.append(script.client.submit(b, [create_record("run", 10 + number)]))
             assert await other.submit(b, [create_record("other", number)]) == "ok"
         assert not any(submission.done() for submission in refused)
+        script.unblock(listings)
         c.start()
         assert set(await asyncio.gather(*refused)) == {"ok"}
         await progress.finish_run(script.cluster, other)

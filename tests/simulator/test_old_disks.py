@@ -4,7 +4,6 @@
 """
 
 import asyncio
-import contextlib
 import functools
 import random
 from unittest import mock
@@ -101,31 +100,21 @@ async def boot_from_block_copy(script: Script) -> None:
 
 
 @pytest.mark.parametrize(
-    ("steps", "bug_name", "is_undetectable"),
+    ("steps", "bug_name"),
     [
-        (boot_from_empty_disk, "vote_with_new_disk", False),
-        (roll_back_behind_checkpoint, "vote_with_old_disk", False),
-        (boot_from_file_copy, "vote_with_old_disk", False),
-        (boot_from_block_copy, None, True),
+        (boot_from_empty_disk, "vote_with_new_disk"),
+        (roll_back_behind_checkpoint, "vote_with_old_disk"),
+        (boot_from_file_copy, "vote_with_old_disk"),
+        (boot_from_block_copy, "vote_after_reboot"),
     ],
 )
-def test_only_a_disk_without_evidence_votes_and_is_excused(steps, bug_name, is_undetectable):
-    clusters = []
-
-    async def run_steps(script: Script) -> None:
-        clusters.append(script.cluster)
-        await steps(script)
-
-    if bug_name:
-        run_script(steps)
+def test_old_disk_does_not_vote_without_its_peers(steps, bug_name):
+    run_script(steps)
     with (
-        PLANTED_BUGS.get(bug_name, contextlib.nullcontext)(),
-        pytest.raises(PromiseViolationError, match="404 for a created run") as violation,
+        PLANTED_BUGS[bug_name](),
+        pytest.raises(PromiseViolationError, match="404 for a created run"),
     ):
-        run_script(run_steps)
-    assert violation.value.run_id == "new"
-    assert clusters[0].old_disks.is_undetectable("new") == is_undetectable
-    assert not clusters[0].old_disks.is_undetectable("run")
+        run_script(steps)
 
 
 @pytest.mark.parametrize("has_missed_epoch", [False, True])

@@ -336,8 +336,9 @@ def test_replica_recovers_after_its_peer_was_removed():
         c.lose_power()
         del script.cluster.nodes[c.node_name]
         await progress.run_operation(script.cluster, ClusterService.remove_node, c.node_name)
+        a.lose_power()
         await script.restart(a)
-        assert await script.client.submit(b, [OTHER_RECORD]) == "ok"
+        require(await script.client.submit(b, [OTHER_RECORD]) == "ok", "no acknowledgement")
 
     check_race(steps, "wait_for_removed_peers", node_count=4)
 

@@ -4,12 +4,37 @@ import asyncio
 
 import pytest
 
+from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.simulator.missing_nodes import force_recovery
-from tests.simulator.store_faults import EMPTY_IMAGE, bring_online, restart_to_recover
+from tests.simulator.store_faults import (
+    EMPTY_IMAGE,
+    bring_online,
+    is_store_accepted,
+    restart_to_recover,
+)
 from tests.simulator.test_homes import take_offline
 from tests.simulator.test_old_disks import copy_volume
-from tests.simulator.test_recovery_faults import start_machines
-from tests.simulator.unchecked_steps import create_sealed_run, get_result, simulate, stop_cleanly
+from tests.simulator.test_recovery_faults import (
+    assert_blocked_until_volumes_return,
+    create_run,
+    delete_files,
+    get_problems,
+    seal_run,
+    start_machines,
+    submit_records,
+)
+from tests.simulator.unchecked_steps import (
+    block_messages,
+    create_sealed_run,
+    disconnect_store,
+    get_outcome,
+    get_result,
+    get_run,
+    pin_run,
+    restart_with_settings,
+    simulate,
+    stop_cleanly,
+)
 
 
 async def recover_with_machines(cluster, machines):
@@ -38,5 +63,211 @@ def test_recovery_waits_for_the_only_node_that_can_show_a_disk_to_be_old(is_give
         bring_online([second])
         await start_machines(cluster.machines)
         assert await get_result(third) == result
+
+    simulate(steps)
+
+
+def crash_machine(machine, is_reboot):
+    (machine.lose_power if is_reboot else machine.kill_node)()
+
+
+@pytest.mark.parametrize("is_reboot", [False, True])
+@pytest.mark.parametrize("has_missed_epoch", [False, True])
+def test_recovery_counts_an_old_witness_table_as_missing(has_missed_epoch, is_reboot):
+    async def steps(cluster):
+        *majority, third = cluster.machines
+        await create_sealed_run(third)
+        await stop_cleanly([third])
+        old_tables = [m.file_system.take_snapshot()[WITNESS_FILE_NAME] for m in majority]
+        if has_missed_epoch:
+            await restart_with_settings(majority)
+        await pin_run(majority[0])
+        for machine, table in zip(majority, old_tables, strict=True):
+            crash_machine(machine, is_reboot)
+            files = machine.file_system.take_snapshot()
+            machine.file_system.restore_snapshot(files | {WITNESS_FILE_NAME: table})
+        await recover_with_machines(cluster, cluster.machines)
+        assert "incomplete disks (n0, n1)" in str(majority[0].exit_error)
+        machine.kill_node()
+        machine.file_system.restore_snapshot(files)
+        await start_machines(cluster.machines)
+        assert (await get_run(third)).is_pinned
+
+    simulate(steps)
+
+
+def test_disk_that_was_full_at_its_start_does_not_count_as_old():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        free_bytes = first.file_system.free_bytes
+        await stop_cleanly([first])
+        first.file_system.free_bytes = 0
+        await start_machines([first])
+        await stop_cleanly([first, second])
+        first.file_system.free_bytes = free_bytes
+        await start_machines([first])
+        await pin_run(third)
+        delete_files(third, "")
+        await recover_with_machines(cluster, cluster.machines)
+        assert (await get_run(second)).is_pinned
+
+    simulate(steps)
+
+
+async def roll_back_majority(cluster, *, is_block_copy, is_reboot, is_rolled_back=True):
+    """Two nodes acknowledge 5 of 10 records after their checkpoints, crash, and get old disks.
+
+    Returns the volumes that have all records.
+    """
+    *majority, third = cluster.machines
+    await create_run(third)
+    await submit_records(majority[0], range(5))
+    await asyncio.sleep(1)
+    await stop_cleanly([third])
+    outage = disconnect_store(cluster, majority)
+    old_volumes = [copy_volume(machine, is_block_copy=is_block_copy) for machine in majority]
+    await submit_records(majority[0], range(5, 10))
+    volumes = [machine.file_system.export_volume() for machine in majority]
+    for machine, volume in zip(majority, old_volumes, strict=True):
+        crash_machine(machine, is_reboot)
+        if is_rolled_back:
+            machine.file_system.mount_volume(volume)
+    cluster.network.unblock(outage)
+    await start_machines(cluster.machines)
+    return volumes
+
+
+@pytest.mark.parametrize(
+    ("is_block_copy", "is_reboot"), [(False, False), (False, True), (True, False)]
+)
+def test_majority_that_is_rolled_back_to_its_checkpoints_refuses(is_block_copy, is_reboot):
+    async def steps(cluster):
+        volumes = await roll_back_majority(
+            cluster, is_block_copy=is_block_copy, is_reboot=is_reboot
+        )
+        await assert_blocked_until_volumes_return(cluster, volumes)
+
+    simulate(steps)
+
+
+def test_current_copies_of_killed_nodes_serve_while_the_third_node_is_down():
+    async def steps(cluster):
+        *majority, third = cluster.machines
+        await create_run(third)
+        await stop_cleanly([third])
+        await submit_records(majority[0], range(5))
+        for machine in majority:
+            machine.kill_node()
+            machine.file_system.mount_volume(copy_volume(machine, is_block_copy=False))
+        await start_machines(majority)
+        document = await seal_run(majority[0])
+        assert (document.record_count, document.lost_disks) == (5, [])
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_machine_remembers_an_epoch_that_its_disk_and_the_store_have_lost(is_emptied):
+    async def steps(cluster):
+        *majority, third = cluster.machines
+        await create_run(third)
+        await submit_records(third, [0])
+        await stop_cleanly(cluster.machines)
+        image = cluster.metadata.take_image()
+        old_volumes = [copy_volume(machine, is_block_copy=False) for machine in majority]
+        await start_machines(majority)
+        await submit_records(majority[0], [1])
+        await stop_cleanly(majority)
+        for machine, volume in zip(majority, old_volumes, strict=True):
+            machine.file_system.mount_volume(volume)
+        if is_emptied:
+            await recover_with_machines(cluster, cluster.machines)
+            assert "incomplete disks (n0, n1)" in str(majority[0].exit_error)
+            return
+        cluster.replace_store(image)
+        for _ in range(2):
+            await start_machines(cluster.machines)
+            assert "n0, n1 are empty, old or damaged" in await get_outcome(get_result(third))
+            await stop_cleanly(majority)
+
+    simulate(steps)
+
+
+def test_restart_does_not_replace_the_peers_that_a_rebooted_node_must_ask():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await stop_cleanly([first, second])
+        for is_reboot in True, False:
+            crash_machine(first, is_reboot)
+            await start_machines([first])
+            assert (await get_outcome(get_run(third))).startswith("unavailable")
+        await start_machines([second])
+        await stop_cleanly([first, second])
+        await start_machines([first])
+        await create_run(third)
+
+    simulate(steps)
+
+
+def test_old_disk_on_a_restored_store_acknowledges_no_record_after_the_seal():
+    async def steps(cluster):
+        first, holder, third = cluster.machines
+        await create_run(third)
+        await submit_records(third, [0])
+        await stop_cleanly([first])
+        image, old_volume = cluster.metadata.take_image(), copy_volume(first, is_block_copy=True)
+        others = [name for m in (first, holder) for name in (m.replica_name, m.ingress_name)]
+        blockages = [
+            disconnect_store(cluster, [third]),
+            block_messages(cluster, others, [third.replica_name]),
+        ]
+        block_messages(cluster, others, [first.reducer_name, holder.reducer_name], "BuildArchive")
+        await start_machines([first])
+        await seal_run(first)
+        disconnect_store(cluster, [holder])
+        first.lose_power()
+        first.file_system.mount_volume(old_volume)
+        await asyncio.sleep(1)
+        cluster.replace_store(image._replace(revision=cluster.metadata.revision))
+        for blockage in blockages:
+            cluster.network.unblock(blockage)
+        await start_machines([first])
+        block_messages(cluster, [third.ingress_name], [holder.replica_name])
+        assert (await get_outcome(submit_records(third, [1]))).startswith("unavailable")
+
+    simulate(steps)
+
+
+async def wait_until_healthy(cluster):
+    """Return as soon as the cluster status of every node has passed."""
+    async with asyncio.timeout(20):
+        for machine in cluster.machines:
+            while not (is_store_accepted(cluster) and machine.ingress) or await get_problems(
+                machine
+            ):
+                machine.start()
+                await asyncio.sleep(0.005)
+
+
+def test_refilled_disk_counts_in_a_recovery_once_the_status_passes():
+    def recover_with_empty_disk(cluster, emptied_machine):
+        for machine in cluster.machines:
+            machine.kill_node()
+        delete_files(emptied_machine, "")
+        cluster.replace_store(EMPTY_IMAGE)
+        for machine in cluster.machines:
+            restart_to_recover(machine)
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_run(first)
+        await submit_records(first, range(10))
+        await asyncio.sleep(3)
+        recover_with_empty_disk(cluster, first)
+        await wait_until_healthy(cluster)
+        recover_with_empty_disk(cluster, third)
+        await asyncio.sleep(20)
+        assert (await seal_run(second)).record_count == 10
 
     simulate(steps)

@@ -2,28 +2,42 @@
 
 import contextlib
 import fcntl
+import logging
 import mmap
 import os
 import secrets
 from pathlib import Path
 
+from xxhash import xxh3_128_hexdigest
+
+from forkline.node.atomic_files import write_file_atomically
 from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
+from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
+from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
+from forkline.storage.log import LOG_DIRECTORY
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 
 FS_IOC_GETVERSION = 0x80087601  # <linux/fs.h>
 STATE_FIELD, START_TICKS_FIELD = 0, 19  # of /proc/PID/stat, counted after the command name
 # Of a line of /proc/stat: user to steal; and among those, idle and iowait.
 CPU_TICK_FIELDS, IDLE_TICK_FIELDS = slice(1, 9), slice(3, 5)
+MEMORY_DIRECTORY = Path("/dev/shm")
+MEMORY_NAME_PREFIX = "forkline-1-"  # with the version of the layout of `CommitMemory`
+
+logger = logging.getLogger(__name__)
 
 
 class LinuxHost:
     """Create it in the supervisor, which holds the directory lock, before forking the replica."""
 
     def __init__(self, data_directory: str) -> None:
-        self.commit_memory = CommitMemory(mmap.mmap(-1, COMMIT_MEMORY_BYTES))
-        self._directory = Path(data_directory)
+        self._directory = Path(data_directory).resolve()
         self._supervisor_id = secrets.token_hex(8)
+        self._memory_descriptor = _create_memory_file()
+        self.commit_memory = CommitMemory(mmap.mmap(self._memory_descriptor, COMMIT_MEMORY_BYTES))
+        self.commit_memory.set_owner(self._supervisor_id)
+        self._restored_at_ns = self._find_restore_time()  # before the replica changes any file
 
     def identify_process(self) -> ProcessIdentity:
         paths = (self._directory, self._directory / IDENTITY_PATH)
@@ -35,6 +49,8 @@ class LinuxHost:
             pid_namespace=str(Path("/proc/self/ns/pid").readlink()),
             pid=os.getpid(),
             start_ticks=int(_read_process_status(os.getpid())[START_TICKS_FIELD]),
+            memory_name=self._derive_memory_name(),
+            restored_at_ns=self._find_restore_time(),
         )
 
     def has_exited(self, process: ProcessIdentity) -> bool:
@@ -45,12 +61,67 @@ class LinuxHost:
             return True  # it would still hold the directory lock
         return process.pid_namespace == own.pid_namespace and not _is_running(process)
 
+    def publish_memory(self) -> None:
+        path, descriptor = MEMORY_DIRECTORY / self._derive_memory_name(), self._memory_descriptor
+        if self.read_memory(path.name).has_owner(self._supervisor_id):
+            return
+        try:
+            path.unlink(missing_ok=True)
+            # Python follows the source's symbolic link only if it is given a `src_dir_fd`.
+            os.link(f"/proc/self/fd/{descriptor}", path, src_dir_fd=descriptor)
+        except OSError as error:
+            logger.warning("cannot create %s, so a restart counts as a reboot: %s", path, error)
+
+    def read_memory(self, name: str) -> CommitMemory:
+        path, content = MEMORY_DIRECTORY / name, b""
+        with contextlib.suppress(OSError):
+            if path.lstat().st_uid == os.geteuid():  # any user can create files there
+                content = path.read_bytes()
+        return CommitMemory(bytearray(content.ljust(COMMIT_MEMORY_BYTES, b"\0")))
+
+    def detect_restored_files(self, process: ProcessIdentity) -> None:
+        is_in_place = process.directory_inode == self.identify_process().directory_inode
+        if is_in_place and 0 < process.restored_at_ns < self._restored_at_ns:
+            path = self._directory / IDENTITY_PATH
+            write_file_atomically(path, path.read_bytes())
+            LocalDisk(str(self._directory)).sync(".")
+
     def read_cpu_times(self) -> CpuTimes:
         labels = {f"cpu{index}" for index in os.sched_getaffinity(0)}
         rows = map(str.split, Path("/proc/stat").read_text().splitlines())
         ticks = [list(map(int, row[CPU_TICK_FIELDS])) for row in rows if row[0] in labels]
         total_ticks = sum(map(sum, ticks))
         return CpuTimes(total_ticks - sum(sum(row[IDLE_TICK_FIELDS]) for row in ticks), total_ticks)
+
+    def _derive_memory_name(self) -> str:
+        path = self._directory / IDENTITY_PATH
+        return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(bytes(path) + path.read_bytes())
+
+    def _find_restore_time(self) -> int:
+        """Return the latest ctime that no write of a running replica explains.
+
+        A write sets a file's ctime and mtime alike, and a tool that preserves the mtime cannot set
+        the ctime. Other tools also replace the identity file, which a running replica never writes.
+        """
+        directory, times = self._directory, [0]
+        paths = [directory / name for name in (IDENTITY_PATH, LOG_DIRECTORY, *SLOT_PATHS)]
+        for path in (*paths, *directory.glob(f"{LOG_DIRECTORY}/*.segment")):
+            with contextlib.suppress(FileNotFoundError):
+                status = path.stat()
+                if status.st_ctime_ns != status.st_mtime_ns or path.name == IDENTITY_PATH:
+                    times.append(status.st_ctime_ns)
+        return max(times)
+
+
+def _create_memory_file() -> int:
+    """Return the descriptor of a file without a name, or -1, which maps anonymous memory."""
+    try:
+        descriptor = os.open(MEMORY_DIRECTORY, os.O_TMPFILE | os.O_RDWR, 0o600)
+        os.posix_fallocate(descriptor, 0, COMMIT_MEMORY_BYTES)  # or a full tmpfs raises SIGBUS
+    except OSError as error:
+        logger.warning("cannot create a file in %s: %s", MEMORY_DIRECTORY, error)
+        return -1
+    return descriptor
 
 
 def _identify_inode(path: Path) -> str:

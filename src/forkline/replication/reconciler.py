@@ -248,7 +248,7 @@ class Reconciler:
             is_storage_full=self._is_storage_full(),
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
-            has_metadata_copy=self._witness.has_metadata_copy and self._witness.may_vote,
+            has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
             metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
         )
 
@@ -314,6 +314,11 @@ class Reconciler:
     def _has_damaged_streams(self) -> bool:
         return any(map(self._replica.streams.is_damaged, self._repairer.list_recovering_streams()))
 
+    def _has_unrecorded_repair(self) -> bool:
+        """Whether a recovery of the store would take the repaired log for a damaged one."""
+        node = self._witness.copies.nodes.get(self._replica.name)
+        return bool(node and node.damaged_before_epoch) and not self._has_damaged_streams()
+
     async def _report_repaired_disk(self) -> None:
         replica = self._replica
 
@@ -326,6 +331,7 @@ class Reconciler:
         node = replica.context.directory.nodes[replica.name]
         if node.damaged_before_epoch and not self._has_damaged_streams():
             await self._registry.modify_node(replica.name, clear_damage)
+            await self._witness.check_store()
 
     async def _repair_forever(self) -> NoReturn:
         while True:

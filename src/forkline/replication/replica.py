@@ -174,6 +174,7 @@ class Replica:
                 self.streams.is_caught_up(stream),
                 self.streams.is_damaged(stream),
                 state.accepted_losses.copy(),
+                state.is_fenced,
             )
             for stream in request.streams
             if (state := self.streams.observe(stream))

@@ -116,6 +116,7 @@ class StreamListing(msgspec.Struct, frozen=True, array_like=True):
     is_caught_up: bool
     is_damaged: bool
     accepted_losses: dict[str, int]  # as in `Stream`; the other two fields can depend on it
+    is_fenced: bool
 
 
 class StreamListings(QuorumReply, frozen=True):

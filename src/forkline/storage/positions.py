@@ -7,14 +7,16 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 from forkline.storage.segment import TableEntry
 
-_EPOCH = struct.Struct("<Q")
+_FIELD = struct.Struct("<Q")
+_OWNER_OFFSET, _EPOCH_OFFSET, _WITNESS_OFFSET, _ADMISSION_OFFSET, _SLOTS_OFFSET = range(0, 40, 8)
 _SLOT = struct.Struct("<QI8sIII")  # epoch, then the fields of a `SegmentPosition`
-# Only segments since the last checkpoint need a slot.
-_SLOT_COUNT = 1024
-COMMIT_MEMORY_BYTES = _EPOCH.size + _SLOT_COUNT * _SLOT.size
+COMMIT_MEMORY_BYTES = 4096
+# Only segments since the last checkpoint on the disk need a slot.
+_SLOT_COUNT = (COMMIT_MEMORY_BYTES - _SLOTS_OFFSET) // _SLOT.size
 
 
 class SegmentPosition(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -52,22 +54,41 @@ def find_lost_entries(
 
 
 class CommitMemory:
-    """The position of every commit, in memory that a supervisor keeps across replica processes.
+    """The position of every commit, in memory that outlasts a supervisor, but no reboot.
 
     A position is written after its fsync and before any reply that depends on it. So a log that
     reaches these positions and the last checkpoint holds everything that the process confirmed.
+    The same holds for the write count of the node's copy of the metadata.
     """
 
     def __init__(self, buffer: bytearray | mmap.mmap) -> None:
         self._buffer = buffer
 
+    def set_owner(self, supervisor_id: str) -> None:
+        self._set_field(_OWNER_OFFSET, xxh3_64_intdigest(supervisor_id.encode()))
+
+    def has_owner(self, supervisor_id: str) -> bool:
+        return self._get_field(_OWNER_OFFSET) == xxh3_64_intdigest(supervisor_id.encode())
+
     def get_epoch(self) -> int:
         """Return the last epoch that began under this supervisor, or 0."""
-        epoch: int = _EPOCH.unpack_from(self._buffer)[0]
-        return epoch
+        return self._get_field(_EPOCH_OFFSET)
 
     def set_epoch(self, epoch: int) -> None:
-        self._buffer[: _EPOCH.size] = _EPOCH.pack(epoch)
+        self._set_field(_EPOCH_OFFSET, epoch)
+
+    def get_witness_write_count(self) -> int:
+        return self._get_field(_WITNESS_OFFSET)
+
+    def set_witness_write_count(self, write_count: int) -> None:
+        self._set_field(_WITNESS_OFFSET, write_count)
+
+    def is_admitted(self) -> bool:
+        """Whether the node's peers have checked the store since the disk could last be replaced."""
+        return bool(self._get_field(_ADMISSION_OFFSET))
+
+    def set_admitted(self, is_admitted: bool) -> None:
+        self._set_field(_ADMISSION_OFFSET, is_admitted)
 
     def record_position(self, position: SegmentPosition) -> None:
         slot = _SLOT.pack(self.get_epoch(), *msgspec.structs.astuple(position))
@@ -78,12 +99,19 @@ class CommitMemory:
             self._buffer[_locate_slot(number)] = bytes(_SLOT.size)
 
     def list_positions(self, epoch: int) -> list[SegmentPosition]:
-        slots = _SLOT.iter_unpack(self._buffer[_EPOCH.size :])
+        slots = _SLOT.iter_unpack(self._buffer[_SLOTS_OFFSET:])
         return [SegmentPosition(*slot[1:]) for slot in slots if slot[0] == epoch]
+
+    def _get_field(self, offset: int) -> int:
+        value: int = _FIELD.unpack_from(self._buffer, offset)[0]
+        return value
+
+    def _set_field(self, offset: int, value: int) -> None:
+        self._buffer[offset : offset + _FIELD.size] = _FIELD.pack(value)
 
 
 def _locate_slot(segment_number: int) -> slice:
-    offset = _EPOCH.size + segment_number % _SLOT_COUNT * _SLOT.size
+    offset = _SLOTS_OFFSET + segment_number % _SLOT_COUNT * _SLOT.size
     return slice(offset, offset + _SLOT.size)
 
 

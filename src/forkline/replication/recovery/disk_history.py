@@ -16,7 +16,7 @@ from xxhash import xxh3_64_intdigest
 from forkline.batch_sets import BatchSet, add_batch, unite_batches
 from forkline.metadata.model import Node
 from forkline.replication.recovery.hosts import ProcessIdentity
-from forkline.storage.positions import SegmentPosition
+from forkline.storage.positions import CommitMemory, SegmentPosition
 from forkline.storage.segment import TableEntry
 
 MAX_ABSENT_SPANS = 16
@@ -26,8 +26,8 @@ class Trust(IntEnum):
     """What a replica may do for a stream before it has recovered the stream from its peers."""
 
     DAMAGED = 0  # the disk is provably new or behind: it counts for nothing
-    CONTESTED = 1  # as UNVERIFIED, but the previous process may still run: it confirms nothing
-    UNVERIFIED = 2  # the disk may lack writes since the last checkpoint: it confirms new batches
+    CONTESTED = 1  # the disk may be old, or a clone of a running node's: it confirms nothing
+    UNVERIFIED = 2  # a crash before 0.4.0 left its last writes unknown: it confirms new batches
     INTACT = 3  # the disk holds all that the node confirmed: it also answers reads and seals
 
 
@@ -43,6 +43,11 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     last_segment_number: int | None = None
     is_final: bool = False  # the process has ended, and confirmed nothing beyond `positions`
     log_fingerprint: bytes | None = None  # what 0.1.0 stored in place of final `positions`
+
+    def finalize(self, memory: CommitMemory) -> "Checkpoint":
+        """Return the final checkpoint of a process that has ended, from its `memory`."""
+        positions = dict.fromkeys([*self.positions, *memory.list_positions(self.epoch)])
+        return replace(self, positions=list(positions), is_final=True)
 
 
 class EpochSpan(msgspec.Struct, frozen=True):

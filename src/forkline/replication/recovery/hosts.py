@@ -16,6 +16,8 @@ class ProcessIdentity(msgspec.Struct, frozen=True, kw_only=True):
     pid_namespace: str = ""
     pid: int = 0
     start_ticks: int = 0  # tells the process from a later one with its `pid`
+    memory_name: str = ""  # under which it publishes its `CommitMemory`; empty before 0.4.0
+    restored_at_ns: int = 0  # the last sign, at its start, that files were put into the directory
 
 
 class CpuTimes(NamedTuple):
@@ -34,5 +36,27 @@ class Host(Protocol):
     def has_exited(self, process: ProcessIdentity) -> bool:
         """Whether `process` has provably ended. False if this machine cannot tell."""
 
+    def publish_memory(self) -> None:
+        """Keep `commit_memory` under this process's `memory_name` until a reboot, if possible."""
+
+    def read_memory(self, name: str) -> CommitMemory:
+        """Return a copy of the memory that was last published as `name`, or an empty one."""
+
+    def detect_restored_files(self, process: ProcessIdentity) -> None:
+        """Change `directory_inode` if files were restored in place after `process` had started."""
+
     def read_cpu_times(self) -> CpuTimes:
         """Return the counters of the CPUs that the calling process may use."""
+
+
+def find_final_memory(host: Host, process: ProcessIdentity) -> CommitMemory | None:
+    """Return the memory of the supervisor of `process`, if that process has provably ended."""
+    if not host.has_exited(process):
+        return None
+    memories = host.commit_memory, host.read_memory(process.memory_name)
+    return next((memory for memory in memories if memory.has_owner(process.supervisor_id)), None)
+
+
+def has_ended_before_upgrade(host: Host, process: ProcessIdentity | None) -> bool:
+    """Whether `process` has ended on this kernel, and its release published no memory."""
+    return process is not None and not process.memory_name and host.has_exited(process)

@@ -1,5 +1,6 @@
 """A node's last checkpoint on its own disk, which outlasts a loss of the metadata store."""
 
+import asyncio
 import errno
 import functools
 import logging
@@ -12,8 +13,14 @@ from xxhash import xxh3_64_intdigest
 from forkline.batch_sets import BatchSet
 from forkline.metadata.model import decode_value, encode_value
 from forkline.replication.recovery.disk_history import Checkpoint
-from forkline.replication.recovery.hosts import Host, ProcessIdentity
+from forkline.replication.recovery.hosts import (
+    Host,
+    ProcessIdentity,
+    find_final_memory,
+    has_ended_before_upgrade,
+)
 from forkline.storage.disk import Disk
+from forkline.storage.positions import CommitMemory
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 BLOCK_BYTES = 4096
@@ -31,18 +38,27 @@ class CheckpointSlot(msgspec.Struct, frozen=True):
     # The last processes whose logs a later start on this disk has found complete.
     verified_processes: list[ProcessIdentity] = []
     lost_batches: dict[str, BatchSet] = {}  # as in `DiskHistory`
+    # `WitnessHeader.write_count` as of the node's last vote. None: the epoch preceded 0.4.0.
+    witness_write_count: int | None = None
 
 
 class LocalCheckpoint:
     """Two files that are overwritten in turn, so a write needs no free space and tears only one.
 
     Invariants: the log holds every position of the newer intact slot. A disk that has a slot
-    claims each epoch before it is committed, and writes a checkpoint of it before it serves.
+    claims each epoch before it is committed, and writes a checkpoint of it before it serves. The
+    node's copy of the metadata has at least the slot's write count.
     """
 
     def __init__(self, disk: Disk) -> None:
         # The process from whose directory this one was copied, if it may have written more since.
         self.original: ProcessIdentity | None = None
+        self.is_behind_memory = False  # the machine remembers an epoch that the disk has missed
+        # The machine has every write of the disk's last process, which its peers had admitted.
+        self.is_continuous = False
+        self.witness_write_count: int | None = None  # as in `CheckpointSlot`
+        self._memory: CommitMemory | None = None  # from the beginning of the epoch
+        self._write_lock = asyncio.Lock()
         # The next write stores these, since its positions no longer count them.
         self.lost_batches: dict[str, BatchSet] = {}
         self._disk = disk
@@ -52,11 +68,42 @@ class LocalCheckpoint:
     async def load(self, host: Host) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
         self._slot = max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
-        self.lost_batches = self._slot.lost_batches if self._slot else {}
-        last = self._slot.checkpoint if self._slot else None
-        if last and last.process and not (last.is_final or host.has_exited(last.process)):
-            is_copy = last.process.directory_inode != host.identify_process().directory_inode
-            self.original = last.process if is_copy else None
+        if (slot := self._slot) is None or (process := slot.checkpoint.process) is None:
+            return
+        self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
+        self._verified_processes = slot.verified_processes
+        memory = find_final_memory(host, process)
+        names = process.memory_name, host.identify_process().memory_name
+        last_epoch = max(m.get_epoch() for m in (memory, *map(host.read_memory, names)) if m)
+        # An upgrade may be repeated on a backup of the earlier release's directories.
+        self.is_behind_memory = bool(process.memory_name) and last_epoch > slot.claimed_epoch
+        if memory and not self.is_behind_memory:
+            self.is_continuous = memory.is_admitted()
+            self.witness_write_count = max(
+                slot.witness_write_count or 0, memory.get_witness_write_count()
+            )
+            self._slot = replace(slot, checkpoint=slot.checkpoint.finalize(memory))
+            return
+        host.detect_restored_files(process)
+        if not (slot.checkpoint.is_final or has_ended_before_upgrade(host, process)):
+            is_copy = process.directory_inode != host.identify_process().directory_inode
+            self.original = process if is_copy else None
+
+    async def begin_epoch(
+        self, checkpoint: Checkpoint, memory: CommitMemory, witness_write_count: int
+    ) -> None:
+        """Write the epoch's first checkpoint, and keep `memory` current from now on."""
+        self._memory, self.witness_write_count = memory, witness_write_count
+        memory.set_witness_write_count(witness_write_count)
+        await self.write(checkpoint)
+
+    async def record_witness_write(self, write_count: int) -> None:
+        """Call it after the table's fsync, and before any reply that depends on that."""
+        if self._memory:
+            self._memory.set_witness_write_count(write_count)
+        if self._slot and self.witness_write_count is not None:
+            self.witness_write_count = write_count
+            await self.write(self._slot.checkpoint)
 
     async def write(self, checkpoint: Checkpoint) -> None:
         claimed_epoch = self._slot.claimed_epoch if self._slot else 0  # a restore repeats epochs
@@ -94,8 +141,9 @@ class LocalCheckpoint:
         )
 
     def is_old_disk(self, last_epoch: int) -> bool:
-        """Whether the disk is a running node's copy, or did not run the node's `last_epoch`."""
-        return self.original is not None or self.has_missed_epoch(last_epoch, last_epoch)
+        """Whether the disk is a running node's copy, or missed `last_epoch` or a later one."""
+        is_old = self.original is not None or self.is_behind_memory
+        return is_old or self.has_missed_epoch(last_epoch, last_epoch)
 
     def update_positions(self, stored: Checkpoint) -> Checkpoint:
         """Return `stored` with the disk's positions, and without the segments that it has freed."""
@@ -121,14 +169,20 @@ class LocalCheckpoint:
         return replace(last, positions=list(dict.fromkeys([*last.positions, *own.positions])))
 
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
-        sequence = self._slot.sequence + 1 if self._slot else 0
         self._slot = CheckpointSlot(
-            sequence, checkpoint, claimed_epoch, self._verified_processes, self.lost_batches
+            self._slot.sequence if self._slot else -1,
+            checkpoint,
+            claimed_epoch,
+            self._verified_processes,
+            self.lost_batches,
+            self.witness_write_count,
         )
-        value = encode_value(self._slot)
-        content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
-        content += bytes(-len(content) % BLOCK_BYTES)
-        await self._disk.run(functools.partial(self._write_file, SLOT_PATHS[sequence % 2], content))
+        async with self._write_lock:  # concurrent writes could tear both files
+            self._slot = replace(self._slot, sequence=self._slot.sequence + 1)
+            value, path = encode_value(self._slot), SLOT_PATHS[self._slot.sequence % 2]
+            content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
+            content += bytes(-len(content) % BLOCK_BYTES)
+            await self._disk.run(functools.partial(self._write_file, path, content))
 
     def _write_file(self, path: str, content: bytes) -> None:
         is_new = not self._disk.read_ranges(path, [(0, 1)])[0]

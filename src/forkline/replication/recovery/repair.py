@@ -156,6 +156,9 @@ class Repairer:
             if items and (is_first or overdue) and stream_id in self._streams:
                 self._missed_batches[stream_id] = missing if is_first else overdue
             is_caught_up = self._replica.streams.is_caught_up(stream)
+            if not is_caught_up and any(item.is_fenced for item in items.values()):
+                # This disk and a restored store may both have lost the fence.
+                self._replica.streams.observe(replace(stream, state="fenced"))
             if not is_caught_up and (blocker := self._find_blocker(stream, items)):
                 blockers[stream_id] = blocker
             if not is_caught_up and stream_id not in blockers:

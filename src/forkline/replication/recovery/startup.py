@@ -26,7 +26,7 @@ from forkline.replication.recovery.disk_history import (
     advance_history,
     derive_history,
 )
-from forkline.replication.recovery.hosts import Host
+from forkline.replication.recovery.hosts import Host, find_final_memory, has_ended_before_upgrade
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import GetStatus
@@ -48,6 +48,7 @@ PROBE_TIMEOUT_SECONDS = 1.0
 EPOCHS_PER_FORCED_RECOVERY = 100_000
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
 FIRST_WITNESS_PROTOCOL_VERSION = 2
+UNKNOWN_DIRECTORY_ID = "unknown"  # no disk reaches a checkpoint with it
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +89,11 @@ async def begin_epoch(
         host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
     )
     local_checkpoint.lost_batches = history.lost_batches
-    await local_checkpoint.write(checkpoint)
+    host.commit_memory.set_admitted(witness.is_continuous or witness.is_admitted)
+    witness.admission_listeners.append(functools.partial(host.commit_memory.set_admitted, True))
+    write_count = witness.copies.header.write_count
+    await local_checkpoint.begin_epoch(checkpoint, host.commit_memory, write_count)
+    host.publish_memory()
     await witness.adopt_epoch(checkpoint.epoch)
     streams = StreamTable(node.name, checkpoint.epoch, history, store)
     checkpointer = Checkpointer(context, store.log, streams, checkpoint, local_checkpoint)
@@ -140,11 +145,14 @@ class _Start:
         self._last_epoch = previous.epoch
         stored, checkpoint_revision = await read_checkpoint(registry, name)
         history, last, history_revision = await self._load_history(previous, stored)
-        if last.process and last.process.supervisor_id == self._process.supervisor_id:
-            exact_positions = self._host.commit_memory.list_positions(last.epoch)
-            last = replace(last, positions=[*last.positions, *exact_positions], is_final=True)
-        elif last.process:
+        if last.process and last.process.supervisor_id != self._process.supervisor_id:
             await self._require_free_name(previous, last, history)
+        last = self._apply_memory(last)
+        witness = self._witness
+        witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
+        witness.is_continuous = self._local_checkpoint.is_continuous or has_ended_before_upgrade(
+            self._host, last.process
+        )
         forgotten_epoch = registry.generation.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
         epoch = max(last.epoch, forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._classify_disk)
@@ -156,8 +164,7 @@ class _Start:
             await self._local_checkpoint.claim_epoch(epoch)
         elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
             await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
-        self._witness.is_admitted = previous.protocol_version < FIRST_WITNESS_PROTOCOL_VERSION
-        if self._witness.is_admitted and previous.epoch:
+        if witness.is_admitted and previous.epoch:
             await self._invalidate_peer_cursors()
         checkpoint = Checkpoint(
             epoch=epoch,
@@ -185,6 +192,15 @@ class _Start:
             return None
         self._log_verdict(epoch, last, trust)
         return checkpoint, history
+
+    def _apply_memory(self, last: Checkpoint) -> Checkpoint:
+        """Return the node's `last` checkpoint with what the machine remembers of later writes."""
+        local = self._local_checkpoint
+        if last.process and (memory := find_final_memory(self._host, last.process)):
+            last = last.finalize(memory)
+        if local.is_behind_memory and not local.has_missed_epoch(last.epoch, last.epoch):
+            return replace(last, directory_id=UNKNOWN_DIRECTORY_ID)  # the store lacks that epoch
+        return last
 
     async def _invalidate_peer_cursors(self) -> None:
         """0.1.0 changes runs without notifications, so nodes that were upgraded earlier may lack
@@ -243,8 +259,10 @@ class _Start:
         ):
             return Trust.DAMAGED, []
         if checkpoint.is_final:
-            return Trust.INTACT, lost_entries
-        if process and self._host.has_exited(process):
+            # Otherwise the disk and the store may both have lost a later epoch.
+            is_latest = self._witness.is_continuous or self._witness.is_admitted
+            return Trust.INTACT if is_latest else Trust.CONTESTED, lost_entries
+        if has_ended_before_upgrade(self._host, process):
             return Trust.UNVERIFIED, lost_entries
         if process is None or process.directory_inode == self._process.directory_inode:
             return Trust.CONTESTED, lost_entries

@@ -94,7 +94,7 @@ class Handoffs:
         for group in layout.list_groups():
             if name in group.names:
                 await self._require_peer_checks(group)
-        witness.is_admitted = True
+        witness.record_admission()
         await witness.check_store()  # stores that, if the disk has been filled
 
     async def _require_peer_checks(self, group: HomeGroup) -> None:

@@ -112,6 +112,14 @@ async def open_witness(
             f"{context.cluster_id.hex()}, and the node's copy of the metadata has "
             f"{copies.header.cluster_id.hex()}; correct the file, or start on an empty directory"
         )
+    if copies.header.write_count < (write_count := local_checkpoint.witness_write_count or 0):
+        logger.warning(
+            "the node's copy of the metadata is old: it has %d of %d writes",
+            copies.header.write_count,
+            write_count,
+        )
+        copies.header = replace(copies.header, completeness="partial", write_count=write_count)
+    copies.write_listeners.append(local_checkpoint.record_witness_write)
     witness = Witness(context, copies, archives)
     recovery = _Recovery(context, node, witness, batches, archives, local_checkpoint, serve)
     await retry_until_available(recovery.admit_store)
@@ -204,9 +212,10 @@ class _Recovery:
         header, epoch = self._copies.header, self._witness.get_stored_epoch()
         if self._local_checkpoint.is_old_disk(node.epoch):
             return "partial"
-        if header.is_complete and 0 < epoch < node.epoch and epoch != header.epoch_before_start:
-            return "outdated"
-        return header.completeness
+        if self._local_checkpoint.witness_write_count is not None or not header.is_complete:
+            return header.completeness
+        has_missed_epoch = 0 < epoch < node.epoch and epoch != header.epoch_before_start
+        return "outdated" if has_missed_epoch else header.completeness
 
     async def _begin_generation(self, cluster: Entry | None) -> None:
         store, header = self._registry.store, self._copies.header
@@ -323,13 +332,11 @@ class _Recovery:
         have_all_joined = not (silent_names or unknown_count)
         if not (have_all_joined or may_omit_nodes):
             return
-        # A start on a full disk also outdates it, so that alone does not stop a recovery.
-        accepted = ("complete", "outdated") if have_all_joined else ("complete",)
         numbers = [page.last_forced_number for page in pages.values()]
         self._last_forced_number = max([self._registry.generation.last_forced_number, *numbers])
         # A disk that an earlier recovery gave up has another history. It joins in step 4.
         pages = {n: p for n, p in pages.items() if p.last_forced_number == self._last_forced_number}
-        missing = names - {name for name, page in pages.items() if page.completeness in accepted}
+        missing = names - {n for n, page in pages.items() if page.completeness == "complete"}
         removed = nodes.keys() - names
         stored_layout, _ = await self._registry.read_layout()
         self._layouts = _select_layouts([page.layout for page in pages.values()], stored_layout)

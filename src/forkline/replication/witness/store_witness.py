@@ -73,6 +73,8 @@ class Witness:
         self._is_check_pending = False
         self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
+        self.is_continuous = False  # whether this process provably continues an admitted one
+        self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
         self._commits = Coalescer(self._commit_group)
         self._fatal_error: Exception | None = None
@@ -85,14 +87,20 @@ class Witness:
 
     @property
     def has_metadata_copy(self) -> bool:
-        """Whether the cluster has formed, and the disk has been filled from its store."""
-        return self.layout.version > 0 and (self.copies.header.is_complete or self.has_all_runs)
+        """Whether the cluster has formed, and the disk counts in its home group."""
+        return self.layout.version > 0 and self.copies.header.is_complete and self.may_vote
 
     @property
     def may_vote(self) -> bool:
         """Whether the disk has every value for which this node has voted in its home group."""
-        is_refilled = self.has_all_runs and self.is_admitted
-        return is_refilled or self.copies.header.completeness == "complete"
+        if self.copies.header.completeness == "complete":
+            return self.is_continuous or self.is_admitted
+        return self.has_all_runs and self.is_admitted
+
+    def record_admission(self) -> None:
+        self.is_admitted = True
+        for listener in self.admission_listeners:
+            listener()
 
     async def adopt_layout(self, layout_id: LayoutId) -> bool:
         """Store the store's layout if a caller has read a later one. Returns whether it is that."""

@@ -11,7 +11,7 @@ Keys of the table:
 
 import functools
 import logging
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from typing import Literal, TypeVar
 
 import msgspec
@@ -27,7 +27,7 @@ from forkline.storage.sorted_table import SortedTable
 
 T = TypeVar("T")
 # partial: the table has yet to be filled with every run of this node, or the disk is provably old.
-# outdated: the table has missed an epoch or a removal of the node, as a full disk does too.
+# outdated: the table has missed a removal of the node, or an epoch that recorded no write count.
 Completeness = Literal["partial", "outdated", "complete"]
 
 WITNESS_FILE_NAME = "witness.sqlite3"
@@ -81,6 +81,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     # as in `NotificationCursor`; 0: the disk must be compared with all runs
     notified_revision: int = msgspec.field(default=0, name="noticed_revision")
     copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
+    write_count: int = 0  # the local checkpoint repeats it, which shows a table that is rolled back
 
     @property
     def anchors(self) -> list[Run]:
@@ -107,6 +108,8 @@ class WitnessStore:
     def __init__(self, disk: Disk, table: SortedTable, header: WitnessHeader) -> None:
         self.header = header
         self.nodes: dict[str, Node] = {}
+        # Each receives the `write_count` of every write, which ends only after they have returned.
+        self.write_listeners: list[Callable[[int], Awaitable[None]]] = []
         self._disk = disk
         self._table = table
         self._reads = CallBatcher(self._read_each)
@@ -188,6 +191,7 @@ class WitnessStore:
         nodes: dict[str, Node] | None = None,
     ) -> None:
         """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
+        header = msgspec.structs.replace(header, write_count=self.header.write_count + 1)
         values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
         for previous, copy in changes:
             old_keys, new_keys = _list_empty_keys(previous), _list_empty_keys(copy)
@@ -198,6 +202,8 @@ class WitnessStore:
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
         await self._run_operation(self._table.write, values)
+        for listener in self.write_listeners:
+            await listener(header.write_count)
         self.header = header
         self.nodes = self.nodes if nodes is None else nodes
 
