@@ -63,9 +63,6 @@ is that with one node down and one wiped, the slot refuses, as the open runs on 
 
 ## Open
 
-- A sealed result is served without its home's majority, as since the first release. If etcd has also lost the run's
-  deletion, that is a deleted run's result. Refusing would make every sealed result of a slot unreadable with two
-  nodes down.
 - A metadata recovery waits for a majority of every group. Finishing without one, and merging its slots when it
   returns, is not built.
 - One handoff runs at a time in the cluster, so a group without a majority delays the other groups' changes.

@@ -147,7 +147,6 @@ One clean run bounds the failure rate at about 1 in 40,000 seeds (95%). Each ear
 
 ## Open
 
-- Two delayed commits that both repeat a node's anchors at their revisions hide a restore, until a request for a lost run.
 - Batches of a stream that a forced recovery has given up stay in the log until their run is deleted and the replica restarts. No status reports them.
 - A start on a full disk can make that node count as missing in a later recovery.
 - A file copy that starts on its original's kernel, after that process has ended, is trusted like a moved directory.

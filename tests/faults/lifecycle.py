@@ -49,6 +49,9 @@ def find_lifecycle_errors(
     yield from _find_mark_errors(states, reached_at["sealed"], operations, config, ids_by_line)
     for operation in operations:
         if operation.status in (200, 201):
+            is_unchecked = operation.kind != "list" and not _infer_state(operation)
+            if is_unchecked and reached_at["deleted"] < operation.started_at:
+                yield "single_seal", operation, "a request succeeded after the run was deleted"
             for name, value, expected in _list_run_fields(operation, config):
                 if value != expected:
                     yield "contract", operation, f"{name} is {value!r}, expected {expected!r}"
@@ -130,10 +133,8 @@ def _infer_state(operation: Operation) -> str | None:
 
 
 def _is_permitted(operation: Operation, state: str, later_state: str) -> bool:
-    """Replicas that have not heard of a fence or a delete still serve provisional results."""
+    """Replicas that have not heard of a fence still serve provisional results."""
     is_provisional = state == "open" and operation.kind in ("read", "labelled_read", "explain")
-    if later_state == "deleted":
-        return is_provisional or operation.kind == "submit"
     return is_provisional and later_state == "sealing"
 
 

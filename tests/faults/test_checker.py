@@ -172,6 +172,11 @@ VIOLATIONS = {
         "deleted_seal",
         lambda: build_sealed_reply(SEALED, is_labelled=False),
     ),
+    "acknowledged_after_delete": (
+        "single_seal",
+        "deleted_seal",
+        lambda: {"kind": "submit", "request": A, "status": 200, "response": encode_receipt([A])},
+    ),
     "receipt_out_of_order": ("contract", "submit", lambda: {"response": encode_receipt([B, A, A])}),
     "invented_record": ("contract", "late_export", lambda: {"response": f"{LATE}\n{UNSENT}"}),
     "exported_twice": ("contract", "export", lambda: {"response": "\n".join([*SEALED, A])}),

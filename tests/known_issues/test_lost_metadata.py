@@ -6,8 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import RunSealedError, UnavailableError
-from forkline.metadata.registry import RUNS_PREFIX
-from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
     RUN_ID,
@@ -23,11 +21,8 @@ from tests.simulator.test_rolled_back_disks import recover_with_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     disconnect_store,
-    get_cluster_status,
     get_outcome,
     get_run,
-    pin_run,
-    restart_with_settings,
     simulate,
     stop_cleanly,
 )
@@ -47,59 +42,6 @@ async def find_run(machine):
         return await get_run(machine) if machine.ingress else None
     except UnavailableError:
         return None
-
-
-@xfail_with_trigger("delayed commits that repeat both anchors hide a restore from running nodes")
-def test_running_nodes_notice_a_restore(has_trigger):
-    async def steps(cluster):
-        def commit_and_record(expected_revisions, writes):
-            if revision := commit(expected_revisions, writes):
-                delayed_commits.append((revision, expected_revisions, writes))
-            return revision
-
-        first, commit, delayed_commits = cluster.machines[0], cluster.metadata.commit, []
-        image = cluster.metadata.take_image()
-        await create_run(first, "lost")
-        cluster.metadata.commit = commit_and_record
-        for run_id in "y", "z":
-            await create_run(first, run_id)
-        await asyncio.sleep(2)
-        cluster.metadata.commit = commit
-        cluster.replace_store(image)
-        for revision, expected_revisions, writes in delayed_commits:
-            cluster.metadata.revision = revision - 1  # other writers advance it
-            if has_trigger:
-                commit(expected_revisions, writes)
-        await asyncio.sleep(10)
-        assert RUNS_PREFIX + "lost" not in cluster.metadata.entries
-        status = await get_cluster_status(first)
-        assert_correct(not status.is_healthy, "the status passes on a store that lacks a run")
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a recovery takes a rolled-back witness table for that of a full disk")
-@pytest.mark.parametrize("has_missed_epoch", [False, True])
-def test_recovery_loses_no_pin_with_old_witness_tables(has_missed_epoch, has_trigger):
-    async def steps(cluster):
-        *majority, third = cluster.machines
-        await create_sealed_run(third)
-        await stop_cleanly([third])
-        old_tables = [m.file_system.take_snapshot()[WITNESS_FILE_NAME] for m in majority]
-        if has_missed_epoch:
-            await restart_with_settings(majority)
-        await pin_run(majority[0])
-        for machine, table in zip(majority, old_tables, strict=True):
-            machine.kill_node()
-            if has_trigger:
-                files = machine.file_system.take_snapshot() | {WITNESS_FILE_NAME: table}
-                machine.file_system.restore_snapshot(files)
-        await recover_with_machines(cluster, cluster.machines)
-        run = await find_run(third)
-        assert run or has_trigger
-        assert_correct(run is None or run.is_pinned, "the run is described without its pin")
-
-    simulate(steps)
 
 
 @xfail_with_trigger("a sealed run does not report the disks that a forced recovery gave up")

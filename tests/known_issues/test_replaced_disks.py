@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from forkline.errors import UnavailableError
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.metadata import METADATA_NAME
@@ -17,7 +15,6 @@ from tests.simulator.test_recovery_faults import (
 )
 from tests.simulator.unchecked_steps import (
     block_messages,
-    delete_run,
     disconnect_store,
     get_cluster_status,
     get_outcome,
@@ -56,11 +53,6 @@ async def roll_back_majority(cluster, *, is_block_copy, is_rolled_back):
     await assert_seal_is_complete_or_refused(third, 2, may_refuse=is_rolled_back)
 
 
-@xfail_with_trigger("a file copy on its original's kernel is trusted like a moved directory")
-def test_seal_omits_no_record_after_a_majority_starts_on_file_copies(has_trigger):
-    simulate(lambda c: roll_back_majority(c, is_block_copy=False, is_rolled_back=has_trigger))
-
-
 @xfail_with_trigger("a rollback by less than one checkpoint looks like a crash")
 def test_seal_omits_no_record_after_a_majority_of_block_devices_is_rolled_back(has_trigger):
     simulate(lambda c: roll_back_majority(c, is_block_copy=True, is_rolled_back=has_trigger))
@@ -89,30 +81,6 @@ def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledg
         )
 
     simulate(steps)
-
-
-@xfail_with_trigger("a deletion is confirmed before a majority of the run's replicas knows of it")
-def test_no_record_is_acknowledged_after_the_deletion_of_its_run(has_trigger):
-    async def steps(cluster):
-        for run_id in map(str, range(20)):
-            names = await create_run(cluster.machines[0], run_id)
-            if set(names).isdisjoint(cluster.list_homes(run_id)[0].names):
-                break
-        else:
-            pytest.fail("each of 20 runs was placed on its home group")
-        replicas = [cluster.nodes[name] for name in names]
-        others = [machine for machine in cluster.machines if machine not in replicas]
-        await submit_records(replicas[0], [0], run_id)
-        if has_trigger:
-            disconnect_store(cluster, replicas)
-            partition_machines(cluster, replicas, others)
-        deletion = await get_outcome(delete_run(others[0], run_id))
-        assert deletion == "ok" or has_trigger
-        await asyncio.sleep(2)
-        submission = await get_outcome(submit_records(replicas[0], [1], run_id))
-        assert_correct((deletion, submission) != ("ok", "ok"), "both were acknowledged")
-
-    simulate(steps, node_count=6)
 
 
 @xfail_with_trigger("a delayed creation names the epochs of disks that were replaced meanwhile")

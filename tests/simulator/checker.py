@@ -261,6 +261,7 @@ class RunChecker:
 
     def check_records(self, before: ClientView, records: list[bytes]) -> None:
         """Check the content of a result, an explanation or an export."""
+        self.check_not_deleted(before)
         with forbid_excuses():
             require(len(set(records)) == len(records), "a read holds a record twice")
             require_subset(records, self.submitted, "a read holds records that no client sent")
@@ -284,7 +285,6 @@ class RunChecker:
             with forbid_excuses():
                 require(document.record_ids == expected_ids, "record_ids differs from the records")
         if document.state == "sealed":
-            self.check_not_deleted(before)
             is_same = encoded.startswith((self.sealed_result or b"none}").removesuffix(b"}"))
             require(is_same, "a sealed reply differs from the committed result")
             self.update_view(is_sealed=True)
@@ -312,6 +312,7 @@ class RunChecker:
             require(self.has_tombstone, "410 for a run that is not deleted")
             self.update_view(is_deleted=True)
         elif isinstance(error, RunIncompleteError):
+            self.check_not_deleted(before)
             kept = before.records - self.forfeited
             require(not self.is_complete(kept), "409 run_incomplete for a complete run")
         else:

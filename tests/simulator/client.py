@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import (
@@ -58,8 +57,10 @@ class RunClient:
             try:
                 await runs.submit(self.run_id, list(records))
             except RunSealedError as error:
+                self.checker.check_not_deleted(before)
                 self.checker.check_late_verdict(records, error.late_record_ids)
                 raise
+            self.checker.check_not_deleted(before)
             self.checker.check_acknowledged(records)
 
         return self._start_request(machine, submit, [record[:4].hex() for record in records])
@@ -191,11 +192,7 @@ class RunClient:
 
 def get_client_view(cluster: Cluster, run_id: str) -> ClientView:
     """Return what a request that starts now must reflect."""
-    known = cluster.checker.runs[run_id].known
-    if cluster.has_old_process():
-        # It and a lagging peer are a majority, which can have missed these in an outage.
-        return dataclasses.replace(known, is_deleted=False, is_pinned=False)
-    return known
+    return cluster.checker.runs[run_id].known
 
 
 async def read_export(runs: RunService, run_id: str, *, late: bool) -> list[bytes]:

@@ -46,9 +46,7 @@ class ClusterClient:
             deleted = await self._read_list(ingress.runs, RunFilter(state="deleted"), 100)
             run_ids.update(info.run_id for info in deleted)
             for run_id, known in before.items():
-                # A deletion that no client was told of can be undone between the two lists.
-                is_due = self._cluster.checker.runs[run_id].is_due_in_list(known, None)
-                is_due |= known.implies_creation() and not self._cluster.metadata.was_replaced
+                is_due = known.implies_creation()
                 require(run_id in run_ids or not is_due, f"a backup lacks {run_id}")
             return "ok"
 

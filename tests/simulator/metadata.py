@@ -11,7 +11,7 @@ import msgspec
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.registry import CLUSTER_ID_KEY, GENERATION_KEY, decode_generation
 from forkline.metadata.store import Entry, Snapshot
-from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from forkline.replication.witness.witness_store import HEADER_KEY, WITNESS_FILE_NAME
 from tests.simulator.disk import SimulatedDisk, resolve_future
 from tests.simulator.event_loop import Handle, ProcessLoop
 from tests.simulator.network import Network
@@ -159,7 +159,8 @@ class SimulatedTable:
         self._disk.rename(temporary_path, WITNESS_FILE_NAME)
         self._disk.sync(".")
         self._entries = entries
-        self._write_history.append(changes)
+        if HEADER_KEY in changes:  # otherwise no copy has changed either
+            self._write_history.append(changes)
 
     def verify_structure(self) -> None:
         """The simulated table has no index."""

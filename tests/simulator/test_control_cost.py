@@ -15,6 +15,7 @@ from forkline.metadata.registry import (
     NOTIFICATIONS_PREFIX,
     RUNS_PREFIX,
 )
+from forkline.replication.witness.token_chain import TOKENS_PREFIX
 from forkline.rpc.transport import Endpoint
 from forkline.schema import RunConfig, RunFilter
 from forkline.service.scaling.load_forecast import LoadForecast
@@ -33,7 +34,7 @@ def record_listed_prefixes(cluster: Cluster) -> Iterator[set[str]]:
     prefixes, list_prefix = set(), cluster.metadata.list_prefix
 
     def record_prefix(prefix, *arguments):
-        prefixes.add(NOTIFICATIONS_PREFIX if prefix.startswith(NOTIFICATIONS_PREFIX) else prefix)
+        prefixes.add(next(filter(prefix.startswith, (NOTIFICATIONS_PREFIX, TOKENS_PREFIX)), prefix))
         return list_prefix(prefix, *arguments)
 
     with mock.patch.object(cluster.metadata, "list_prefix", record_prefix):
@@ -81,7 +82,7 @@ def test_list_and_restart_do_not_scan_the_store():
             await asyncio.sleep(2)
             run_filter = RunFilter(state="deleted", order="newest")
             assert await ClusterClient(cluster).list_runs(home[0], run_filter) == "ok"
-        assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX}
+        assert prefixes == {ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX, TOKENS_PREFIX}
         assert home[0] in list_holders(cluster, client.run_id)
 
     run_script(steps, node_count=6)

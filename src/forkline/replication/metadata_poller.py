@@ -135,13 +135,22 @@ class MetadataPoller:
             )
 
     async def _read_runs(self, notifications: list[Notification]) -> list[Run]:
-        """Most values have already arrived with their confirmation."""
+        """Most values have already arrived with their confirmation.
+
+        A restored store can give a copy's revision to another value, which no token would show.
+        """
         runs, unknown_ids = [], []
+        covered_revision = self._witness.tokens.coverage.max_revision
         for notification in notifications:
             copy = self._witness.copies.get_cached_copy(notification.run_id)
-            if copy and (copy.run.revision, copy.run.version) == (
-                notification.revision,
-                notification.version,
+            if (
+                copy
+                and notification.revision > covered_revision
+                and (copy.run.revision, copy.run.version)
+                == (
+                    notification.revision,
+                    notification.version,
+                )
             ):
                 runs.append(copy.run)
             else:

@@ -53,7 +53,7 @@ async def find_runs(
         # A list of deleted runs must have each that this one omits, so the indexes need them first.
         deleted_runs = [run for run in candidates if run.is_deleted and run.is_unconfirmed]
         await asyncio.gather(
-            *map(confirmed_runs.confirm_run, deleted_runs),
+            *map(confirmed_runs.index_tombstone, deleted_runs),
             *(confirmed_runs.verify_run(run) for run in candidates if not run.has_checksum),
         )
         # A copy can be outdated, even in its creation time.

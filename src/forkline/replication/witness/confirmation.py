@@ -14,13 +14,15 @@ from forkline.metadata.history import includes_run
 from forkline.metadata.model import Run, Stream
 from forkline.metadata.registry import ConditionReader
 from forkline.replication.quorum import Quorums
-from forkline.replication.witness.homes import HomeGroups
+from forkline.replication.witness.homes import HomeGroups, Voters
 from forkline.replication.witness.witness_messages import (
     CheckStore,
     CopyReply,
     ReadCopy,
     RecallOpenRun,
     RecallRun,
+    RetirementReply,
+    RetireStream,
     StaleMetadataError,
     WitnessedRun,
     WitnessReply,
@@ -93,6 +95,7 @@ class ConfirmedRuns:
 
     Appends and listings ask no home group. So a majority of each unarchived stream must fsync
     the value too, or a restored store could make its replicas forget a fence or drop their batches.
+    A tombstone is confirmed only once no quorum of a stream can serve the run any more.
     """
 
     def __init__(self, context: NodeContext, quorums: Quorums) -> None:
@@ -190,6 +193,10 @@ class ConfirmedRuns:
             run = later
         return run
 
+    async def index_tombstone(self, tombstone: Run) -> None:
+        """Have the home group store `tombstone`, which a list needs. The replicas may be down."""
+        await self._send_to_homes(tombstone, None)
+
     async def verify_run(self, run: Run) -> None:
         """Raise unless its home group and its replicas accept `run`, which has no checksum.
 
@@ -251,6 +258,9 @@ class ConfirmedRuns:
                 gathered.append(await self._send_to_replicas(stream, run, timeout_seconds))
         if any(r.outdated_run_ids for replies in gathered for r in replies):
             return False
+        if run.is_deleted and run.is_unconfirmed:
+            await self._context.directory.refresh()  # a removed node may have rejoined
+            await self._retire_streams(run, timeout_seconds)
         if run.is_unconfirmed or not run.has_checksum:
             self._tasks.start(self._publish_confirmation(run))
         return True
@@ -265,6 +275,8 @@ class ConfirmedRuns:
             Endpoint(context.settings.name), request, WitnessedRun, RECALL_TIMEOUT_SECONDS
         )
         context.directory.remember_nodes(witnessed_run.nodes)
+        if witnessed_run.run.is_deleted and witnessed_run.run.is_unconfirmed:
+            await self._retire_streams(witnessed_run.run, RECALL_TIMEOUT_SECONDS)
         return witnessed_run.run, witnessed_run.is_confirmed
 
     async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
@@ -284,6 +296,31 @@ class ConfirmedRuns:
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
         replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
         return list(replies.values())
+
+    async def _retire_streams(self, tombstone: Run, timeout_seconds: float | None) -> None:
+        """A final stream has been fenced, so each request for it reads the run first."""
+        streams = [stream for stream in tombstone.streams if not stream.is_final]
+        timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
+        await asyncio.gather(*(self._retire_stream(tombstone, s, timeout_seconds) for s in streams))
+
+    async def _retire_stream(self, tombstone: Run, stream: Stream, timeout_seconds: float) -> None:
+        """Wait until each majority has a member that refuses the stream, or is removed.
+
+        An unrecovered replica counts only if all answer. Otherwise its previous process and a
+        silent peer, which has not heard of the new epoch, could be a majority.
+        """
+        removed_names = self._context.directory.list_removed_names()
+        names = tuple(name for name in stream.replicas if name not in removed_names)
+        request = RetireStream(tombstone, stream.stream_id)
+        required_count = len(names) - stream.majority + 1
+        replies: dict[str, RetirementReply] = {}
+        for reply_count in range(required_count, len(names) + 1):
+            if sum(reply.is_recovered for reply in replies.values()) >= required_count:
+                return
+            voters = Voters(names, reply_count, stream.epochs)
+            replies = await self._quorums.gather(
+                voters, request, RetirementReply, timeout_seconds, known_replies=replies
+            )
 
     async def _publish_confirmation(self, run: Run) -> None:
         """Let later readers do without the home group. If this fails, a reader repeats it."""

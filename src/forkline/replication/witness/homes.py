@@ -38,7 +38,7 @@ class OutdatedLayoutError(UnavailableError):
     """A node has stored another layout than that of the request."""
 
 
-class _Voters(NamedTuple):
+class Voters(NamedTuple):
     replicas: Names
     majority: int
     epochs: dict[str, int]
@@ -121,7 +121,7 @@ class HomeGroups:
         async def gather_group(group: HomeGroup) -> Iterable[H]:
             nodes = directory.nodes
             epochs = {name: nodes[name].epoch for name in group.names if name in nodes}
-            voters = _Voters(group.names, group.quorum_size, epochs)
+            voters = Voters(group.names, group.quorum_size, epochs)
             request = build_request(group.names, layout.layout_id)
             replies = await self._quorums.gather(voters, request, reply_type, timeout_seconds)
             for name, reply in replies.items():

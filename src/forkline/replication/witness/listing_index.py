@@ -20,6 +20,8 @@ from forkline.storage.sorted_table import SortedTable
 MAX_SCANNED_ENTRIES = 2000  # for each term in one search, which so delays a write by milliseconds
 # In the order of a run's life, so that a run that changes between two scans is in one of them.
 LIVE_STATES = ("open", "sealing", "sealed")
+# A restored store can undo an unconfirmed deletion, so a list of all runs must find such a run.
+DELETING_TERM = "deleting"
 _END = "\x7f"  # sorts after every position
 _KEY_PREFIXES: dict[RunOrder, str] = {"id": "i/", "newest": "t/"}
 _REVERSAL = {code: 0x20 + 0x7E - code for code in range(0x20, 0x7F)}  # of printable ASCII
@@ -62,6 +64,8 @@ def is_in_range(run_filter: RunFilter, created_at: float, run_id: str) -> bool:
 
 def list_index_keys(run: Run) -> list[str]:
     terms = [run.state, *_list_label_terms(run.labels)]
+    if run.is_deleted and run.is_unconfirmed:
+        terms.append(DELETING_TERM)
     return [
         f"{prefix}{term}/{position}"
         for order, prefix in _KEY_PREFIXES.items()
@@ -76,7 +80,7 @@ def search_index(table: SortedTable, run_filter: RunFilter, after: str, limit: i
     if run_filter.state or labels:  # a tombstone has no label
         alternatives = [[*filter(None, [run_filter.state]), *labels]]
     else:
-        alternatives = [[state] for state in LIVE_STATES]
+        alternatives = [[term] for term in (*LIVE_STATES, DELETING_TERM)]
     pages = [_Search(table, run_filter, terms).find_page(after, limit) for terms in alternatives]
     return merge_pages(pages, limit)
 

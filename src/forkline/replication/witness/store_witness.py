@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer, discard_outcome
+from forkline.concurrency import Coalescer, discard_outcome, repeat_forever
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, get_slot
@@ -25,6 +25,7 @@ from forkline.metadata.registry import (
     get_revision,
 )
 from forkline.replication.witness.listing_index import IndexPage
+from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, TokenChain
 from forkline.replication.witness.witness_messages import StaleMetadataError
 from forkline.replication.witness.witness_store import (
     ClockReading,
@@ -53,6 +54,7 @@ class Witness:
     Invariants:
         All copies come from one history of the store: before each write, the store must include
         each new value, and the anchors, which are the newest writes that this node has stored.
+        If delayed commits repeat the anchors on a restored store, `tokens` finds the lost copies.
         A copy outlives the run's archives on this disk, so a recovery of the store finds their run.
         A copy is replaced only by a value that includes it, so no run is sealed twice.
         The same holds for the layout.
@@ -77,6 +79,8 @@ class Witness:
         self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
         self._commits = Coalescer(self._commit_group)
+        self._audits = Coalescer(self._audit_uncovered)
+        self.tokens = TokenChain(context, copies, self.require_stored)
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
         self._uptime_read_at = asyncio.get_running_loop().time()
@@ -88,6 +92,8 @@ class Witness:
     @property
     def has_metadata_copy(self) -> bool:
         """Whether the cluster has formed, and the disk counts in its home group."""
+        if self.tokens.is_verifying_store:
+            return False
         return self.layout.version > 0 and self.copies.header.is_complete and self.may_vote
 
     @property
@@ -159,12 +165,30 @@ class Witness:
         with suppress(StorageFullError):
             await self._commits.get(None)
 
-    async def require_stored(self, copy: Run) -> None:
-        """Mark the store as stale if it lacks `copy`. The anchors can miss that."""
+    async def audit_store(self) -> None:
+        """Like `check_store`, for a vote, which must not rely on the anchors alone."""
+        await self.check_store()
+        await self._audits.get(None)
+
+    async def run(self) -> None:
+        await repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS)
+
+    async def _cover_copies(self) -> None:
+        if not self.refusal:
+            with self._defer_fatal_errors():
+                await self.tokens.cover_copies(self._epoch)
+
+    async def _audit_uncovered(self, _: None) -> None:
+        with self._defer_fatal_errors():
+            await self.tokens.audit_uncovered()
+
+    async def require_stored(self, copy: Run) -> int:
+        """Return the revision of the run's entry, or mark the store as stale if it lacks `copy`."""
         current = await self._registry.find_run(copy.run_id)
         if not includes_run(current, copy):
             with self._defer_fatal_errors():
                 await self._refuse_run(current, copy)
+        return current.revision if current else 0
 
     async def require_healthy(self) -> None:
         """Like `check_store`, and raise any error after which the process must exit."""
@@ -370,7 +394,7 @@ class Witness:
         layout_read = asyncio.ensure_future(self._registry.read_layout())
         listing = asyncio.ensure_future(self._registry.list_nodes())
         # Concurrently, because confirmations wait for this.
-        checks = (self._require_generation(), self._require_anchors())
+        checks = (self._require_generation(), self._require_anchors(), self.tokens.check_token())
         for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome

@@ -34,6 +34,17 @@ class WitnessReply(HomeReply, frozen=True):
     outdated_run_ids: list[str]  # the node has later values of these
 
 
+class RetireStream(PeerRequest, frozen=True):
+    """Refuse the appends and listings of a deleted run's stream. Reply: `RetirementReply`."""
+
+    tombstone: Run
+    stream_id: str
+
+
+class RetirementReply(QuorumReply, frozen=True):
+    is_recovered: bool  # False: an earlier process of the node may still count in a quorum
+
+
 class CheckStore(PeerRequest, frozen=True):
     """Adopt `epochs`, and fail if a new comparison finds the store behind the node's disk.
 

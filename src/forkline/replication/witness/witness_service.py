@@ -14,6 +14,8 @@ from forkline.replication.witness.witness_messages import (
     CopyReply,
     HomeReply,
     ReadCopy,
+    RetirementReply,
+    RetireStream,
     SearchCopies,
     SearchReply,
     WitnessReply,
@@ -36,6 +38,7 @@ class WitnessService:
     def get_handlers(self) -> Handlers:
         return {
             WitnessRuns: self.witness_runs,
+            RetireStream: self.retire_stream,
             CheckStore: self.check_store,
             AuditHome: self.audit_home,
             ReadCopy: self.read_copy,
@@ -51,13 +54,20 @@ class WitnessService:
         epochs = self._replica.get_epochs(request.replicas)
         return WitnessReply(epochs, has_layout, outdated_run_ids)
 
+    async def retire_stream(self, request: RetireStream) -> RetirementReply:
+        stream, table = request.tombstone.get_stream(request.stream_id), self._replica.streams
+        await self._witness.observe_runs([request.tombstone])
+        is_recovered = table.may_confirm(stream.stream_id, stream.epochs)
+        table.retire(stream)
+        return RetirementReply(self._replica.get_epochs(stream.replicas), is_recovered)
+
     async def check_store(self, request: CheckStore) -> bool:
         self._replica.epochs.observe(request.epochs)
-        await self._witness.check_store()
+        await self._witness.audit_store()
         return self._witness.may_vote
 
     async def audit_home(self, request: AuditHome) -> HomeReply:
-        await self._witness.check_store()
+        await self._witness.audit_store()
         has_layout = await self._prepare_vote(request.layout_id)
         return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
@@ -85,7 +95,7 @@ class WitnessService:
 
     async def search_copies(self, request: SearchCopies) -> SearchReply:
         witness = self._witness
-        await witness.check_store()
+        await witness.audit_store()
         await self._prepare_vote(request.layout_id)
         page = await witness.search_copies(request.run_filter, request.after, request.limit)
         has_layout = request.layout_id == witness.layout.layout_id

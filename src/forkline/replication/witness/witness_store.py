@@ -6,6 +6,8 @@ Keys of the table:
     nodes                    every `Node` of the cluster
     runs/RUN_ID              `RunCopy`, for each run of which this node is a home or a replica
     expiry/UPTIME/RUN_ID     empty; the replica's sealed, unpinned runs in the order of their seals
+    coverage                 `TokenCoverage`
+    uncovered/REVISION/RUN_ID  empty; the copies that have changed since a token covered them
     i/ and t/                see `forkline.replication.witness.listing_index`
 """
 
@@ -39,6 +41,8 @@ HEADER_KEY = "header"
 NODES_KEY = "nodes"
 COPIES_PREFIX = "runs/"
 EXPIRY_PREFIX = "expiry/"
+COVERAGE_KEY = "coverage"
+UNCOVERED_PREFIX = "uncovered/"
 PREFIX_END = "\x7f"  # sorts after every character of a run ID
 
 logger = logging.getLogger(__name__)
@@ -62,6 +66,17 @@ class ClockReading(msgspec.Struct, frozen=True, array_like=True):
 class RunCopy(msgspec.Struct, frozen=True, array_like=True):
     run: Run
     seal_seen_at: ClockReading | None  # when this node, as a replica, first stored the run's seal
+
+
+class TokenCoverage(msgspec.Struct, frozen=True):
+    """Which copies a store with `token_key` includes. See `TokenChain`."""
+
+    generation_number: int = 0
+    token_key: str = ""
+    # The run ID up to which a pass has covered all copies. None: that pass has ended.
+    last_run_id: str | None = ""
+    has_lost_token: bool = False  # whether the pass began because the store lacked a token
+    max_revision: int = 0  # of the entries that the chain's commits have compared
 
 
 class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -103,13 +118,14 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class WitnessStore:
-    """`header` and `nodes` are the durable values. One task at a time may call `write`."""
+    """`header`, `nodes` and `coverage` are durable. One task at a time may call `write`."""
 
     def __init__(self, disk: Disk, table: SortedTable, header: WitnessHeader) -> None:
         self.header = header
         self.nodes: dict[str, Node] = {}
         # Each receives the `write_count` of every write, which ends only after they have returned.
         self.write_listeners: list[Callable[[int], Awaitable[None]]] = []
+        self.coverage = TokenCoverage()
         self._disk = disk
         self._table = table
         self._reads = CallBatcher(self._read_each)
@@ -132,6 +148,8 @@ class WitnessStore:
         self.header = msgspec.structs.replace(header, format_version=FORMAT_VERSION)
         if NODES_KEY in values:
             self.nodes = msgspec.msgpack.decode(values[NODES_KEY], type=dict[str, Node])
+        for value in (await self._run_operation(self._read_values, [COVERAGE_KEY])).values():
+            self.coverage = msgspec.msgpack.decode(value, type=TokenCoverage)
         if version == 1:
             await self._index_copies()
         return True
@@ -207,6 +225,17 @@ class WitnessStore:
         self.header = header
         self.nodes = self.nodes if nodes is None else nodes
 
+    async def list_uncovered(self, end_revision: int, limit: int) -> list[str]:
+        """Return the index keys of the first uncovered copies below `end_revision`."""
+        end = _format_uncovered_key(end_revision, "")
+        return list(await self._run_operation(self._table.scan, UNCOVERED_PREFIX, end, limit))
+
+    async def write_coverage(self, coverage: TokenCoverage, covered_keys: list[str]) -> None:
+        """It may overlap with `write`, which gives a changed copy another index key."""
+        values = {**dict.fromkeys(covered_keys), COVERAGE_KEY: msgspec.msgpack.encode(coverage)}
+        await self._run_operation(self._table.write, values)
+        self.coverage = coverage
+
     async def verify_structure(self) -> None:
         await self._run_operation(self._table.verify_structure)
 
@@ -229,8 +258,12 @@ class WitnessStore:
             raise WitnessDamagedError(str(error)) from error
 
 
-def get_indexed_run_id(expiry_key: str) -> str:
-    return expiry_key.rpartition("/")[2]
+def get_indexed_run_id(index_key: str) -> str:
+    return index_key.rpartition("/")[2]
+
+
+def _format_uncovered_key(revision: int, run_id: str) -> str:
+    return f"{UNCOVERED_PREFIX}{revision:020d}/{run_id}"
 
 
 def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
@@ -241,7 +274,7 @@ def _list_empty_keys(copy: RunCopy | None) -> set[str]:
     if copy is None:
         return set()
     run = copy.run
-    keys = set(list_index_keys(run))
+    keys = {*list_index_keys(run), _format_uncovered_key(run.revision, run.run_id)}
     if copy.seal_seen_at and not (run.is_deleted or run.is_pinned):
         keys.add(_format_expiry_key(copy.seal_seen_at.uptime_seconds, run.run_id))
     return keys

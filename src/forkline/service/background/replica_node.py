@@ -140,6 +140,7 @@ async def _serve_and_maintain(
         parts = (replica, reconciler, retention, handoffs, updates, *meters, *services)
         async with serve(dict(item for part in parts for item in part.get_handlers().items())):
             group.create_task(updates.announce_start())
+            group.create_task(witness.run())
             group.create_task(handoffs.run())
             group.create_task(retention.run())
             group.create_task(monitor.run())

@@ -1,0 +1,23 @@
+# Records got 200 after their run's deletion
+
+**Found by** the fault test, 0.5 s after a 204 during a partition. It was documented then.
+
+**How it showed.** Replicas that were cut off from etcd acknowledged records and served reads of a deleted run.
+
+**Cause.** Only the home group confirmed a tombstone. The replicas got one request whose failure was ignored, so that a run on dead
+nodes could be aborted.
+
+**Fix.** A tombstone is confirmed, and a client gets 204 or 410, only once every majority of each unfinished stream has a replica that
+has retired the stream, or is removed.
+
+- A new or cloned disk proves nothing about its node's previous process, which can form a majority with a peer that is cut off. Waiting for its
+  recovery would make a run with lost disks undeletable, so it counts if all replicas answer.
+- A full disk retires the stream in memory. Its next start reads the tombstone from etcd.
+- A list needs only the home group to store a tombstone, so a pending deletion blocks none.
+
+The simulator had also excused a backup that lacked a run whose unconfirmed deletion a restore had undone between its two lists. Such a tombstone
+now stays in the index of all runs, so the first list stores it on a majority.
+
+**Cost.** Deleting an open run gets 503 while a majority of its nodes is down. It takes effect when they return, also on empty directories.
+
+**Test.** `tests/simulator/test_deletions.py`. The simulator and the fault test now require a refusal of every request after a deletion.
