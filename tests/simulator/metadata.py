@@ -107,6 +107,9 @@ class SimulatedStore:
     async def commit(self, expected_revisions: Mapping[str, int], writes: Writes) -> int | None:
         return await self._call("commit", self._server.commit, expected_revisions, writes)
 
+    async def require_writable(self) -> None:
+        await self._call("probe", self._server.commit, {"forkline/": 1}, {"forkline/": b""})
+
     async def compact(self) -> None:
         """The simulated store keeps no superseded revisions."""
 

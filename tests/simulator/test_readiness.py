@@ -2,6 +2,7 @@
 
 import asyncio
 
+from forkline.metadata.endpoints import MetadataQuotaError
 from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
@@ -56,5 +57,15 @@ def test_status_judges_each_node_by_its_own_reserve():
         await restart_with_settings([first], reserved_disk_bytes=2 * first.file_system.free_bytes)
         status = await get_cluster_status(second)
         assert status.nodes[0].state == "storage_full", status.nodes[0].state
+
+    simulate(steps)
+
+
+def test_status_fails_while_etcd_refuses_writes_for_its_quota():
+    async def steps(cluster):
+        cluster.metadata.commit = lambda *_: MetadataQuotaError("database space exceeded")
+        status = await get_cluster_status(cluster.machines[0])
+        assert not status.is_healthy
+        assert "--quota-backend-bytes" in status.problems[0]
 
     simulate(steps)

@@ -22,7 +22,7 @@ _ADVICE_BY_TEXT = {
     "authentication failed": "etcd rejects --metadata-user or the --metadata-password-file",
     PERMISSION_DENIED_TEXT: (
         "etcd denies --metadata-user the request: grant it readwrite on the prefix 'forkline/', "
-        "and the role root for defragmentation"
+        "and the role root for compaction and defragmentation"
     ),
 }
 _MISSING_GATEWAY_ADVICE = (

@@ -17,6 +17,7 @@ from forkline.tls import create_client_context
 
 HEDGE_DELAY_SECONDS = 0.25  # doubles after each round over the endpoints
 QUOTA_ERROR_TEXT = "database space exceeded"
+LEARNER_ERROR_TEXT = "rpc not supported for learner"  # with status 400 from etcd 3.6 on
 
 
 class MetadataRequestError(ForklineError):
@@ -106,9 +107,8 @@ class Endpoints:
                     return response
                 if self._have_all_failed(errors, (EndpointDownError, MetadataAccessError)):
                     break
-                if self._have_all_failed(errors, (EndpointDownError, EndpointHistoryError)):
-                    # No member has the known history, so the store was replaced. Later requests
-                    # read the new one, which the replicas then compare with their disks.
+                if self._is_store_replaced(errors):
+                    # Later requests read the new one, which the replicas compare with their disks.
                     self._highest_revision, self._cluster_id = 0, ""
                     break
                 if offset == len(self.urls) - 1:
@@ -123,6 +123,13 @@ class Endpoints:
         if self._have_all_failed(errors, (MetadataAccessError,)):
             raise MetadataAccessError(f"the metadata store refuses this node ({causes})")
         raise UnavailableError(f"the metadata store is unavailable ({causes})")
+
+    def _is_store_replaced(self, errors: dict[str, EndpointError]) -> bool:
+        """Whether most members, or all that are up, have another history. One may be silent."""
+        count = sum(isinstance(error, EndpointHistoryError) for error in errors.values())
+        return 2 * count > len(self.urls) or self._have_all_failed(
+            errors, (EndpointDownError, EndpointHistoryError)
+        )
 
     def _have_all_failed(
         self, errors: dict[str, EndpointError], error_classes: tuple[type[EndpointError], ...]
@@ -260,5 +267,6 @@ def _decode_response(url: str, status: int, body: bytes) -> EtcdResponse:
         )
     if advice := authentication.explain_refusal(status, text):
         raise MetadataAccessError(f"{url}: {advice} (HTTP {status})")
-    error_class = MetadataRequestError if status == 400 else EndpointError
+    is_invalid = status == 400 and LEARNER_ERROR_TEXT not in text
+    error_class = MetadataRequestError if is_invalid else EndpointError
     raise error_class(f"{url}: HTTP {status}: {text}")

@@ -16,6 +16,7 @@ from forkline.metadata import etcd_messages
 from forkline.metadata.endpoints import (
     EndpointError,
     Endpoints,
+    MetadataAccessError,
     MetadataQuotaError,
     MetadataRequestError,
 )
@@ -34,6 +35,7 @@ from forkline.settings import MetadataLogin, TlsSettings
 DEFAULT_TIMEOUT_SECONDS = 5.0
 MAINTENANCE_TIMEOUT_SECONDS = 60.0
 QUOTA_COMPACTION_SECONDS = 30.0  # least time between compactions that refused writes trigger
+MIN_FREE_QUOTA_BYTES = 2**19  # with less after a defragmentation, etcd still counts as full
 KEY_PAGE_SIZE = 5000
 KEY_NUMBER_BYTES = 256  # more than any key has
 SCAN_RETRY_SECONDS = 10.0  # an election must not end a scan that takes minutes
@@ -134,7 +136,16 @@ class EtcdStore:
             response = await self._endpoints.send_once(url, etcd_messages.TXN_PATH, request)
         return response.header.revision if response.succeeded else None
 
+    async def require_writable(self) -> None:
+        await self._probe_quota(0)
+
     async def compact(self) -> None:
+        try:
+            await self._compact_and_clear_alarms()
+        except MetadataAccessError as error:
+            logger.warning("cannot compact etcd, which needs its auto-compaction then: %s", error)
+
+    async def _compact_and_clear_alarms(self) -> None:
         # Past its quota, etcd 3.4.16 refuses every txn. An outdated revision only compacts less.
         probe = RangeRequest(REVISION_PROBE_KEY)
         response = await self._endpoints.send_hedged(etcd_messages.RANGE_PATH, probe)
@@ -218,6 +229,13 @@ class EtcdStore:
         for alarm in alarms:
             request = replace(alarm, action="DEACTIVATE")
             await self._endpoints.send_hedged(etcd_messages.ALARM_PATH, request)
+        await self._probe_quota(MIN_FREE_QUOTA_BYTES)
+
+    async def _probe_quota(self, size: int) -> None:
+        """Have etcd raise its alarm unless `size` bytes fit. It checks that before it compares."""
+        comparison = RevisionComparison(REVISION_PROBE_KEY, 1)
+        put = Operation(request_put=KeyValue(REVISION_PROBE_KEY, bytes(size)))
+        await self._endpoints.send_hedged(etcd_messages.TXN_PATH, TxnRequest([comparison], [put]))
 
     async def _compact_history(self, url: str, revision: int) -> None:
         """Compact up to `revision`, and wait until the member at `url` has freed the pages."""

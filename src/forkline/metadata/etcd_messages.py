@@ -57,6 +57,11 @@ class TxnRequest(msgspec.Struct, omit_defaults=True):
     failure: list[Operation] = []  # only of a txn without comparisons, so never applied
 
 
+class Member(msgspec.Struct):
+    member_id: str = msgspec.field(name="ID")
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+
+
 class CompactionRequest(msgspec.Struct):
     revision: int
     physical: bool
@@ -87,6 +92,7 @@ class EtcdResponse(msgspec.Struct, omit_defaults=True):
     succeeded: bool = False
     responses: list[OperationResponse] = []
     alarms: list[Alarm] = []
+    members: list[Member] = []
     token: str = ""
 
 

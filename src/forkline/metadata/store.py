@@ -46,6 +46,9 @@ class KeyValueStore(Protocol):
         To exclude that, compare and write a key that exists already or is never deleted.
         """
 
+    async def require_writable(self) -> None:
+        """Raise `MetadataQuotaError` if the store is past its quota. It changes nothing."""
+
     async def compact(self) -> None:
         """Discard superseded revisions, and lift a quota alarm. Call it every few minutes."""
 

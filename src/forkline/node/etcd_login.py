@@ -5,6 +5,7 @@ etcd executes a `text/plain` POST from any origin, and has no option that refuse
 
 import asyncio
 import secrets
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -47,17 +48,31 @@ def enable_authentication(urls: list[str], tls: TlsSettings | None, login: Metad
         "enable": _AuthRequest(),
     }
 
-    async def send_steps() -> None:
+    async def send_steps(endpoints: Endpoints) -> None:
+        for path, request in steps.items():
+            await _send_step(endpoints, f"/v3/auth/{path}", request)
+
+    run_with_endpoints(urls, tls, login, send_steps)
+
+
+def run_with_endpoints(
+    urls: list[str],
+    tls: TlsSettings | None,
+    login: MetadataLogin | None,
+    operation: Callable[[Endpoints], Awaitable[None]],
+) -> None:
+    """Run `operation` on a client of the etcd at `urls`, and wait for it."""
+
+    async def open_and_run() -> None:
         endpoints = Endpoints(urls, tls, None, TIMEOUT_SECONDS, login)
         try:
-            for path, request in steps.items():
-                await _send_step(endpoints, f"/v3/auth/{path}", request)
+            await operation(endpoints)
         finally:
             await endpoints.close()
 
     # On a thread, because the caller may run an event loop.
     with ThreadPoolExecutor(1) as executor:
-        executor.submit(asyncio.run, send_steps()).result()
+        executor.submit(asyncio.run, open_and_run()).result()
 
 
 async def _send_step(endpoints: Endpoints, path: str, request: _AuthRequest) -> None:

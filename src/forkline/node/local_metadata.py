@@ -15,7 +15,8 @@ import msgspec
 from forkline.errors import ConfigurationError, CorruptDataError
 from forkline.metadata.sqlite_server import SqliteServer
 from forkline.node.atomic_files import write_file_atomically
-from forkline.node.etcd_login import enable_authentication, load_or_create_login
+from forkline.node.etcd_login import enable_authentication, load_or_create_login, run_with_endpoints
+from forkline.node.etcd_peer_urls import add_https_peer_urls
 from forkline.node.listeners import open_listener, reserve_port
 from forkline.node.local_process import LOOPBACK_HOST, LocalProcess, wait_until_ready
 from forkline.settings import MetadataLogin, TlsSettings
@@ -44,8 +45,7 @@ class MetadataLayout(msgspec.Struct, frozen=True):
     kind: MetadataKind
     member_count: int
     ports: list[int]  # each member's client port, then (etcd) each member's peer port
-    # A browser refuses etcd's self-signed certificate. Members store each other's URLs, so the
-    # scheme of a directory cannot change.
+    # A browser refuses etcd's self-signed certificate. 0.1.0 used "http".
     peer_scheme: Literal["http", "https"] = "http"
 
 
@@ -97,6 +97,13 @@ def run_metadata(
                 raise
             with _rename_damaged_directory(directory):
                 metadata = stack.enter_context(run_store())
+        layout = _read_layout(directory / "layout.json")
+        if kind == "etcd" and layout.peer_scheme == "http":
+            run_with_endpoints(metadata.urls, tls, metadata.login, add_https_peer_urls)
+            stack.close()
+            layout = msgspec.structs.replace(layout, peer_scheme="https")
+            write_file_atomically(directory / "layout.json", msgspec.json.encode(layout))
+            metadata = stack.enter_context(run_store())
         yield metadata
 
 

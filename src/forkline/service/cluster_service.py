@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext, describe_other_protocol
 from forkline.errors import ConflictError, NotFoundError, UnavailableError
+from forkline.metadata.endpoints import MetadataQuotaError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Run, get_replication_factor
 from forkline.replication.archive_placement import get_membership
@@ -35,6 +36,10 @@ METADATA_TIMEOUT_SECONDS = 2.0
 # The replicas learn of an operator's change at their next poll, for which its request waits.
 ADOPTION_TIMEOUT_SECONDS = 2.0
 ADOPTION_POLL_SECONDS = 0.1
+QUOTA_MESSAGE = (
+    "etcd is past its quota, so no run can be created or sealed; if that lasts, raise its "
+    "--quota-backend-bytes"
+)
 NO_VOTE_MESSAGE = "votes once it has copied the metadata and reached the other nodes of its group"
 
 Membership = Literal["member", "draining", "removed"]
@@ -68,10 +73,14 @@ class ClusterService:
 
     async def get_status(self) -> ClusterStatus:
         is_metadata_available, layout = True, Layout()
+        problems: list[str] = []
         try:
             async with asyncio.timeout(METADATA_TIMEOUT_SECONDS):
                 await self._context.directory.refresh()
                 layout, _ = await self._context.registry.read_layout()
+                await self._context.registry.store.require_writable()
+        except MetadataQuotaError:
+            is_metadata_available, problems = False, [QUOTA_MESSAGE]
         except (UnavailableError, TimeoutError):
             is_metadata_available = False
         nodes = self._list_nodes()
@@ -79,7 +88,7 @@ class ClusterService:
         replicas = await self._collect_statuses()
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
-        problems = refusals[:1] + await self._describe_blockers(replicas)
+        problems += refusals[:1] + await self._describe_blockers(replicas)
         problems += filter(None, map(_describe_problem, nodes, statuses))
         replication_factor = membership.replication_factor
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
