@@ -6,6 +6,7 @@ from calibration.score_designs import Effects, ScoreDesign
 from tests.known_issues.expected_failures import xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
+from tests.pooling.scores.test_carried_scores import draw_carried_scores
 
 
 @xfail_with_trigger("scattered failures hide that a fork can fail whole")
@@ -47,13 +48,8 @@ def test_uneven_forks_with_clones_are_covered(has_trigger):
     assert_coverage(draw_records, 0)
 
 
-@xfail_with_trigger("over four workers on the same tests are taken for replicates")
-def test_passes_that_many_workers_carry_over_are_covered(has_trigger):
-    def draw_records(rng):
-        passes = np.maximum.accumulate(rng.random((8, 2, 200)) < 0.5, axis=1)
-        return [
-            build_record(f"{seed}-{n * has_trigger}", name_scores(passes[seed, n].tolist()), "s")
-            for seed, n in np.ndindex(8, 2)
-        ]
+@xfail_with_trigger("independent workers on few tests often keep all passes of another")
+def test_passes_that_several_seeds_carry_over_in_short_shards_are_covered(has_trigger):
+    shape = (25, 8, 2, 20) if has_trigger else (5, 8, 2, 100)
 
-    assert_coverage(draw_records, 0.5)
+    assert_coverage(lambda rng: draw_carried_scores(rng, shape), 0.5)

@@ -11,6 +11,7 @@ from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.results import Comparison, Explanation
 from forkline.schema import PoolingOptions
 from tests.pooling.scores.score_builders import build_record, name_scores
+from tests.pooling.scores.test_carried_scores import draw_carried_scores
 
 
 def build_one_test_attempts(scores, attempt_counts, has_new_ids=False):
@@ -94,6 +95,11 @@ def draw_graded_passes_carried_over(rng):
     return records, scores[:, 0].mean()
 
 
+def draw_scores_carried_over_by_many_workers(rng):
+    records = draw_carried_scores(rng, (2, 6, 2, 80), "costs")
+    return records, pool(records[::2]).estimate
+
+
 ORDERED_DESIGNS = [draw_retried_errors, draw_retries_on_a_shared_suite]
 DESIGNS = [
     draw_speculative_copies,
@@ -102,6 +108,7 @@ DESIGNS = [
     draw_best_scores_so_far,
     draw_graded_passes_carried_over,
     draw_passes_carried_over_on_a_shared_suite,
+    draw_scores_carried_over_by_many_workers,
     *ORDERED_DESIGNS,
 ]
 

@@ -32,6 +32,7 @@ from forkline.pooling.scores.score_queries import (
     KeyedSums,
     NewScoresQuery,
     ReexecutionRule,
+    ReferenceScoresQuery,
     RetryRule,
 )
 from forkline.records.record_layout import TEST_CASE_MASK
@@ -293,6 +294,24 @@ class SelectedScores:
         answer = np.zeros((3, self._record_count), np.int64)
         answer[:, self.positions[segments]] = counts
         return answer
+
+    def compare_references(self, query: ReferenceScoresQuery) -> Array:
+        """Return this partition's answer to `query`."""
+        is_metric = self._find_metric_segments(query.metric)
+        log_arrays = self._get_score_arrays(self._get_min_repeat_count(is_metric))
+        segments, groups, _ = self._sort_segments(is_metric, query.records)
+        positions, record_segments = self.positions[segments], np.full(self._record_count, -1)
+        record_segments[positions] = segments
+        size, count = self.log.segments[segments, KEY_COUNT].max(initial=0), len(query.references.T)
+        counts = np.zeros((3, self._record_count, count), np.int32)
+        kernels.compare_references(
+            log_arrays,
+            (segments, groups, positions),
+            (record_segments[query.references], np.array(query.thresholds), float(query.sign)),
+            (np.empty(size), allocate_zeros((self.key_count, 2), float)),
+            counts,
+        )
+        return counts
 
     def _compare_reexecutions(
         self, log_arrays: tuple[Any, ...], is_metric: Array, records: Grouping

@@ -437,6 +437,39 @@ def compare_reexecutions(log: Any, order: Any, scratch: Any, counts: Any, extrem
 
 
 @compile_kernel
+def compare_references(log: Any, order: Any, references: Any, scratch: Any, counts: Any) -> None:
+    """Write the answer to `ReferenceScoresQuery`. A reference without a segment is -1."""
+    segments, groups, positions = order
+    reference_segments, thresholds, sign = references
+    buffer, states = scratch  # of each key: the latest reference's number, and its score
+    start = number = 0
+    while start < len(segments):
+        end = _find_run_end(groups, start, len(segments))
+        for column in range(thresholds.shape[1]):
+            reference, number = reference_segments[groups[start], column], number + 1
+            threshold = thresholds[groups[start], column]
+            if reference < 0 or threshold == np.inf:
+                continue
+            means = _load_means(log, reference, buffer)
+            for i in range(len(means)):
+                key = get_key(log[1], log[0][reference], i)
+                states[key, 0], states[key, 1] = number, sign * means[i]
+            for index in range(start, end):
+                segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
+                lower_count = equal_count = higher_count = 0
+                for i in range(len(means)):
+                    key, score = get_key(log[1], segment, i), sign * means[i]
+                    is_held, other_score = states[key, 0] == number, states[key, 1]
+                    is_good = is_held & (other_score >= threshold)
+                    lower_count += is_good & (score < other_score)
+                    equal_count += is_good & (score == other_score)
+                    higher_count += is_held & (score >= threshold) & (score > other_score)
+                row = counts[:, positions[index], column]
+                row[0], row[1], row[2] = lower_count, equal_count, higher_count
+        start = end
+
+
+@compile_kernel
 def find_repeat_limit(log: Any, segments: Any, min_counts: Any, is_selected: Any) -> int:
     """Return the fewest repeats of a selected key. `min_counts` includes each segment's nulls."""
     limit = MAX_REPEATS

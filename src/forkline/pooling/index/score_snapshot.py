@@ -67,6 +67,8 @@ class ScoreSnapshot:
                     return self._sum_attempts(query)
                 case queries.DifferingScoresQuery():
                     return self.selection.count_differing_scores(query)
+                case queries.ReferenceScoresQuery():
+                    return self.selection.compare_references(query)
                 case queries.RepeatLimitQuery():
                     is_selected = self._select_tests(query.sample)
                     return self.selection.find_repeat_limit(query.sample.metric, is_selected)

@@ -2,13 +2,15 @@
 
 import math
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import compute_chi_squared_ratio, sum_ordered
-from forkline.pooling.queries import Integers, Rounds
+from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE
+from forkline.pooling.scores.carried_scores import find_carrying_records
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.score_queries import (
     DifferingScoresQuery,
@@ -17,7 +19,7 @@ from forkline.pooling.scores.score_queries import (
 # Under 1% of the pairs of records with this many continuous scores are ordered by chance.
 _MIN_ORDERED_TEST_COUNT = 8
 _SIGN_TEST_SIGNIFICANCE = 0.01
-_MAX_CARRYING_RECORD_COUNT = 4  # more workers on the same tests are replicates
+_MAX_CARRYING_RECORD_COUNT = 4  # `carried_scores.py` tests any number
 
 
 @dataclass(frozen=True)
@@ -53,9 +55,20 @@ def find_attempt_groups(run: RecordSet, metric: str) -> Rounds[Integers]:
         attempts[column.positions[found.rows[is_open]]] = found.highest[found.groups[is_open]]
     # Different workers form groups only if the whole run shows that scores are carried over.
     keys = columns.test_set_indexes
-    if found := (yield from _compare_records(run, metric, keys, _MAX_CARRYING_RECORD_COUNT)):
+    tasks: list[Rounds[Any]] = [
+        _compare_records(run, metric, keys, _MAX_CARRYING_RECORD_COUNT),
+        find_carrying_records(run, metric),
+    ]
+    found, positions = yield from gather_rounds(tasks)
+    if found:
         is_open = _find_carried_scores(run, found, column.is_pass_fail)[found.groups]
         attempts[column.positions[found.rows[is_open]]] = found.highest[found.groups[is_open]]
+    if len(positions):
+        estimates = np.zeros(len(attempts))
+        estimates[column.positions] = column.compute_estimates()
+        positions = positions[np.lexsort((run.fingerprints[positions], -estimates[positions]))]
+        _, firsts, groups = np.unique(keys[positions], return_index=True, return_inverse=True)
+        attempts[positions] = positions[firsts[groups]]
     return attempts
 
 

@@ -279,6 +279,26 @@ class DifferingScoresQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
+class ReferenceScoresQuery(MergedQuery):
+    """Compares each record with each reference of its group, with all scores times `sign`.
+
+    The answer is indexed by row, record and reference. Where the reference reaches its threshold,
+    row 0 counts the record's lower scores, and row 1 its equal ones. Row 2 counts its higher
+    scores that reach the threshold.
+    """
+
+    metric: str
+    records: Grouping  # the records of a group have the same tests
+    references: Integers  # positions, by group and reference
+    thresholds: Array  # by group and reference
+    sign: int
+
+    def merge_answers(self, answers: Sequence[Array]) -> Any:
+        return np.sum(answers, axis=0, dtype=np.int32)
+
+
+@register_query_type
+@dataclass(frozen=True)
 class RepeatLimitQuery(MergedQuery):
     """The fewest repeats that a test of `sample` has in any record."""
 
