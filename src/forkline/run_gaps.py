@@ -9,7 +9,7 @@ from forkline.errors import InvalidRequestError
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
-    read_export_marks,
+    SURPLUS_EXPORT_FIELD,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Result
@@ -95,26 +95,25 @@ def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
         del arguments["metric"]
     options = MethodOptions(**arguments)
     text = "" if options == MethodOptions() else msgspec.json.encode(options).decode()
-    return marks | {OPTIONS_EXPORT_FIELD: text}
+    surplus = ""
+    if run.expected_workers and not (gap or is_late):
+        surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))
+    return marks | {OPTIONS_EXPORT_FIELD: text, SURPLUS_EXPORT_FIELD: surplus}
 
 
-def list_export_gaps(
-    records: Iterable[bytes], options: MethodOptions, metric: str | None
+def list_omitted_options(
+    marks: Iterable[str], options: MethodOptions, metric: str | None
 ) -> list[str]:
-    """Return sentences on what the exported runs of stored `records` lack.
+    """Return a sentence for each option in the export `marks` for which `options` has the default.
 
-    An option of such a run counts if `options` has its default instead. `metric` is the pooled one.
+    `metric` is the pooled one.
     """
     gaps, given = [], msgspec.to_builtins(options)
-    marks = {item for stored in records for item in read_export_marks(stored).items()}
-    for field, text in sorted(marks):
-        if field == INCOMPLETE_EXPORT_FIELD:
-            gaps.append(text)
-            continue
+    for text in marks:
         try:
             declared = msgspec.to_builtins(msgspec.json.decode(text, type=MethodOptions))
         except msgspec.DecodeError as error:
-            gaps.append(f"{field} is invalid: {error}")
+            gaps.append(f"{OPTIONS_EXPORT_FIELD} is invalid: {error}")
             continue
         gaps += [
             f"an export is compared without its run's option {name}={value!r}"

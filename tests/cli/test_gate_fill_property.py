@@ -13,8 +13,11 @@ from forkline.cli.gate_rule import (
     compute_difference_interval,
     compute_result_interval,
 )
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.filling.filled_gate import FilledGate
 from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction, encode_records
+from forkline.pooling.record_survey import RecordSurvey
 from forkline.schema import PoolingOptions
 
 SEEDS = range(40)
@@ -95,10 +98,29 @@ def pool_incomplete_run(records, missing_count, partition_count=1, **options):
     )
 
 
+def cover_filled_runs(gated, runs, results, assumptions):
+    stored = [list(encode_records(records)) for records in runs]
+    inputs = [
+        GateInput("run", result, has_uneven_workers=RecordSurvey(records).has_uneven_workers)
+        for result, records in zip(results, stored, strict=True)
+    ]
+    gate = FilledGate(inputs, PoolingOptions(score_range=RANGE), assumptions, stored.__getitem__)
+    return gate.widen_interval(gated)
+
+
+def gate_records(records, missing_count=0, **options):
+    result = pool_incomplete_run(records, missing_count)
+    assumptions = dataclasses.replace(ASSUMPTIONS, **options)
+    gated = compute_result_interval(GateInput("a", result), assumptions)
+    return cover_filled_runs(gated, [records], [result], assumptions)
+
+
 def gate_difference(records_a, records_b):
-    item = forkline.compare(records_a, records_b, score_range=RANGE)
+    runs = [records_a, records_b]
+    item = compare_stored(*map(encode_records, runs), PoolingOptions(score_range=RANGE))
     sides = GateInput("a", item.a), GateInput("b", item.b)
-    return compute_difference_interval(item, *sides, ASSUMPTIONS)
+    gated = compute_difference_interval(item, *sides, ASSUMPTIONS)
+    return cover_filled_runs(gated, runs, [item.a, item.b], ASSUMPTIONS)
 
 
 def assert_covers(gated, lowest, highest):
@@ -163,10 +185,8 @@ def test_gate_covers_filled_workers(seed, has_same_overlap, convert):
         }
         for n in range(missing_count)
     ]
-    run = GateInput("a", pool_incomplete_run(convert(records), missing_count))
 
-    assumptions = dataclasses.replace(ASSUMPTIONS, assume_same_overlap=has_same_overlap)
-    gated = compute_result_interval(run, assumptions)
+    gated = gate_records(convert(records), missing_count, assume_same_overlap=has_same_overlap)
 
     filled = (convert(records + fill_scores(missing, value)) for value in RANGE)
     assert_covers(gated, *(forkline.pool(item, score_range=RANGE) for item in filled))

@@ -202,15 +202,22 @@ def test_dropped_repeats_do_not_pass(run_command, write_scores):
 
 
 def test_three_missing_tests_move_the_bound_and_do_not_block_a_gain(run_command, write_scores):
-    for candidate in (
-        omit_tests(BETTER, PASSED_TESTS[:3]),
-        BETTER | dict.fromkeys(PASSED_TESTS[:3]),
+    omitted, baseline = omit_tests(BETTER, PASSED_TESTS[:3]), build_records(BASELINE)
+    records, filled_lowers = build_records(omitted), []
+    for index, item in enumerate(records):  # Any one worker may have failed all three.
+        failed = item | {"scores": item["scores"] | dict.fromkeys(PASSED_TESTS[:3], 0)}
+        filled = [*records[:index], failed, *records[index + 1 :]]
+        filled_lowers.append(forkline.compare(filled, baseline).interval.lower)
+    filled_shift = min(filled_lowers) - forkline.compare(records, baseline).interval.lower
+    for candidate, (min_shift, max_shift) in (
+        (omitted, (filled_shift - 0.002, filled_shift + 1e-9)),
+        (BETTER | dict.fromkeys(PASSED_TESTS[:3]), (-0.005, -0.003)),
     ):
         gate = ["compare", write_scores(candidate), write_scores(BASELINE), "--at-least", 0]
         document = run_command(*gate, "--json").parse_json()
         (part,), shift = document["missing"]["parts"], document["missing"]["lower_shift"]
         assert part["share"] == pytest.approx(0.003)
-        assert -0.005 < shift < -0.003
+        assert min_shift < shift < max_shift
         assert document["gate_interval"]["lower"] == document["interval"]["lower"] + shift
         sentence = f"Missing scores move the lower bound by {shift:+.4f}"
         assert sentence in run_command(*gate).stdout
@@ -310,6 +317,11 @@ def test_open_run_does_not_hide_omitted_tests(is_shared, assume_random_order):
         records = [item | {"scores": scores} for item in records[:10]]
     comparison = forkline.compare(records, build_records(BASELINE))
     comparison = replace(comparison, a=expect_workers(comparison.a, 20, "provisional"))
+
+    if assume_random_order:  # The baseline shows that the omitted tests are the hard ones.
+        with pytest.raises(ConflictError, match="order is not random"):
+            gate_comparison(comparison, assume_random_order=True, score_range=(0, 1))
+        comparison = replace(comparison, b=replace(comparison.b, estimate=0.8))
 
     gated = gate_comparison(comparison, assume_random_order=assume_random_order, score_range=(0, 1))
 

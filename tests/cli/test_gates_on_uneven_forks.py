@@ -1,14 +1,12 @@
 """Gates and verdicts allow for small forks, and for fork sizes that predict a subset's scores."""
 
-import dataclasses
 import random
 
 import pytest
 
 import forkline
-from forkline.cli.gate_rule import GateInput, compute_result_interval
 from tests.cli import test_gate_fill_property as fill_property
-from tests.cli.test_gate_fill_property import ASSUMPTIONS, gate_difference
+from tests.cli.test_gate_fill_property import gate_difference, gate_records
 
 
 def build_forked_run(fork_sizes, shared_count, private_count, draw_score):
@@ -35,9 +33,8 @@ def assert_covers_omitted_failures(fork_sizes, shared_count, omitted_count, rate
     partial = [*others, last | {"scores": kept}]
     filled = [*others, last | {"scores": dict.fromkeys(last["scores"], False) | kept}]
     expected = forkline.pool(filled)
-    assumptions = dataclasses.replace(ASSUMPTIONS, expected_tests=expected.distinct_evidence.count)
 
-    gated = compute_result_interval(GateInput("a", forkline.pool(partial)), assumptions)
+    gated = gate_records(partial, expected_tests=expected.distinct_evidence.count)
 
     assert gated.interval.lower <= expected.interval.lower
     expected_lower = forkline.compare(filled, baseline).interval.lower

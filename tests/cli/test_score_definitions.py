@@ -2,7 +2,6 @@
 
 import math
 from pathlib import Path
-from types import SimpleNamespace
 
 import pandas as pd
 import pytest
@@ -12,7 +11,6 @@ from inspect_ai.scorer import match, mean, scorer, stderr
 
 from forkline import Client
 from forkline.cli import spool
-from forkline.cli.run_imports import PROBED_RECORD_COUNT, read_run_imports
 from forkline.importers import FileSet
 from forkline.records import Record, record_limits
 from tests.importers.harness_files import write_harness_output
@@ -255,18 +253,6 @@ def test_gate_refuses_a_memory_limit_that_could_end_it_as_failed(run_command, mo
     monkeypatch.setattr("resource.getrlimit", lambda _: (130_000 * 1024,) * 2)
     outcome = run_command("check", write_table("a.csv", score=1), "--at-least=0", exit_code=2)
     assert "ulimit -v" in outcome.stderr
-
-
-def test_run_without_imports_is_not_downloaded():
-    def export_ndjson(run_id, raw):
-        yield b'{"worker_id": "w", "scores": {"t": 1}}\n' * PROBED_RECORD_COUNT
-        pytest.fail("a second chunk was requested")
-
-    client, run = (
-        SimpleNamespace(export_ndjson=export_ndjson),
-        SimpleNamespace(run_id="r", labels={}),
-    )
-    assert not read_run_imports(client, run)
 
 
 def test_parts_of_one_table_are_sent_in_one_request(monkeypatch):

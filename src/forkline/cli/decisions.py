@@ -18,10 +18,12 @@ from forkline.cli.options import (
 )
 from forkline.cli.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 
 if TYPE_CHECKING:
     from forkline.cli.gate_rule import Assumptions, Gate, GateInput, GateInterval
     from forkline.cli.sources import Source
+    from forkline.pooling.filling.filled_gate import FilledGate
     from forkline.results import Comparison, Result
 
 EXIT_CODES = {
@@ -155,6 +157,37 @@ def _build_gate_input(source: "Source", result: "Result") -> "GateInput":
     return GateInput(source.name, result, source.gaps, next(filter(None, metrics), None))
 
 
+def _build_filled_gate(
+    sources: "Sequence[Source]",
+    results: "Sequence[Result]",
+    arguments: dict[str, Any],
+    assumptions: "Assumptions",
+) -> "FilledGate":
+    """Return the second stage of a gate. This downloads each run."""
+    from forkline.cli.sources import RunSource, build_local_options
+    from forkline.pooling.filling.filled_gate import FilledGate
+
+    for source in sources:
+        if assumptions.assume_random_order and isinstance(source, RunSource):
+            source.check_random_order()
+    runs = [
+        dataclasses.replace(
+            _build_gate_input(source, result),
+            gaps=source.gaps or source.survey.list_marks(INCOMPLETE_EXPORT_FIELD),
+            has_uneven_workers=source.survey.has_uneven_workers,
+        )
+        for source, result in zip(sources, results, strict=True)
+    ]
+    options = build_local_options(sources, arguments)
+    return FilledGate(runs, options, assumptions, lambda side: sources[side].reread_records())
+
+
+def _needs_second_stage(gate: "Gate", gated: "GateInterval", results: "Sequence[Result]") -> bool:
+    """Return False for a poll that the first stage leaves undecided."""
+    is_open = any(result.run_id and result.state != "sealed" for result in results)
+    return gate.decide(gated) != "inconclusive" or not is_open
+
+
 def check_run(
     names: Annotated[
         list[str], typer.Argument(metavar="RUN", help="A sealed run, or files as for `pool`.")
@@ -187,7 +220,11 @@ def check_run(
         def read() -> "tuple[Result, GateInterval]":
             result = source.compute_result(arguments)
             check_export_options(source, result, given, arguments)
-            return result, compute_result_interval(_build_gate_input(source, result), assumptions)
+            gated = compute_result_interval(_build_gate_input(source, result), assumptions)
+            if _needs_second_stage(gate, gated, [result]):
+                filled = _build_filled_gate(sources, [result], arguments, assumptions)
+                gated = gate.cover_filled_runs(gated, filled)
+            return result, gated
 
         result, gated = options.read_sources(gate, sources, read)
     decision = gate.decide(gated)
@@ -251,17 +288,24 @@ def compare_runs(
                 check_export_options(source, result, given, arguments)
             return item
 
-        def read() -> "tuple[Comparison, GateInterval]":
+        def read() -> "tuple[tuple[Comparison, FilledGate | None], GateInterval]":
             item = compute_comparison()
             a, b = _build_gate_input(source_a, item.a), _build_gate_input(source_b, item.b)
-            return item, compute_difference_interval(item, a, b, assumptions)
+            gated = compute_difference_interval(item, a, b, assumptions)
+            if not _needs_second_stage(gate, gated, [item.a, item.b]):
+                return (item, None), gated
+            filled = _build_filled_gate(sources, [item.a, item.b], arguments, assumptions)
+            return (item, filled), gate.cover_filled_runs(gated, filled)
 
         if gate.is_set:
-            comparison, gated = options.read_sources(gate, sources, read)
+            (comparison, filled), gated = options.read_sources(gate, sources, read)
         else:
             for source in sources:
                 source.check_sealed()
-            comparison, gated = compute_comparison(), None
+            comparison, filled, gated = compute_comparison(), None, None
+        results = [comparison.a, comparison.b]
+        filled = filled or _build_filled_gate(sources, results, arguments, assumptions)
+        comparison = apply_gate_rule(comparison, filled)
     heading, sentences, fields, exit_code = "comparison", [], {}, ExitCode.SUCCESS
     if gated:
         decision, fields = gate.decide(gated), gate.build_document(gated)
@@ -271,8 +315,6 @@ def compare_runs(
         sentences.append(gate.describe("A - B", decision))
     for source in sources:  # A gate has allowed for what is missing, but a difference has not.
         source.check_complete(options.allow_incomplete or gate.is_set)
-    a, b = _build_gate_input(source_a, comparison.a), _build_gate_input(source_b, comparison.b)
-    comparison = apply_gate_rule(comparison, a, b, assumptions)
     tables = render_comparison(comparison, name_a, name_b, collect_test_names(sources))
     if options.as_json:
         print_json(msgspec.to_builtins(comparison) | fields)

@@ -3,7 +3,8 @@
 import math
 from typing import Any, Literal
 
-from forkline.errors import InvalidRequestError
+from forkline.errors import InvalidRequestError, RunIncompleteError
+from forkline.pooling.filling.filled_gate import FilledGate
 from forkline.pooling.gate_intervals import (
     Assumptions,
     GateInput,
@@ -47,6 +48,17 @@ class Gate:
         if gated.interval.upper < self._minimum or gated.interval.lower > self._maximum:
             return "fail"
         return "inconclusive"
+
+    def cover_filled_runs(self, gated: GateInterval, filled: FilledGate) -> GateInterval:
+        """Return `gated` after the second stage, which also knows the gaps that records mark."""
+        for run in filled.inputs:
+            check_gaps(run.gaps, filled.assumptions.allow_incomplete)
+        try:
+            return filled.widen_interval(gated)
+        except RunIncompleteError:
+            if self.decide(gated) == "inconclusive":  # as it is with any wider interval
+                return gated
+            raise
 
     def describe(self, subject: str, decision: Decision) -> str:
         """Return the decision about `subject` as a sentence."""

@@ -7,8 +7,8 @@ import gc
 import io
 import re
 import resource
-from collections.abc import Iterator, Sequence
-from itertools import chain
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, islice
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +17,6 @@ import msgspec
 from forkline.cli.gate_rule import check_gaps
 from forkline.cli.options import ConnectionOptions, ImportSelection, format_method_options
 from forkline.cli.progress_bar import show_progress
-from forkline.cli.run_imports import read_run_imports
 from forkline.cli.text import print_diagnostic
 from forkline.client import Client
 from forkline.documents import build_pooling_options
@@ -38,13 +37,21 @@ from forkline.importers.file_reader import get_file_name
 from forkline.importers.import_options import format_names
 from forkline.importers.imported_log import ImportedLog
 from forkline.importers.score_definition import DefinedScores
-from forkline.records.export_mark import (
-    OPTIONS_EXPORT_FIELD,
-)
+from forkline.pooling.gate_intervals import MAX_ORDER_Z_SCORE
+from forkline.pooling.record_survey import RecordSurvey
+from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.record_files import parse_record_chunks
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
 from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
-from forkline.schema import RUN_ID_PATTERN, SIDE_OPTION_NAMES, MethodOptions, RunConfig, RunInfo
+from forkline.schema import (
+    RUN_ID_PATTERN,
+    SIDE_OPTION_NAMES,
+    MethodOptions,
+    PoolingOptions,
+    RunConfig,
+    RunInfo,
+)
 
 PROGRESS_INTERVAL = 256
 MIN_MEMORY_LIMIT_BYTES = 2**28
@@ -111,6 +118,7 @@ class FileSource:
         paths: Sequence[str | Path],
         options: ImportOptions,
         allow_unused_options: bool = False,
+        is_gated: bool = False,
     ) -> None:
         gc.set_threshold(GC_THRESHOLD)
         self.name = format_names([get_file_name(path) for path in paths])
@@ -120,6 +128,8 @@ class FileSource:
         )
         self._run_gaps: dict[str, None] = {}  # of archives; an ordered set
         self._configs: list[RunConfig] = []
+        self._is_gated, self._streamed_records = is_gated, list[bytes]()
+        self.survey = RecordSurvey()  # with `is_gated`, of the records that have been read
         if self.files.archive_paths:
             self._add_archive_descriptions()
 
@@ -176,14 +186,22 @@ class FileSource:
 
     def iterate_records(self, allow_empty: bool = False) -> Iterator[bytes]:
         """Yield the stored records. It is an error if there is none, unless `allow_empty`."""
-        count = 0
+        count, keeps_records = 0, self._is_gated and self.files.has_streams
         with show_progress("Reading") as set_progress:
             for count, stored in enumerate(self.files.iterate_records(), start=1):
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
+                if self._is_gated:
+                    self.survey.add_record(stored)
+                if keeps_records:
+                    self._streamed_records.append(stored)
                 yield stored
         if not (count or allow_empty):
             raise InvalidRecordError(f"no records in {self.name}")
+
+    def reread_records(self) -> Iterable[bytes]:
+        """Return the records that `iterate_records` has yielded."""
+        return self._streamed_records or self.files.iterate_records()
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Pool the records."""
@@ -247,6 +265,12 @@ class RunSource:
         """Read the run and its result again. In this order, a sealed run has its sealed result."""
         self.run = self.client.get_run(self.name)
         self.result = self.client.get_result(self.name)
+        vars(self).pop("survey", None)
+
+    @functools.cached_property
+    def survey(self) -> RecordSurvey:
+        """What the metadata and sizes of the records show. The first use downloads them."""
+        return RecordSurvey(self.reread_records())
 
     @property
     def gaps(self) -> list[str]:
@@ -256,7 +280,19 @@ class RunSource:
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
         gap = describe_gap(self.name, self.result, self.run.labels)
-        check_gaps([gap] if gap else [], allow_incomplete)
+        if not allow_incomplete:
+            check_gaps([gap] if gap else self.survey.list_marks(INCOMPLETE_EXPORT_FIELD), False)
+
+    def check_random_order(self) -> None:
+        """Raise a `ConflictError` if the scores of an open, incomplete run change over time."""
+        if self.result.state == "sealed" or not self.result.is_incomplete:
+            return
+        # The export of an open run has the records of each ingress in their order of arrival.
+        if self.survey.compute_order_z_score() > MAX_ORDER_Z_SCORE:
+            raise ConflictError(
+                f"in run {self.name!r}, a worker's time of arrival predicts its score, so their "
+                "order is not random; omit --assume-random-order"
+            )
 
     def check_sealed(self) -> None:
         """Raise a `ConflictError` unless the run is sealed, and has records."""
@@ -274,17 +310,18 @@ class RunSource:
         """Return what the imported scores mean. Refuse gaps that only their records show."""
         if not (self.result.metrics or self.result.unscored_record_count):
             return []  # No record has scores.
-        imports = read_run_imports(self.client, self.run)
+        imports = self.survey.collect_imports(f"run {self.name!r}")
         gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
         check_gaps(gaps, allow_incomplete)
         return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
-        from forkline.records.ingest import parse_body
+        chunks = map(b"".join, download_ndjson(self.client, self.run))
+        # A small export, whose end is a chunk of its own, is then parsed without loading Numba.
+        yield from parse_record_chunks(chain([b"".join(islice(chunks, 8))], chunks))
 
-        for lines in download_ndjson(self.client, self.run):
-            yield from parse_body(b"".join(lines))
+    reread_records = iterate_records
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Return the run's own result, or a new one if `arguments` differ from its options."""
@@ -367,14 +404,21 @@ def check_export_options(
         raise InvalidRequestError(message)
 
 
+def build_local_options(sources: Sequence[Source], arguments: dict[str, Any]) -> PoolingOptions:
+    """Return the options with which this process pools one source, or compares two."""
+    if len(sources) == 1:
+        return build_pooling_options(**arguments)
+    sides = [_resolve_side_arguments(source, arguments) for source in sources]
+    return build_pooling_options(**arguments, sides=sides)
+
+
 def compare_sources(source_a: Source, source_b: Source, arguments: dict[str, Any]) -> Comparison:
     """Return the difference between two sources. Two runs are compared by their cluster."""
     if isinstance(source_a, RunSource) and isinstance(source_b, RunSource):
         return source_a.client.compare(source_a.name, source_b.name, **arguments)
     from forkline.pooling.comparison import compare_stored
 
-    sides = [_resolve_side_arguments(source, arguments) for source in (source_a, source_b)]
-    options = build_pooling_options(**arguments, sides=sides)
+    options = build_local_options([source_a, source_b], arguments)
     records = source_a.iterate_records(), source_b.iterate_records()
     comparison = compare_stored(*records, options, needs_worker_layout=True)
     return msgspec.structs.replace(
@@ -488,7 +532,9 @@ def open_sources(
         run_arguments = resolve_arguments(arguments, list(runs.values()))
         options = selection.build_options(arguments, allow_incomplete, run_arguments)
         files = {
-            index: stack.enter_context(FileSource(names, options, allow_unused_options=True))
+            index: stack.enter_context(
+                FileSource(names, options, allow_unused_options=True, is_gated=True)
+            )
             for index, names in enumerate(sides)
             if index not in runs
         }

@@ -17,7 +17,11 @@ from forkline.importers.import_options import ImportOptions
 from forkline.importers.score_definition import ImportedRecords, read_import_description
 from forkline.importers.table_cells import FORMULA_PATTERN
 from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_role
-from forkline.records.export_mark import EXPORT_FIELDS, INCOMPLETE_EXPORT_FIELD
+from forkline.records.export_mark import (
+    EXPORT_FIELDS,
+    INCOMPLETE_EXPORT_FIELD,
+    SURPLUS_EXPORT_FIELD,
+)
 from forkline.records.record_layout import DEFAULT_METRIC
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
@@ -129,6 +133,7 @@ class _ExportSummary:
                     self.conflicting_tags.add(name)
         self.counts[bool(record.scores)] += 1
         self.marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
+        self.marks.pop(SURPLUS_EXPORT_FIELD, None)  # `list_omissions` has what follows from it
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= any(not text or text != text.strip() for text in texts)
         self.imports.add_record(record.worker_id, record.scores, metadata)

@@ -142,23 +142,22 @@ def _check_against_records(
     client: "Client", run: "RunInfo", source: "FileSource", options: "ImportOptions"
 ) -> None:
     """Refuse logs that contradict the run's first records. A gate checks all of its records."""
-    from forkline.cli.run_imports import read_run_imports
+    from forkline.cli.run_imports import probe_run_imports
     from forkline.importers.definition_checks import check_pooled_scores
 
     parts = source.files.list_defined_scores()
-    imports = read_run_imports(client, run, is_probe=True)
+    imports = probe_run_imports(client, run)
     check_pooled_scores([*imports.list_scores(parts[0].metric), *parts], options)
 
 
 def _label_run(client: "Client", run_id: str, source: "FileSource", run: "RunInfo | None") -> None:
     """Record the files' model and gaps in the run's labels, for later submissions and gates."""
-    from forkline.cli.run_imports import IMPORT_LABEL, MODEL_LABEL
+    from forkline.cli.run_imports import MODEL_LABEL
     from forkline.schema import GAP_LABEL
 
     logs, gaps = source.files.logs, source.gaps
     models = {log.model for log in logs if log.model}
     labels = {MODEL_LABEL: min(models)[:MAX_LABEL_LENGTH]} if len(models) == 1 else {}
-    labels |= {IMPORT_LABEL: logs[0].kind} if logs else {}
     labels |= {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
     labels = {name: value for name, value in labels.items() if not (run and name in run.labels)}
     try:

@@ -68,10 +68,17 @@ def _check_metrics(
     first: DefinedScores, second: DefinedScores, has_shared_tests: bool, is_pooled: bool
 ) -> None:
     a, b = first.definition, second.definition
-    if (name_a := first.source_metric) is None or (name_b := second.source_metric) is None:
-        return
     subject = f"{first.name} and {second.name}"
     remedy = f"pass --metric {DEFAULT_METRIC} if these are one metric"
+    for part, other in (first, second), (second, first):
+        is_unnamed = part.source_metric is None
+        if is_unnamed and other.source_metric in part.definition.excluded_metrics:
+            raise ConflictError(
+                f"{other.name} has the metric {other.source_metric!r} and {part.name} another; "
+                + remedy
+            )
+    if (name_a := first.source_metric) is None or (name_b := second.source_metric) is None:
+        return
     is_other_choice = name_a in b.offered_metrics or name_b in a.offered_metrics
     # In a comparison, a metric without a name of its own stands for that of the other side.
     are_named = is_pooled or DEFAULT_METRIC not in (name_a, name_b)

@@ -66,6 +66,7 @@ class ImportedLog:
     is_task_certain: bool = True  # False if `task` is only a part of a file's name
     has_worker_column: bool = False  # or the caller has named the worker
     replicate_key: object = None  # what tells runs of the same tests apart, such as their seeds
+    trials: Collection[object] = ()  # of a table: the distinct cells of its attempt columns
     source_metrics: dict[str, str] = field(default_factory=dict)  # names in the file, by alias
     offered_metrics: Collection[str] = ()  # the metrics of a log, or the columns of a table
     omitted_tags: Collection[str] = ()  # fields of the tests that are not in `tags`

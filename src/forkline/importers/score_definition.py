@@ -18,6 +18,7 @@ from forkline.importers.imported_log import MAX_AUTOMATIC_TAG_LENGTH, ImportedLo
 from forkline.importers.unnamed_workers import UnnamedWorkers
 from forkline.records import Record
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import SURPLUS_EXPORT_FIELD
 
 IMPORT_FIELD = "imported_from"  # a key of a record's metadata
 _LEGACY_FIELD = "left_out_count"  # in the metadata of a log that release 0.3.0 or earlier imported
@@ -41,6 +42,7 @@ class ScoreDefinition(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=T
     score_values: dict[str, float | None] = {}
     # The name in the file of each metric that is stored under another. None matches any name.
     source_metrics: dict[str, str | None] = {}
+    excluded_metrics: list[str] = []  # of an import by 0.3.0: those that differ from `score`
     offered_metrics: list[str] = []  # the metrics of a log, or the columns of a table
     omitted_tags: list[str] = []  # fields that the file has, and its records do not
     test_id: Literal["content", "name"] | None = None
@@ -55,6 +57,8 @@ class ImportDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults
     # overlapping files have in common.
     sample_digests: dict[str, str] = {}
     shard_hash: str | None = None  # equal for reruns of a job whose worker ID is derived
+    # One for each of its trials, with its lineage. A rerun shares one. Empty if unknown.
+    trial_hashes: list[str] = []
     # The distinct tables with this `shard_hash` that its command read, and checked for copies.
     table_count: int = 1
     test_count: int | None = None  # of a worker that has several records
@@ -92,6 +96,14 @@ def hash_shard(log: ImportedLog) -> str | None:
     if log.has_worker_column:
         return None
     return hash_content([sorted(log.selected_scores), log.lineage, log.replicate_key])[:16]
+
+
+def _hash_trials(log: ImportedLog) -> list[str]:
+    trials = log.trials or [log.replicate_key]
+    is_known = (log.lineage or any(trials)) and len(trials) <= _MAX_NAME_COUNT
+    if log.has_worker_column or not is_known:
+        return []
+    return sorted(hash_content([log.lineage, trial])[:8] for trial in trials)
 
 
 def _restore_description(
@@ -140,6 +152,7 @@ def describe_import(log: ImportedLog, options: ImportOptions) -> ImportDescripti
         definition=definition,
         sample_digests=dict(heapq.nsmallest(_MAX_SAMPLE_DIGEST_COUNT, digests)),
         shard_hash=hash_shard(log),
+        trial_hashes=_hash_trials(log),
     )
 
 
@@ -155,13 +168,26 @@ def may_be_imported(record: bytes) -> bool:
     return any(name in record for name in _ENCODED_FIELDS)
 
 
-def _find_legacy_metric(scorer: object, scores: Mapping[str, object]) -> str | None:
-    """Return `scorer` if it names a metric of `scores`. One whose values are objects does not."""
-    for value in scores.values() if isinstance(scorer, str) else ():
-        metrics = msgspec.json.decode(value) if isinstance(value, msgspec.Raw) else value
-        if isinstance(metrics, Mapping) and scorer in metrics:
-            return str(scorer)
-    return None
+def _define_legacy_metric(scorer: object, scores: Mapping[str, object]) -> dict[str, object]:
+    """Return the fields of a definition that say which metric 0.3.0 copied to `DEFAULT_METRIC`."""
+    values = (
+        msgspec.json.decode(item) if isinstance(item, msgspec.Raw) else item
+        for item in scores.values()
+    )
+    tests = [item for item in values if isinstance(item, Mapping)]
+    names = set[str]().union(*tests)
+    if isinstance(scorer, str) and scorer in names:
+        return {"source_metrics": {DEFAULT_METRIC: scorer}}
+    different = {
+        name
+        for name in (names if DEFAULT_METRIC in names else ())
+        if any(test.get(name) != test.get(DEFAULT_METRIC) for test in tests)
+    }
+    equal = names - different - {DEFAULT_METRIC}
+    return {
+        "source_metrics": {DEFAULT_METRIC: equal.pop() if len(equal) == 1 else None},
+        "excluded_metrics": sorted(different),
+    }
 
 
 def read_import_description(
@@ -174,7 +200,7 @@ def read_import_description(
             "kind": "Inspect AI log" if "scorer" in metadata else "harness samples file",
             "is_task_certain": False,
             "model": metadata.get("model"),
-            "source_metrics": {DEFAULT_METRIC: _find_legacy_metric(metadata.get("scorer"), scores)},
+            **_define_legacy_metric(metadata.get("scorer"), scores),
             "reducer": metadata.get("reducer") or metadata.get("filter"),
         }
         # As its own task, so that only records with the same tests are compared.
@@ -188,10 +214,14 @@ def read_import_description(
 
 
 class ImportedRecords:
-    """Collects the descriptions in the records of a run or of record files."""
+    """Collects the descriptions in the records of a run or of record files.
 
-    def __init__(self, name: str) -> None:
-        self._name = name
+    Only with `is_export` does a record's mark say how many workers are surplus. A run knows that.
+    """
+
+    def __init__(self, name: str, is_export: bool = True) -> None:
+        self._name, self._is_export = name, is_export
+        self._surplus_counts: set[int] = set()
         # By encoded definition: the definition, its first worker, its tests and their digests.
         self._groups: dict[bytes, tuple[ScoreDefinition, str, set[str], set[tuple[str, str]]]] = {}
         self._unnamed_workers = UnnamedWorkers()
@@ -206,6 +236,9 @@ class ImportedRecords:
         """Add a record, unless it was not imported."""
         if (description := read_import_description(metadata, scores)) is None:
             return
+        mark = str(metadata.get(SURPLUS_EXPORT_FIELD))[:18]
+        if self._is_export and mark.isdecimal():
+            self._surplus_counts.add(int(mark))
         definition = description.definition
         _, _, all_test_ids, digests = self._groups.setdefault(
             msgspec.json.encode(definition), (definition, worker_id, set(), set())
@@ -214,7 +247,9 @@ class ImportedRecords:
         digests.update(description.sample_digests.items())
         if description.shard_hash:
             table_count = description.table_count if definition.kind == "table" else 0
-            self._unnamed_workers.add_record(description.shard_hash, worker_id, scores, table_count)
+            self._unnamed_workers.add_record(
+                description.shard_hash, worker_id, scores, table_count, description.trial_hashes
+            )
         if description.test_count:
             self._split_workers[worker_id, description.test_count].update(scores)
 
@@ -238,8 +273,11 @@ class ImportedRecords:
             for (worker_id, count), test_ids in self._split_workers.items()
             if len(test_ids) < count
         ]
-        reruns = self._unnamed_workers.list_possible_reruns() if expected_workers else []
-        if expected_workers and len(reruns) > max(0, worker_count - expected_workers):
+        surplus_count = min(self._surplus_counts, default=None)
+        if expected_workers:
+            surplus_count = max(0, worker_count - expected_workers)
+        reruns = [] if surplus_count is None else self._unnamed_workers.list_possible_reruns()
+        if len(reruns) > (surplus_count or 0):
             gaps.append(
                 f"{self._name} may lack expected workers: {format_names(reruns[0])} hold the same "
                 "tests, and without `runs submit --worker-id` they may be reruns of one job"

@@ -105,7 +105,7 @@ class _TableImport:
         if attempts := list(map(self._read_texts, self._columns.attempts)):
             texts = set(map(repr, zip(self._test_ids, *attempts, strict=True)))
             replicate_key.append(hash_content(sorted(texts)))
-        logs = []
+        logs, trials = [], set(zip(*attempts, strict=True))
         for key, worker_scores in workers.items():
             worker_id, lineage, model, execution = key
             content = [lineage, model, worker_scores, *replicate_key]
@@ -122,6 +122,7 @@ class _TableImport:
                 model=model,
                 has_worker_column=worker_id is not None,
                 replicate_key=replicate_key,
+                trials=trials,
                 source_metrics={metric: score_name} if self._columns.metric is None else {},
                 offered_metrics=offered_metrics,
                 rows=rows,

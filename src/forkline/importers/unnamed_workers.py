@@ -12,6 +12,13 @@ class _Shard:
     worker_ids: set[str] = field(default_factory=set)
     test_ids: set[str] = field(default_factory=set)
     table_count: int = 0  # the most that one command read; 0 for logs
+    trial_hashes: set[str] = field(default_factory=set)
+
+    def may_be_part_of(self, other: "_Shard") -> bool:
+        """Return whether this may be an interrupted execution of the job of `other`."""
+        trials, other_trials = self.trial_hashes, other.trial_hashes
+        is_other_job = trials and other_trials and trials.isdisjoint(other_trials)
+        return not is_other_job and self.test_ids < other.test_ids
 
 
 class UnnamedWorkers:
@@ -21,11 +28,17 @@ class UnnamedWorkers:
         self._shards: dict[str, _Shard] = defaultdict(_Shard)
 
     def add_record(
-        self, shard_hash: str, worker_id: str, test_ids: Iterable[str], table_count: int
+        self,
+        shard_hash: str,
+        worker_id: str,
+        test_ids: Iterable[str],
+        table_count: int,
+        trial_hashes: Iterable[str],
     ) -> None:
         """Add a record. `table_count` is that of its description, or 0 unless it is a table's."""
         shard = self._shards[shard_hash]
         shard.worker_ids.add(worker_id)
+        shard.trial_hashes.update(trial_hashes)
         shard.test_ids.update(map(sys.intern, test_ids))
         shard.table_count = max(shard.table_count, table_count)
 
@@ -40,7 +53,7 @@ class UnnamedWorkers:
                 pairs += [(first_id, other_id) for other_id in other_ids]
                 candidates = (larger_by_test.get(test_id, []) for test_id in shard.test_ids)
                 for larger in min(candidates, key=len, default=[]):
-                    if shard.test_ids < larger.test_ids:
+                    if shard.may_be_part_of(larger):
                         pairs.append((first_id, min(larger.worker_ids)))
                         break
             for shard in equally_large:

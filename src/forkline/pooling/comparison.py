@@ -2,17 +2,19 @@
 
 from collections.abc import Iterable
 from dataclasses import replace
+from itertools import chain
 from typing import Unpack
 
 from forkline.documents import build_pooling_options
-from forkline.pooling.index.pair_snapshot import PairSnapshot
-from forkline.pooling.methods import compute_comparison, needs_union
-from forkline.pooling.pool import LocalReduction, ScoreArguments, encode_records, run_rounds
-from forkline.pooling.verdicts import apply_default_gate
+from forkline.pooling.local_comparison import compare_reductions
+from forkline.pooling.pool import LocalReduction, ScoreArguments, encode_records
+from forkline.pooling.record_survey import RecordSurvey
+from forkline.pooling.verdicts import apply_default_gate, build_gate_inputs
 from forkline.records.encoding import Buffer
 from forkline.records.ingest import RecordLike
+from forkline.records.record_limits import OPTIONS_EXPORT_FIELD
 from forkline.results import Comparison
-from forkline.run_gaps import list_export_gaps
+from forkline.run_gaps import list_omitted_options
 from forkline.schema import DEFAULT_CONFIDENCE, PoolingOptions
 
 
@@ -27,7 +29,8 @@ def compare(
 
     If every record has scores, the runs are paired on the tests that both hold. Otherwise shared
     test cases narrow the interval only as far as the records' means show a correlation.
-    The verdict is inconclusive for the export of an incomplete run, or without that run's options.
+    The verdict is inconclusive for the export of an incomplete run, or without that run's options,
+    and for imported scores of mixed models or definitions.
 
     Args:
         records_a: The records of the first run, as for `pool`.
@@ -43,9 +46,13 @@ def compare(
     options = build_pooling_options(confidence=confidence, fixed_kinds=fixed_kinds, **arguments)
     stored_a, stored_b = list(encode_records(records_a)), list(encode_records(records_b))
     comparison = compare_stored(stored_a, stored_b, options)
-    gaps_a = list_export_gaps(stored_a, options, comparison.a.metric)
-    gaps_b = list_export_gaps(stored_b, options, comparison.b.metric)
-    return apply_default_gate(comparison, options, gaps_a, gaps_b)
+    surveys = RecordSurvey(stored_a), RecordSurvey(stored_b)
+    runs = []
+    for run, survey in zip(build_gate_inputs(comparison, options, surveys), surveys, strict=True):
+        marks = survey.list_marks(OPTIONS_EXPORT_FIELD)
+        omitted = list_omitted_options(marks, options, run.result.metric)
+        runs.append(replace(run, gaps=[*run.gaps, *omitted]))
+    return apply_default_gate(comparison, options, runs, [stored_a, stored_b].__getitem__)
 
 
 def compare_stored(
@@ -55,18 +62,10 @@ def compare_stored(
     partition_count: int = 1,
     needs_worker_layout: bool = False,
 ) -> Comparison:
-    """Compare stored records or record buffers that Forkline has already validated."""
+    """Compare stored records or record buffers that are valid, without the rule of gates."""
     runs = [list(buffers_a), list(buffers_b)]
     sides = [
         LocalReduction(buffers, options.select_side(side), partition_count)
         for side, buffers in enumerate(runs)
     ]
-    a, b = (replace(side.columns, needs_worker_layout=needs_worker_layout) for side in sides)
-    union = None
-    if needs_union(a, b):
-        sides.append(LocalReduction(runs[0] + runs[1], options, partition_count))
-        union = sides[2].columns
-    partitions = zip(*(side.snapshots for side in sides), strict=True)
-    snapshots = [PairSnapshot(*partition) for partition in partitions]
-    comparison = run_rounds(compute_comparison(a, b, union, options), snapshots)
-    return apply_default_gate(comparison, options)
+    return compare_reductions(sides, chain(*runs), options, needs_worker_layout)

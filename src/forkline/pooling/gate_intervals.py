@@ -1,7 +1,10 @@
 """The rule of every gate: decide only what holds under every reading that the input leaves open.
 
 A question that can be bounded, such as the value of a missing score, widens the interval. Any other
-is refused with the option that answers it. This module does no I/O and needs no NumPy.
+is refused with the option that answers it.
+
+This module is the first stage. It reads only results and needs no NumPy, so it runs on every poll.
+A gate decides only after the second stage, `filling.filled_gate`, has pooled the filled runs.
 """
 
 import math
@@ -19,9 +22,8 @@ from forkline.run_gaps import check_metric_of_means, count_missing_workers
 _Range = tuple[float, float]
 # From so many workers on the average test, a gate names --assume-same-overlap.
 _MIN_REPORTED_OVERLAP = 1.1
-# Factors of the margins for the effects of workers and of groups, where the weight of what is
-# missing is approximate. See journal/bugs/weight-of-missing-scores.md.
-_APPROXIMATE_WEIGHT_FACTORS, _OMITTED_TEST_FACTORS = (1.6, 1.6), (1.2, 1.6)
+# A difference of so many standard errors contradicts --assume-random-order. A gate looks often.
+MAX_ORDER_Z_SCORE = 4.0
 
 
 @dataclass(frozen=True)
@@ -32,6 +34,8 @@ class GateInput:
     result: Result
     gaps: Sequence[str] = ()  # sentences about missing scores whose number is unknown
     declared_metric: str | None = None  # of its records that have only a mean
+    has_uneven_workers: bool = False  # see `RecordSurvey`
+    conflict: str | None = None  # why its imported scores are not one measurement
 
 
 @dataclass(frozen=True)
@@ -62,6 +66,9 @@ class MissingPart:
     worker_margin: float = 0.0
     group_margin: float = 0.0
     is_filled: bool = False  # `filled_estimates` includes them
+    side: int | None = 0  # the input that lacks them; None for tests that no input names
+    worker_count: int = 0  # without a record
+    test_count: int = 0  # that no record of `side` names
 
 
 @dataclass(frozen=True)
@@ -113,6 +120,8 @@ def compute_difference_interval(
                 f"{run.name} has the mean {run.result.estimate:g}, outside the range of "
                 f"{other.name}, so their units may differ; if they do not, pass --score-range"
             )
+    if assumptions.assume_random_order:
+        _check_random_order(comparison, a, b)
     parts = _list_difference_parts(comparison, a, b, assumptions)
     results, mean = [a.result, b.result], comparison.difference
     return _build_gate_interval(comparison, results, parts, mean, value_range, assumptions)
@@ -133,6 +142,8 @@ def _check_inputs(runs: Sequence[GateInput], assumptions: Assumptions) -> None:
     for run in runs:
         name, result = run.name, run.result
         check_gaps(run.gaps, assumptions.allow_incomplete)
+        if run.conflict:
+            raise ConflictError(run.conflict)
         check_metric_of_means(result, run.declared_metric, assumptions.metric)
         if unknown := sorted({*result.warnings} - {*get_args(ResultWarning)}):
             raise ConflictError(
@@ -164,6 +175,36 @@ def _check_inputs(runs: Sequence[GateInput], assumptions: Assumptions) -> None:
         raise InvalidRequestError(
             f"no record has scores, so none names the metric {assumptions.metric!r}; omit --metric"
         )
+
+
+def _check_random_order(comparison: Comparison, a: GateInput, b: GateInput) -> None:
+    """Refuse an open run whose tests so far are, by the other side's scores, no random sample."""
+    counts = comparison.test_counts
+    assert counts is not None
+    for run, other, difference, own_count, other_count in (
+        (a, b, comparison.difference, counts.only_a, counts.only_b),
+        (b, a, -comparison.difference, counts.only_b, counts.only_a),
+    ):
+        result, whole, bounds = run.result, other.result, _get_score_range(run.result)
+        is_open = result.state != "sealed" and result.is_incomplete
+        if not (is_open and comparison.metrics and counts.common and other_count):
+            continue
+        assert result.estimate is not None
+        assert whole.estimate is not None
+        assert whole.interval
+        z = -NormalDist().inv_cdf((1 - whole.interval.confidence) / 2)
+        margin = max(whole.estimate - whole.interval.lower, whole.interval.upper - whole.estimate)
+        common_mean = result.estimate - difference
+        distance = abs(common_mean - whole.estimate)
+        if own_count:  # These tests are in `result.estimate`, and not in `difference`.
+            width = bounds[1] - bounds[0] if bounds else math.inf
+            distance -= width * own_count / (own_count + counts.common)
+        if distance * z > MAX_ORDER_Z_SCORE * margin * math.sqrt(other_count / counts.common):
+            raise ConflictError(
+                f"{other.name} scores {common_mean:.3g} on the tests that {run.name} has reported "
+                f"and {whole.estimate:.3g} on all, so their order is not random; omit "
+                "--assume-random-order"
+            )
 
 
 def _get_score_range(result: Result) -> _Range | None:
@@ -211,7 +252,7 @@ def _compute_fork_share(layout: WorkerLayout, worker_count: float) -> float:
 
 
 def _add_effect_margins(
-    part: MissingPart, layout: WorkerLayout, worker_count: float, factors: tuple[float, float]
+    part: MissingPart, layout: WorkerLayout, worker_count: float
 ) -> MissingPart:
     """Allow for the effects that `part` would show as so many workers, in the worst groups."""
     if not (share := part.share):
@@ -223,8 +264,8 @@ def _add_effect_margins(
     error = share * math.sqrt(min(1.0, (1 - share + share / worker_count) / worker_count))
     return replace(
         part,
-        worker_margin=factors[0] * layout.worker_critical_value * error,
-        group_margin=factors[1] * layout.group_critical_value * max(share, spread),
+        worker_margin=layout.worker_critical_value * error,
+        group_margin=layout.group_critical_value * max(share, spread),
     )
 
 
@@ -232,10 +273,10 @@ def _add_test_margins(part: MissingPart, layout: WorkerLayout, test_count: int) 
     """Allow for the effects of `part`, which is omitted tests among `test_count`."""
     share = part.share or 0.0
     worker_count = share / max(1 - share, 1 / test_count) / layout.largest_weight
-    part = _add_effect_margins(part, layout, worker_count, _OMITTED_TEST_FACTORS)
+    part = _add_effect_margins(part, layout, worker_count)
     # If that makes sizes predict scores, the interval also covers equal weights for the forks.
     shift = max(0.0, _compute_fork_share(layout, worker_count) - share) if share else 0.0
-    return replace(part, group_margin=part.group_margin + _OMITTED_TEST_FACTORS[1] * shift)
+    return replace(part, group_margin=part.group_margin + shift)
 
 
 def _list_worker_parts(
@@ -257,7 +298,7 @@ def _list_worker_parts(
     metric = result.metric or assumptions.metric or DEFAULT_METRIC
     if is_open and not (ranges.get(metric) if isinstance(ranges, Mapping) else ranges):
         # Scores that arrive late, such as those of timeouts, can be outside the early ones' range.
-        raise _build_range_error(description, option)
+        raise build_range_error(description, option)
     layout = _get_worker_layout(result)
     share, overlap_share = (
         1 - 1 / (1 + missing_count * weight * weight_factor)
@@ -277,9 +318,7 @@ def _list_worker_parts(
     part = MissingPart(
         description, None if result.where else share, result.expected_workers, option
     )
-    is_exact = result.metrics and not assumptions.assume_same_overlap
-    factors = (1.0, 1.0) if is_exact else _APPROXIMATE_WEIGHT_FACTORS
-    return [_add_effect_margins(part, layout, missing_count, factors)]
+    return [_add_effect_margins(replace(part, worker_count=missing_count), layout, missing_count)]
 
 
 def _list_unnamed_test_parts(
@@ -300,7 +339,7 @@ def _list_unnamed_test_parts(
     part = MissingPart(description, count / expected_count, unit_count)
     layouts = filter(None, (run.result.fork_layout for run in runs))
     margins = (_add_test_margins(part, item, expected_count).group_margin for item in layouts)
-    return [replace(part, group_margin=sum(margins))]
+    return [replace(part, group_margin=sum(margins), side=None, test_count=count)]
 
 
 def _build_score_part(run: GateInput, share: float | None, unit_count: int) -> MissingPart:
@@ -314,6 +353,11 @@ def _estimate_workers_per_test(result: Result) -> float:
     if not (result.naive and result.naive.standard_error and result.distinct_evidence):
         return math.inf
     return (result.distinct_evidence.standard_error / result.naive.standard_error) ** 2
+
+
+def has_shared_tests(result: Result) -> bool:
+    """Return False if no two workers hold one test. A result of means does not show that."""
+    return not result.metrics or _estimate_workers_per_test(result) > 1 + 1e-12
 
 
 def _count_tests_of_missing_workers(result: Result) -> float:
@@ -349,12 +393,13 @@ def _list_difference_parts(
         0 if assumptions.allow_incomplete else neither_count
     )
     parts = _list_unnamed_test_parts([a, b], union_count + neither_count, assumptions)
-    for run, _, omitted in sides:
+    for side, (run, _, omitted) in enumerate(sides):
         result, missing = run.result, run.result.missing_scores
         unit_count = result.cluster_count or test_count
         named_count = _count_scored_tests(result) + _count_unscored_tests(result)
         weight_factor = named_count / test_count if counts.common else 1.0
-        parts += _list_worker_parts(run, assumptions, max(1.0, weight_factor))
+        worker_parts = _list_worker_parts(run, assumptions, max(1.0, weight_factor))
+        parts += [replace(part, side=side) for part in worker_parts]
         if missing and not assumptions.allow_incomplete:
             share = missing.share and min(1.0, missing.share * weight_factor)
             parts.append(_build_score_part(run, share, unit_count or _count_units(result)))
@@ -365,11 +410,13 @@ def _list_difference_parts(
             description = f"{run.name} lacks {count:,} of the {union_count:,} tests"
             share = max(count / test_count, 0.0 if result.metrics else omitted.share)
             part = MissingPart(description, share, unit_count, "--allow-different-tests")
+            part = replace(part, side=side, test_count=count)
             parts.append(_add_test_margins(part, omitted.worker_layout, test_count))
     return parts
 
 
-def _build_range_error(description: str, option: str) -> RunIncompleteError:
+def build_range_error(description: str, option: str) -> RunIncompleteError:
+    """Return the refusal of the `MissingPart` with these fields, for scores without a range."""
     return RunIncompleteError(
         f"{description}, and the scores have no known range; pass --score-range, or {option} if "
         "that is unrelated to the scores"
@@ -385,7 +432,7 @@ def _add_shares(parts: Sequence[MissingPart], value_range: _Range | None) -> tup
                 "if that is unrelated to the scores"
             )
         if value_range is None:
-            raise _build_range_error(part.description, part.option)
+            raise build_range_error(part.description, part.option)
     return min(1.0, sum(part.share or 0 for part in parts)), value_range or (0.0, 0.0)
 
 

@@ -1,41 +1,84 @@
 """The verdicts of a comparison. Each names a run only where a gate at 0 would decide."""
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from msgspec.structs import replace
 
-from forkline.errors import ConflictError, InvalidRequestError
+from forkline.errors import ConflictError, InvalidRecordError, InvalidRequestError
+from forkline.importers.definition_checks import check_compared_scores, check_pooled_scores
+from forkline.importers.import_options import ImportOptions
 from forkline.pooling.differences import get_verdict
+from forkline.pooling.filling.filled_gate import FilledGate
 from forkline.pooling.gate_intervals import Assumptions, GateInput, compute_difference_interval
+from forkline.pooling.record_survey import RecordSurvey
+from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 from forkline.results import ComparedTestCounts, Comparison, ScoreDifference, Verdict
-from forkline.schema import MethodOptions
+from forkline.schema import PoolingOptions
 
 D = TypeVar("D", bound=ScoreDifference)
+_DECIDING_ENDS = {"a_higher": (0,), "b_higher": (1,), "inconclusive": ()}
 
 
 def apply_default_gate(
     comparison: Comparison,
-    options: MethodOptions,
-    gaps_a: Sequence[str] = (),
-    gaps_b: Sequence[str] = (),
-    declared_metric: str | None = None,
+    options: PoolingOptions,
+    runs: Sequence[GateInput],
+    read_records: Callable[[int], Iterable[bytes]],
+    pause: Callable[[], object] = lambda: None,
 ) -> Comparison:
     """Return `apply_gate_rule` for a gate that has no other options than `options`."""
-    a = GateInput("A", comparison.a, gaps_a, declared_metric)
-    b = GateInput("B", comparison.b, gaps_b, declared_metric)
     assumptions = Assumptions(
         metric=options.metric, score_range=options.score_range, cluster_by=options.cluster_by
     )
-    return apply_gate_rule(comparison, a, b, assumptions)
+    return apply_gate_rule(comparison, FilledGate(runs, options, assumptions, read_records, pause))
 
 
-def apply_gate_rule(
-    comparison: Comparison, a: GateInput, b: GateInput, assumptions: Assumptions
-) -> Comparison:
-    """Return `comparison` with the verdicts that hold under every reading of `a` and `b`."""
-    verdict, reason = _compute_verdict(comparison, a, b, assumptions)
+def build_gate_inputs(
+    comparison: Comparison,
+    options: PoolingOptions,
+    surveys: Sequence[RecordSurvey],
+    declared_metrics: Sequence[str | None] = (None, None),
+) -> list[GateInput]:
+    """Return the sides of `comparison`, with what the metadata of their records says."""
+    import_options = ImportOptions(
+        metric=options.metric,
+        is_run_metric=options.metric in declared_metrics,
+        cluster_by=options.cluster_by,
+        where=options.where,
+    )
+    runs, all_scores = [], []
+    for side, (name, result) in enumerate((("A", comparison.a), ("B", comparison.b))):
+        survey, conflict = surveys[side], None
+        gaps = survey.list_marks(INCOMPLETE_EXPORT_FIELD)
+        try:
+            imports = survey.collect_imports(name, is_export=result.run_id is None)
+            gaps += imports.list_gaps(result.worker_count, result.expected_workers)
+            scores = imports.list_scores(result.metric or options.metric or DEFAULT_METRIC)
+            check_pooled_scores(scores, import_options)
+            all_scores += scores
+            check_compared_scores(all_scores, import_options)
+        except (ConflictError, InvalidRecordError) as error:
+            conflict = str(error)
+        is_uneven = survey.has_uneven_workers
+        runs.append(GateInput(name, result, gaps, declared_metrics[side], is_uneven, conflict))
+    return runs
+
+
+def withhold_verdicts(comparison: Comparison, gaps: Sequence[str]) -> Comparison:
+    """Return `comparison`, without any winner if its runs have the further `gaps`."""
+    if not gaps:
+        return comparison
+    runs = GateInput("A", comparison.a, gaps), GateInput("B", comparison.b)
+    return apply_default_gate(comparison, PoolingOptions(), runs, lambda _: ())
+
+
+def apply_gate_rule(comparison: Comparison, gate: FilledGate) -> Comparison:
+    """Return `comparison` with the verdicts that hold under every reading of `gate.inputs`."""
+    (a, b), assumptions = gate.inputs, gate.assumptions
+    verdict, reason = _compute_verdict(comparison, a, b, assumptions, gate)
 
     def decide_subset(item: D) -> D:
         # The weight of what is missing is known only for the headline's tests.
@@ -45,7 +88,8 @@ def apply_gate_rule(
         return replace(item, verdict="inconclusive" if is_undecided else get_verdict(item.interval))
 
     def decide_metric(name: str) -> Verdict:
-        return _compute_verdict(*_select_metric(comparison, a, b, assumptions, name))[0]
+        arguments = _select_metric(comparison, a, b, assumptions, name)
+        return _compute_verdict(*arguments, gate)[0]
 
     all_tests = comparison.all_tests
     if all_tests and all_tests.interval == comparison.interval:
@@ -66,13 +110,19 @@ def apply_gate_rule(
 
 
 def _compute_verdict(
-    comparison: Comparison, a: GateInput, b: GateInput, assumptions: Assumptions
+    comparison: Comparison, a: GateInput, b: GateInput, assumptions: Assumptions, gate: FilledGate
 ) -> tuple[Verdict, str | None]:
     """Return the verdict, and the reason if a gate refuses or uses a wider interval."""
     try:
         gated = compute_difference_interval(comparison, a, b, assumptions)
+        # Only the headline's metric is filled in, and only toward the bound that decides.
+        is_headline = a.result.metric == gate.inputs[0].result.metric
+        ends = _DECIDING_ENDS[get_verdict(gated.interval)] if is_headline else ()
+        gated = gate.widen_interval(gated, ends)
     except (ConflictError, InvalidRequestError) as error:
         return "inconclusive", str(error)
+    if gated.missing_parts and not is_headline:
+        return "inconclusive", None
     causes = [part.description for part in gated.missing_parts]
     if gated.present_interval != comparison.interval:
         causes.append("a run is open" if gated.is_sequential else "workers may have effects")

@@ -11,9 +11,11 @@ from forkline.records.record_layout import ENVELOPE
 from forkline.records.record_limits import EXPORT_FIELDS as EXPORT_FIELDS
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD as INCOMPLETE_EXPORT_FIELD
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD as OPTIONS_EXPORT_FIELD
+from forkline.records.record_limits import SURPLUS_EXPORT_FIELD as SURPLUS_EXPORT_FIELD
 
 _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'
+_UNNAMED_WORKER_KEY = b'"shard_hash"'  # of `ImportDescription`
 
 
 def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
@@ -21,12 +23,16 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
 
     An empty mark removes the stored one, which a record has if it was copied from another run.
     """
-    added = {name: text for name, text in marks.items() if text}
-    if not added and not any(f'"{name}"'.encode() in ndjson for name in marks):
+    all_marks = {name: text for name, text in marks.items() if text}
+    common_marks = {name: text for name, text in all_marks.items() if name != SURPLUS_EXPORT_FIELD}
+    keys = [f'"{name}"'.encode() for name in marks] + [_UNNAMED_WORKER_KEY] * bool(all_marks)
+    if not common_marks and not any(key in ndjson for key in keys):
         return ndjson
     lines = []
     for fields in _FIELDS_DECODER.decode_lines(ndjson):
-        metadata = _FIELDS_DECODER.decode(fields.get("metadata", b"{}"))
+        encoded = bytes(fields.get("metadata", b"{}"))
+        metadata = _FIELDS_DECODER.decode(encoded)
+        added = all_marks if _UNNAMED_WORKER_KEY in encoded else common_marks
         kept = {name: value for name, value in metadata.items() if name not in marks}
         record = fields | {"metadata": kept | added}
         if not (kept or added):

@@ -13,7 +13,9 @@ MAX_METADATA_SIZE = 64 * 2**10  # bytes of compact JSON
 # The marks of an export, which are metadata keys or columns of a table.
 INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run lacks
 OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
-EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD)
+# The run's workers beyond the expected ones. Only imported records without a worker ID have it.
+SURPLUS_EXPORT_FIELD = "forkline_surplus_workers"
+EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD, SURPLUS_EXPORT_FIELD)
 MAX_MARKED_METADATA_SIZE = 2 * MAX_METADATA_SIZE  # the marks count only toward this limit
 MAX_METADATA_DEPTH = 32
 MAX_METRICS_PER_RECORD = 64

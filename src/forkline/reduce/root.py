@@ -21,7 +21,6 @@ from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
 from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.shared_evidence import merge_shared_evidence
-from forkline.pooling.verdicts import apply_default_gate
 from forkline.records.canonical import split_sections
 from forkline.records.encoding import split_records
 from forkline.records.formats.roster_format import iterate_paths
@@ -49,6 +48,7 @@ from forkline.reduce.reducer_messages import (
     ReadRoster,
     Reduction,
 )
+from forkline.reduce.run_verdicts import decide_verdicts
 from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
@@ -175,9 +175,22 @@ class Root:
             self._set_run_fields(comparison.a, a, _get_state(a)),
             self._set_run_fields(comparison.b, b, _get_state(b)),
         )
-        return msgspec.json.encode(
-            apply_default_gate(replace(comparison, a=result_a, b=result_b), options)
-        )
+        comparison = replace(comparison, a=result_a, b=result_b)
+        key = _compute_key(options, a, b), msgspec.json.encode((result_a, result_b))
+        decide = functools.partial(self._decide_verdicts, comparison, (a, b), options)
+        return msgspec.json.encode(await self._comparisons.get(key, decide))
+
+    async def _decide_verdicts(
+        self, comparison: Comparison, selections: tuple[Selection, ...], options: PoolingOptions
+    ) -> Comparison:
+        is_small = max(comparison.a.record_count, comparison.b.record_count) < SMALL_RECORD_COUNT
+        stream_id = selections[0].stream.stream_id
+        async with self._queues.admit(
+            "comparison", "small" if is_small else "unindexed", stream_id
+        ):
+            return await decide_verdicts(
+                comparison, selections, options, self._read_buffers, self._cache.budget_bytes
+            )
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)

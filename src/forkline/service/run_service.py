@@ -21,7 +21,7 @@ from forkline.errors import (
 )
 from forkline.metadata.model import ChangeKind, Run
 from forkline.pooling.reference_intervals import compute_reference_intervals
-from forkline.pooling.verdicts import apply_default_gate
+from forkline.pooling.verdicts import withhold_verdicts
 from forkline.records.formats.batch import pack_batch
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
@@ -214,7 +214,7 @@ class RunService:
                     if not (selection.stream.is_final or selection.has_records):
                         raise RunIncompleteError(f"run {selection.run_id!r} has no records")
                 body = await self._reducers.compute_comparison(a, b, options)
-            return _complete_comparison(body, run_a, run_b, options)
+            return _complete_comparison(body, run_a, run_b)
 
         return await self._retry_attempt(compare_runs)
 
@@ -387,15 +387,14 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     )
 
 
-def _complete_comparison(body: bytes, a: Run, b: Run, options: PoolingOptions) -> bytes:
-    """Decide the verdicts again, with what the runs show beyond their records."""
+def _complete_comparison(body: bytes, a: Run, b: Run) -> bytes:
+    """Withhold the verdicts if the runs show a gap beyond their records."""
     item = msgspec.json.decode(body, type=Comparison)
     gaps_a, gaps_b = (
         list_uncounted_gaps(result, run.config.labels, bool(run.late_streams))
         for run, result in ((a, item.a), (b, item.b))
     )
-    metric = options.metric if options.metric in (a.config.metric, b.config.metric) else None
-    return msgspec.json.encode(apply_default_gate(item, options, gaps_a, gaps_b, metric))
+    return msgspec.json.encode(withhold_verdicts(item, gaps_a + gaps_b))
 
 
 def _get_state(run: Run) -> ResultState:

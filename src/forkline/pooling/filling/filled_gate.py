@@ -1,0 +1,119 @@
+"""The second stage of a gate: its interval must contain that of every filled run.
+
+It reads records, and loads NumPy, only if an input may lack something that no record names.
+"""
+
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from typing import TYPE_CHECKING
+
+from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
+from forkline.pooling.gate_intervals import (
+    Assumptions,
+    GateInput,
+    GateInterval,
+    MissingPart,
+    build_range_error,
+    has_shared_tests,
+)
+from forkline.pooling.repeated_looks import compute_sequential_interval
+from forkline.results import FilledEstimate, Interval
+from forkline.schema import PoolingOptions
+
+if TYPE_CHECKING:
+    from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
+
+
+@dataclass
+class FilledGate:
+    """Fills one run, or both sides of a comparison, which were pooled with `options`."""
+
+    inputs: Sequence[GateInput]
+    options: PoolingOptions
+    assumptions: Assumptions
+    read_records: Callable[[int], Iterable[bytes]]  # takes an index into `inputs`
+    pause: Callable[[], object] = lambda: None  # lets a reducer do more urgent work
+    _estimates: dict[int, list[FilledEstimate]] = field(default_factory=dict)  # by end
+
+    @cached_property
+    def _runs(self) -> "list[ReportedRun]":
+        from forkline.pooling.filling.reported_run import ReportedRun
+
+        return [ReportedRun(self.read_records(side)) for side in range(len(self.inputs))]
+
+    @cached_property
+    def _omitted_attempts(self) -> "list[dict[int, list[AbsentTest]]]":
+        is_waived = self.assumptions.allow_incomplete or self.assumptions.allow_different_tests
+        return [
+            self._runs[side].find_omitted_attempts(self.options.where)
+            if run.has_uneven_workers and has_shared_tests(run.result) and not is_waived
+            else {}
+            for side, run in enumerate(self.inputs)
+        ]
+
+    def _list_attempt_parts(self) -> list[MissingPart]:
+        parts = []
+        for side, omitted in enumerate(self._omitted_attempts):
+            if count := sum(map(len, omitted.values())):
+                run, index = self._runs[side], min(omitted)
+                description = (
+                    f"{self.inputs[side].name} lacks {count:,} attempt{'s' * (count > 1)} at tests "
+                    f"that other workers hold, such as that of {run.workers[index].worker_id!r} at "
+                    f"{omitted[index][0].test_id!r}"
+                )
+                total = count + sum(run.sizes)
+                parts.append(MissingPart(description, count / total, total, side=side))
+        return parts
+
+    def widen_interval(self, gated: GateInterval, ends: Iterable[int] = (0, 1)) -> GateInterval:
+        """Return `gated`, whose lower (0) and upper (1) `ends` then cover the filled runs.
+
+        Raises:
+            RunIncompleteError: The range is unknown, or too much is missing to fill it in.
+        """
+        gated = replace(gated, missing_parts=[*gated.missing_parts, *self._list_attempt_parts()])
+        if not (parts := [part for part in gated.missing_parts if not part.is_filled]):
+            return gated
+        if gated.value_range is None:
+            raise build_range_error(parts[0].description, parts[0].option)
+        lower, upper = gated.interval.lower, gated.interval.upper
+        results = [run.result for run in self.inputs]
+        for end in ends:
+            if (lower, upper)[end] == gated.value_range[end]:
+                continue
+            for item in self._pool_filled_runs(parts, end):
+                interval = item.interval
+                if gated.is_sequential:
+                    arguments = item.estimate, interval, gated.value_range, results
+                    interval = compute_sequential_interval(*arguments) or interval
+                if end:
+                    upper = max(upper, min(interval.upper, gated.value_range[1]))
+                else:
+                    lower = min(lower, max(interval.lower, gated.value_range[0]))
+        interval = Interval(lower=lower, upper=upper, confidence=gated.interval.confidence)
+        return replace(gated, interval=interval)
+
+    def _pool_filled_runs(self, parts: Sequence[MissingPart], end: int) -> list[FilledEstimate]:
+        from forkline.pooling.filling.filled_runs import IncompleteRun, pool_filled_runs
+
+        if end in self._estimates:
+            return self._estimates[end]
+        try:
+            runs = [
+                IncompleteRun(
+                    (self._runs[side], self._runs[-1 - side]),
+                    run.result,
+                    [part for part in parts if part.side in (side, None)],
+                    self._omitted_attempts[side],
+                    self.options.select_side(side),
+                )
+                for side, run in enumerate(self.inputs)
+            ]
+            estimates = pool_filled_runs(runs, end, self.options, self.assumptions, self.pause)
+        except (InvalidRecordError, LimitExceededError) as error:
+            raise RunIncompleteError(
+                f"{parts[0].description}, which cannot be filled in ({error}); pass "
+                f"{parts[0].option} if that is unrelated to the scores"
+            ) from None
+        return self._estimates.setdefault(end, estimates)

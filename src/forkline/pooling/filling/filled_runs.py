@@ -1,0 +1,183 @@
+"""Pools the filled runs of a gate's inputs with the unchanged method."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import cached_property
+from itertools import chain, cycle, islice
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from forkline.errors import LimitExceededError
+from forkline.pooling.filling.filled_records import RecordFiller, build_unknown_tags
+from forkline.pooling.filling.placements import Placements, Position
+from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
+from forkline.pooling.gate_intervals import Assumptions, MissingPart, has_shared_tests
+from forkline.pooling.local_comparison import compare_reductions
+from forkline.pooling.methods import compute_result
+from forkline.pooling.pool import LocalReduction
+from forkline.results import Comparison, FilledEstimate, Result
+from forkline.schema import PoolingOptions
+
+MAX_FILLED_SCORE_COUNT = 10_000_000
+
+_TestsByWorker = dict[int, list[AbsentTest]]
+
+
+class _Fill(NamedTuple):
+    """One way to complete a run."""
+
+    tests_by_worker: _TestsByWorker
+    positions: list[Position]  # among which the missing workers are divided
+    has_same_overlap: bool
+
+
+def _check_size(score_count: int) -> None:
+    if score_count > MAX_FILLED_SCORE_COUNT:
+        raise LimitExceededError(
+            f"a gate fills in at most {MAX_FILLED_SCORE_COUNT:,} scores, got {score_count:,}"
+        )
+
+
+class IncompleteRun:
+    """One input of a gate. `parts` are what its result, or the comparison, shows that it lacks."""
+
+    def __init__(
+        self,
+        runs: tuple[ReportedRun, ReportedRun],  # its own, and the other side of a comparison
+        result: Result,
+        parts: Sequence[MissingPart],
+        omitted_attempts: _TestsByWorker,
+        options: PoolingOptions,
+    ) -> None:
+        (self._run, self._other), self._result, self.options = runs, result, options
+        self._omitted_attempts = omitted_attempts
+        self._worker_count = sum(part.worker_count for part in parts)
+        self._unnamed_count = sum(part.test_count for part in parts if part.side is None)
+        self._omitted_count = sum(part.test_count for part in parts) - self._unnamed_count
+        if self._worker_count or self._unnamed_count:
+            _check_size(self._worker_count * max(self._run.sizes) + self._unnamed_count)
+
+    @cached_property
+    def _placements(self) -> Placements:
+        return Placements(self._run, self.options.branch_depth)
+
+    @cached_property
+    def _other_tests(self) -> list[tuple[AbsentTest, list[int]]]:
+        """The tests that only the other side names, and the namesakes of their holders there.
+
+        Those with a namesake are first, because the rest are likelier to be a missing worker's.
+        """
+        run, other = self._run, self._other
+        if run is other or not (self._worker_count or self._omitted_count):
+            return []
+        own, others = (np.sort(np.concatenate(item.test_hashes)) for item in (run, other))
+        hashes = others[own.searchsorted(others) == own.searchsorted(others, "right")]
+        indexes = {worker.worker_id: index for index, worker in enumerate(run.workers)}
+        by_path = {worker[:2]: index for index, worker in enumerate(run.workers)}
+        namesakes = [
+            by_path.get(item[:2], indexes.get(item.worker_id, -1)) for item in other.workers
+        ]
+        described = other.describe_tests(hashes, self.options.where, range(len(other.workers)))
+        tests = [
+            (test, sorted({namesakes[index] for index in holders} - {-1}))
+            for test, holders in described.values()
+        ]
+        return sorted(tests, key=lambda item: not item[1])
+
+    def iterate_test_placements(self) -> Iterator[_TestsByWorker]:
+        """Yield the ways to give the omitted tests to the workers that have reported."""
+        omitted, tags = self._other_tests[: self._omitted_count], build_unknown_tags(self.options)
+        tests = [test for test, _ in omitted]
+        tests += [AbsentTest(f"missing test {n}", tags) for n in range(self._unnamed_count)]
+        if not tests:
+            yield {}
+            return
+        holder_lists = self._placements.list_test_holders(len(tests))
+        for holders in dict.fromkeys(tuple(items[: len(tests)]) for items in holder_lists):
+            yield {index: tests[n :: len(holders)] for n, index in enumerate(holders)}
+        run, shared = self._run, {}
+        if self._result.distinct_evidence and has_shared_tests(self._result):
+            # They have as many holders as the average test, or else all workers hold them.
+            _check_size(len(tests) * sum(run.sizes) // self._result.distinct_evidence.count)
+            if len(tests) * len(run.workers) <= MAX_FILLED_SCORE_COUNT:
+                yield (shared := dict.fromkeys(range(len(run.workers)), tests))
+        mirrored = defaultdict(list)
+        for test, indexes in omitted:
+            for index in indexes or holder_lists[0]:
+                mirrored[index].append(test)
+        if mirrored and mirrored != shared:
+            mirrored[holder_lists[0][0]] += tests[len(omitted) :]
+            yield {index: items for index, items in mirrored.items() if items}
+
+    def list_worker_placements(
+        self, assume_same_overlap: bool
+    ) -> list[tuple[list[Position], bool]]:
+        """Return the positions of the missing workers, and whether they share tests."""
+        if not self._worker_count:
+            return [([], False)]
+        does_overlap_matter = has_shared_tests(self._result) or self.options.cluster_by
+        overlaps = [False, True] if does_overlap_matter and not assume_same_overlap else [True]
+        placements = self._placements.list_worker_positions(self._worker_count)
+        return [(positions, overlap) for overlap in overlaps for positions in placements]
+
+    def build_records(self, fill: _Fill, end: int) -> list[bytes]:
+        """Return the filled run, with every missing score at the lowest (0) or highest (1) end."""
+        filler, records = RecordFiller(self._run, self._result, self.options, end), []
+        for index, (_, _, (first, *others)) in enumerate(self._run.workers):
+            tests = self._omitted_attempts.get(index, []) + fill.tests_by_worker.get(index, [])
+            records += [filler.add_tests(first, tests) if tests else first, *others]
+        if positions := list(islice(cycle(fill.positions), self._worker_count)):
+            tests = [test for test, _ in self._other_tests[self._omitted_count :]]
+            records += filler.build_workers(positions, tests, fill.has_same_overlap)
+        return records
+
+
+def pool_filled_runs(
+    runs: Sequence[IncompleteRun],
+    end: int,
+    options: PoolingOptions,
+    assumptions: Assumptions,
+    pause: Callable[[], object],
+) -> list[FilledEstimate]:
+    """Return the score of one run, or the difference of two, under each fill toward `end`.
+
+    If several things are missing, each is placed in turn, with the earlier ones at their worst.
+    `pause` is called before each pooling.
+    """
+    estimates: list[FilledEstimate] = []
+    indexed: dict[int, tuple[_Fill, list[bytes], LocalReduction]] = {}  # the latest of each side
+
+    def measure_bound(fills: Sequence[_Fill]) -> float:
+        pause()
+        for side, (run, fill) in enumerate(zip(runs, fills, strict=True)):
+            if side not in indexed or indexed[side][0] is not fill:
+                indexed.pop(side, None)
+                records = run.build_records(fill, end ^ side)
+                indexed[side] = fill, records, LocalReduction(records, run.options)
+        reductions = [indexed[side][2] for side in range(len(runs))]
+        document: Result | Comparison
+        if len(runs) == 1:
+            document = reductions[0].run_rounds(compute_result(reductions[0].columns, options))
+        else:
+            document = compare_reductions(reductions, chain(indexed[0][1], indexed[1][1]), options)
+        estimate = document.estimate if isinstance(document, Result) else document.difference
+        assert estimate is not None
+        assert document.interval
+        items = [FilledEstimate(estimate=estimate, interval=document.interval)]
+        items += () if assumptions.allow_incomplete else document.filled_estimates
+        estimates.extend(items)
+        return max(item.interval.upper if end else -item.interval.lower for item in items)
+
+    tests = [run.iterate_test_placements() for run in runs]
+    workers = [iter(run.list_worker_placements(assumptions.assume_same_overlap)) for run in runs]
+    worst = [_Fill(next(tests[side]), *next(workers[side])) for side in range(len(runs))]
+    worst_bound = measure_bound(worst)
+    for side in range(len(runs)):
+        changes: list[dict[str, Any]] = [{"tests_by_worker": item} for item in tests[side]]
+        changes += [{"positions": item, "has_same_overlap": flag} for item, flag in workers[side]]
+        for change in changes:
+            fills = [*worst[:side], worst[side]._replace(**change), *worst[side + 1 :]]
+            if (bound := measure_bound(fills)) > worst_bound:
+                worst, worst_bound = fills, bound
+    return estimates

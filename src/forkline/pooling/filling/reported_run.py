@@ -1,0 +1,172 @@
+"""Which worker of a run holds which IDs."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from forkline.pooling.index.arrays import Array
+from forkline.pooling.record_survey import are_workers_uneven, count_tests
+from forkline.records import canonical
+from forkline.records.record_layout import (
+    RECORD_ID_SIZE,
+    TEST_CASE_MASK,
+    UNSPECIFIED_KIND_MASK,
+)
+
+
+class AbsentTest(NamedTuple):
+    """A test that is to be filled in."""
+
+    test_id: str
+    tags: Mapping[str, str]
+
+
+class Worker(NamedTuple):
+    """The distinct stored records that have one lineage and worker ID."""
+
+    lineage: tuple[str, ...]
+    worker_id: str
+    records: list[bytes]
+
+
+def hash_keys(keys: bytes) -> Array:
+    """Return 64 bits for each key of a keys section. Equal keys have equal hashes."""
+    hashes = np.uint64(0)
+    for word in np.frombuffer(keys, "<u8").reshape(-1, 4).T:
+        hashes = (hashes ^ (hashes >> np.uint64(29)) ^ word) * np.uint64(0x9E3779B97F4A7C15)
+    return np.asarray(hashes)
+
+
+class ReportedRun:
+    """The records of a run by worker. No attribute depends on their order or on copies."""
+
+    def __init__(self, records: Iterable[bytes]) -> None:
+        records_by_path = defaultdict(list)
+        for _, stored in sorted({item[:RECORD_ID_SIZE]: item for item in records}.items()):
+            records_by_path[tuple(canonical.read_path(stored))].append(stored)
+        self.workers = [
+            Worker(path[:-1], path[-1], items) for path, items in sorted(records_by_path.items())
+        ]
+        self.records = [stored for worker in self.workers for stored in worker.records]
+
+    @cached_property
+    def _columns(self) -> tuple[list[Array], list[Array], list[float]]:
+        tests, contexts, means = [], [], []
+        for worker in self.workers:
+            sections = list(map(canonical.split_sections, worker.records))
+            hashes = hash_keys(b"".join(item.keys for item in sections))
+            masks = np.frombuffer(b"".join(item.masks for item in sections), np.uint8)
+            if len(sections) > 1:
+                hashes, indexes = np.unique(hashes, return_index=True)
+                masks = masks[indexes]
+            is_test = masks & (TEST_CASE_MASK | UNSPECIFIED_KIND_MASK) > 0
+            tests.append(hashes[is_test])
+            contexts.append(hashes[~is_test])
+            means.append(sum(item.estimate for item in sections) / len(sections))
+        return tests, contexts, means
+
+    @property
+    def test_hashes(self) -> list[Array]:
+        """The distinct tests of each worker. An ID of a flat list is a test."""
+        return self._columns[0]
+
+    @property
+    def context_hashes(self) -> list[Array]:
+        """The other distinct IDs of each worker."""
+        return self._columns[1]
+
+    @property
+    def means(self) -> list[float]:
+        """The mean estimate of each worker's records."""
+        return self._columns[2]
+
+    @cached_property
+    def sizes(self) -> list[int]:
+        """The number of tests of each worker, or else of its other IDs."""
+        pairs = zip(self.test_hashes, self.context_hashes, strict=True)
+        return [len(tests) or len(context) for tests, context in pairs]
+
+    @cached_property
+    def _shared_hashes(self) -> Array:
+        hashes = np.sort(np.concatenate([*self.test_hashes, *self.context_hashes]))
+        return np.asarray(hashes[1:][hashes[1:] == hashes[:-1]])
+
+    def find_shared(self, hashes: Array) -> Array:
+        """Return whether several workers hold each of `hashes`."""
+        shared = self._shared_hashes
+        return np.asarray(shared.searchsorted(hashes) < shared.searchsorted(hashes, "right"))
+
+    def describe_tests(
+        self, hashes: Array, where: Mapping[str, str], worker_indexes: Iterable[int]
+    ) -> dict[int, tuple[AbsentTest, list[int]]]:
+        """Return each test of `hashes` that matches `where`, and which of the workers hold it."""
+        indexes = list(worker_indexes)
+        arrays = [self.test_hashes[index] for index in indexes]
+        held, holders = np.concatenate(arrays), np.repeat(indexes, list(map(len, arrays)))
+        is_selected, holders_by_hash = np.isin(held, hashes), defaultdict(list)
+        for value, index in zip(
+            held[is_selected].tolist(), holders[is_selected].tolist(), strict=True
+        ):
+            holders_by_hash[value].append(index)
+        tests = {}
+        for index in sorted({items[0] for items in holders_by_hash.values()}):
+            for sections in map(canonical.split_sections, self.workers[index].records):
+                ids, tags = canonical.decode_ids(sections), canonical.decode_tags(sections)
+                for value, test_id in zip(hash_keys(sections.keys).tolist(), ids, strict=True):
+                    test = AbsentTest(test_id, tags.get(test_id, {}))
+                    if value in holders_by_hash and where.items() <= test.tags.items():
+                        tests[value] = test, holders_by_hash[value]
+        return tests
+
+    def find_omitted_attempts(self, where: Mapping[str, str]) -> dict[int, list[AbsentTest]]:
+        """Return, by worker index, the tests of its suite that a worker does not name.
+
+        Workers are replicates if most of their tests have the same first holder. Their suite is the
+        tests that at least half of them hold. Equally large replicates differ by design.
+        """
+        _, first_indexes, inverse = np.unique(
+            np.concatenate(self.test_hashes), return_index=True, return_inverse=True
+        )
+        ends = np.cumsum(list(map(len, self.test_hashes)))
+        first_holders = ends.searchsorted(first_indexes, "right")[inverse]
+        groups = defaultdict(list)
+        for index, holders in enumerate(np.split(first_holders, ends[:-1])):
+            if len(holders):
+                groups[int(np.sort(holders)[len(holders) // 2])].append(index)
+        omitted: dict[int, list[AbsentTest]] = {}
+        for indexes in groups.values():
+            if len(indexes) > 1 and self._are_uneven(indexes):
+                omitted |= self._compare_with_suite(indexes, where)
+        return omitted
+
+    def _are_uneven(self, indexes: list[int]) -> bool:
+        records = (stored for index in indexes for stored in self.workers[index].records)
+        return are_workers_uneven(
+            [self.sizes[index] for index in indexes], map(count_tests, records)
+        )
+
+    def _compare_with_suite(
+        self, indexes: list[int], where: Mapping[str, str]
+    ) -> dict[int, list[AbsentTest]]:
+        hashes, counts = np.unique(
+            np.concatenate([self.test_hashes[index] for index in indexes]), return_counts=True
+        )
+        is_in_suite = 2 * counts >= len(indexes)
+        suite, shared = (
+            set(hashes[mask].tolist()) for mask in (is_in_suite, is_in_suite & (counts > 1))
+        )
+        lacking = {}
+        for index in indexes:
+            held = set(self.test_hashes[index].tolist())
+            if 2 * len(held & shared) > max(len(suite), len(held)) and not held >= suite:
+                lacking[index] = sorted(suite - held)
+        all_lacking = np.fromiter(set[int]().union(*lacking.values()), np.uint64)
+        tests = self.describe_tests(all_lacking, where, indexes)
+        return {
+            index: selected
+            for index, values in lacking.items()
+            if (selected := [tests[value][0] for value in values if value in tests])
+        }

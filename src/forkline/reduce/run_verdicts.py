@@ -1,0 +1,64 @@
+"""The verdicts of a comparison of two runs, for which the root reads their stored records."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
+from typing import Any, NoReturn
+
+from forkline.errors import RunIncompleteError
+from forkline.pooling.record_survey import RecordSurvey
+from forkline.pooling.verdicts import apply_default_gate, build_gate_inputs
+from forkline.records.encoding import split_records
+from forkline.reduce.index_cache import MIN_INDEX_LIMIT_BYTES
+from forkline.reduce.scheduling import pause_for_urgent_work
+from forkline.replication.reducers import Selection
+from forkline.results import Comparison
+from forkline.schema import PoolingOptions
+
+# The indexes of the filled runs take the rest of the budget.
+_MAX_LOADED_BUDGET_FRACTION = 0.5
+
+
+class _RecordsNotLoadedError(Exception):
+    """The gate must fill in a run, and so needs its records in memory."""
+
+
+def _iterate_records(buffers: Iterator[memoryview]) -> Iterator[bytes]:
+    for buffer in buffers:
+        pause_for_urgent_work()
+        yield from split_records(buffer)
+
+
+async def decide_verdicts(
+    comparison: Comparison,
+    selections: Sequence[Selection],
+    options: PoolingOptions,
+    read_buffers: Callable[[Selection, Callable[[Iterator[memoryview]], Any]], Awaitable[Any]],
+    budget_bytes: int,
+) -> Comparison:
+    """Return `comparison` with the verdicts of a gate. Most runs are only streamed, and once."""
+    surveys: list[RecordSurvey] = [
+        await read_buffers(item, lambda buffers: RecordSurvey(_iterate_records(buffers)))
+        for item in selections
+    ]
+    metrics = [item.config.metric for item in selections]
+    runs = await asyncio.to_thread(build_gate_inputs, comparison, options, surveys, metrics)
+    decide = partial(apply_default_gate, comparison, options, runs, pause=pause_for_urgent_work)
+
+    def request_records(side: int) -> NoReturn:
+        size = sum(survey.size_bytes for survey in surveys)
+        if size > _MAX_LOADED_BUDGET_FRACTION * max(budget_bytes, MIN_INDEX_LIMIT_BYTES):
+            raise RunIncompleteError(
+                f"the runs may lack scores, and filling in their {size:,} bytes exceeds the node's "
+                "memory budget; use `forkline compare`"
+            )
+        raise _RecordsNotLoadedError
+
+    with contextlib.suppress(_RecordsNotLoadedError):
+        return await asyncio.to_thread(decide, request_records)
+    records = [
+        await read_buffers(item, lambda buffers: list(_iterate_records(buffers)))
+        for item in selections
+    ]
+    return await asyncio.to_thread(decide, records.__getitem__)

@@ -1,0 +1,115 @@
+"""A gate pools the run with the workers, tests and attempts that no record names filled in."""
+
+import random
+
+import pytest
+
+import forkline
+from forkline.errors import RunIncompleteError
+from forkline.pooling.scores import sample_fit
+from tests.cli.test_gate_fill_property import gate_records
+from tests.cli.test_gate_readings import client, create_run
+from tests.cli.test_gate_rule import BASELINE, BETTER, build_records, convert_to_mean
+from tests.cli.test_gates_on_uneven_forks import assert_covers_omitted_failures
+
+__all__ = ["client"]
+
+
+def build_seeds(seed_count, omitted_score):
+    """Return workers on one suite. A fifth of the attempts have `omitted_score`, or no entry."""
+    rng, records = random.Random(0), []
+    for seed in range(seed_count):
+        scores = {f"t{n}": int(rng.random() < 0.75) for n in range(400)}
+        scores |= {f"t{n}": omitted_score for n in range(seed % 5, 400 - 5 * seed, 5)}
+        kept = {test: score for test, score in scores.items() if score is not None}
+        records.append({"worker_id": f"w{seed}", "scores": kept})
+    return records
+
+
+def test_gate_covers_few_omitted_failures_near_a_perfect_score():
+    assert_covers_omitted_failures([30, 2], 200, 3, rate=0.99)
+
+
+def test_gate_follows_a_change_of_the_method(monkeypatch):
+    """This method is far wider once a run has 1,000 tests, which no margin can foresee."""
+    compute_square = sample_fit.compute_square
+    monkeypatch.setattr(
+        sample_fit,
+        "compute_square",
+        lambda *arguments: compute_square(*arguments) * (100 if arguments[2] == 999 else 1),
+    )
+    *records, last = build_records(BETTER)
+    filled = forkline.pool([*records, last | {"scores": dict.fromkeys(last["scores"], 0)}])
+    assert gate_records(records, 1).interval.lower <= filled.interval.lower + 1e-9 < 0.55
+
+
+@pytest.mark.parametrize("has_means", [False, True])
+def test_gate_covers_a_fork_from_which_no_worker_reported(has_means):
+    *records, last = build_records(BETTER, 100)
+    last = convert_to_mean(last, 100) if has_means else last
+    last |= {"scores": dict.fromkeys(last["scores"], 0)} if "scores" in last else {"estimate": 0}
+    records = [
+        (convert_to_mean(item, 60) if has_means else item)
+        | {"lineage": ["snapshot", "fork-0", f"subfork-{index % 10}"]}
+        for index, item in enumerate(records)
+    ]
+    last["lineage"] = ["snapshot", "fork-1", "subfork-0"]
+    filled = forkline.pool([*records, last], score_range=(0, 1))
+    assert gate_records(records, 1).interval.lower <= filled.interval.lower + 1e-9
+
+
+@pytest.mark.parametrize("seed_count", [2, 3, 30])
+def test_worker_that_omits_its_failures_gains_nothing(run_command, write_records, seed_count):
+    filled = forkline.pool(build_seeds(seed_count, 0), branch_depth=0)
+    path = write_records(build_seeds(seed_count, None))
+    for name in path, "-":
+        gate, stdin = ["check", name, "--at-least=0.65", "--branch-depth=0"], path.read_bytes()
+        document = run_command(*gate, "--json", stdin=stdin, exit_code=3).parse_json()
+        assert document["gate_interval"]["lower"] == pytest.approx(filled.interval.lower)
+        run_command(*gate, "--allow-incomplete", stdin=stdin)
+
+
+@pytest.mark.parametrize(
+    "list_tests",
+    [
+        lambda n: [*range(40), *range(100 * n + 100, 100 * n + 100 + n)],  # private tests
+        lambda n: range(100 * n, 100 * n + (90 if n else 5)),  # uneven shards
+        lambda n: random.Random(n).sample(range(50), 40),  # equally large samples
+        lambda n: random.Random(n).sample(range(500), 30 + n),  # small samples
+        lambda n: range(40) if n else range(100, 130),  # another suite
+    ],
+)
+def test_designed_overlap_has_no_omitted_attempts(list_tests):
+    records = [
+        {"worker_id": f"w{n}", "scores": {f"t{test}": test % 2 for test in list_tests(n)}}
+        for n in range(8)
+    ]
+    assert not gate_records(records).missing_parts
+
+
+def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
+    baseline = [{"worker_id": "w", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}]
+    create_run(client, run_id, records := build_seeds(5, None))
+    create_run(client, f"{run_id}-b", baseline)
+    for item in forkline.compare(records, baseline), client.compare(run_id, f"{run_id}-b"):
+        assert (item.interval.lower > 0, item.verdict) == (True, "inconclusive")
+        assert "attempts" in item.verdict_reason
+    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", exit_code=3)
+
+
+def test_gate_refuses_to_fill_in_too_many_scores(monkeypatch):
+    monkeypatch.setattr("forkline.pooling.filling.filled_runs.MAX_FILLED_SCORE_COUNT", 99)
+    with pytest.raises(RunIncompleteError, match="cannot be filled in"):
+        gate_records(build_records(BETTER), 2)
+
+
+def test_assumed_random_order_is_checked(client, run_on_cluster, run_id):
+    look = ["--stop-early", "--max-wait=0", "--assume-random-order", "--at-least=0.5"]
+    records = build_records(BASELINE, 100)
+    by_score = sorted(records, key=lambda item: -sum(item["scores"].values()))
+    for name, items, exit_code in (("a", records, 0), ("b", by_score, 4)):
+        client.create_run(run_id + name, expected_workers=100)
+        for item in items[:60]:
+            client.submit(run_id + name, item)
+        outcome = run_on_cluster("check", run_id + name, *look, exit_code=exit_code)
+    assert "order is not random" in outcome.stderr
