@@ -3,7 +3,7 @@
 import pytest
 
 from forkline.schema import RunFilter
-from tests.simulator.test_recovery_faults import RUN_ID, call_ingress, recover_store
+from tests.simulator.test_recovery_faults import RUN_ID, call_ingress, recover_store, start_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
@@ -29,10 +29,8 @@ READS = (
 )
 
 
-async def edit_labels(machine):
-    await call_ingress(
-        machine, lambda ingress: ingress.runs.edit_labels(RUN_ID, {"stage": "final"})
-    )
+async def edit_labels(machine, name="stage"):
+    await call_ingress(machine, lambda ingress: ingress.runs.edit_labels(RUN_ID, {name: "final"}))
 
 
 @pytest.mark.parametrize("change_run", [delete_run, pin_run, edit_labels])
@@ -71,5 +69,29 @@ def test_sealed_run_is_served_by_disks_that_are_too_full_to_store_its_last_value
         for machine in cluster.machines:
             assert await get_result(machine) == expected
             assert (await get_run(machine)).state == "sealed"
+
+    simulate(steps)
+
+
+@pytest.mark.parametrize("refused_count", [1, 2])
+@pytest.mark.parametrize("outdated_index", [0, 2])
+def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
+    refused_count, outdated_index
+):
+    async def steps(cluster):
+        majority = list(cluster.machines)
+        outdated = majority.pop(outdated_index)
+        await create_sealed_run(outdated)
+        await stop_cleanly([outdated])
+        image = cluster.metadata.take_image()
+        await edit_labels(majority[0])
+        await stop_cleanly(majority)
+        cluster.replace_store(image)
+        await start_machines([outdated])
+        for index in range(refused_count):
+            assert (await get_outcome(edit_labels(outdated, f"k{index}"))).startswith("unavailable")
+        await recover_store(cluster, cluster.metadata.take_image())
+        for machine in cluster.machines:
+            assert (await get_run(machine)).labels.get("stage") == "final"
 
     simulate(steps)

@@ -12,7 +12,7 @@ from typing import TypeAlias
 from msgspec.structs import replace
 
 from forkline.metadata.group_layout import HomeGroup, Layout
-from forkline.metadata.model import Generation, Node, Run
+from forkline.metadata.model import Generation, Node, RequestLog, Run
 
 Fact: TypeAlias = tuple[object, ...]
 
@@ -70,8 +70,33 @@ def includes_run(later: Run | None, earlier: Run) -> bool:
         later.pin_version >= earlier.pin_version
         and later.placement_version >= earlier.placement_version
         and later.label_version >= earlier.label_version
+        and (later.is_deleted or _includes_label_edits(later, earlier))
         and has_facts(later, list_facts_with_result(earlier))
     )
+
+
+def _includes_label_edits(later: Run, earlier: Run) -> bool:
+    """Two histories of one generation can reach one `label_version`, but their logs differ."""
+    later_number, earlier_number = (
+        r.label_version // EDITS_PER_GENERATION for r in (later, earlier)
+    )
+    if later_number != earlier_number:
+        return later_number > earlier_number
+    later_keys = _index_label_edits(later)
+    first_position = min(later_keys, default=0)
+    return all(
+        position < first_position or later_keys.get(position) == key
+        for position, key in _index_label_edits(earlier).items()
+    )
+
+
+def _have_forked_labels(left: Run, right: Run) -> bool:
+    return not (_includes_label_edits(left, right) or _includes_label_edits(right, left))
+
+
+def _index_label_edits(run: Run) -> dict[int, bytes]:
+    log = run.request_logs.get("labels", RequestLog())
+    return dict(enumerate(log.keys, log.count - len(log.keys)))
 
 
 def _clear_revisions(run: Run) -> Run:
@@ -134,15 +159,44 @@ def choose_run(
         chosen = next((run for run in candidates if has_facts(run, required_facts)), None)
     if chosen is None:
         return None
-    labelled = max(candidates, key=lambda run: run.label_version)
+    labelled = chosen if chosen.is_deleted else _choose_labelled(copies, missing_names, layouts)
+    if labelled is None:
+        return None
+    if chosen.label_version < labelled.label_version or _have_forked_labels(chosen, labelled):
+        logs = {**chosen.request_logs, "labels": labelled.request_logs.get("labels", RequestLog())}
+        chosen = replace(chosen, request_logs=logs)
     chosen = replace(
         chosen,
         edited_labels=None if chosen.is_deleted else labelled.edited_labels,
-        label_version=labelled.label_version,
+        label_version=max(run.label_version for run in candidates),
         version=max(run.version for run in candidates),
         pin_version=candidates[0].pin_version,
     )
     return stored if stored and stored.version and includes_run(stored, chosen) else chosen
+
+
+def _choose_labelled(
+    copies: Mapping[str, Run], missing_names: Collection[str], layouts: Collection[Layout]
+) -> Run | None:
+    """Return the copy with the newest labels that lack no possibly confirmed edit.
+
+    A restored store takes edits that no majority accepts, and can give them the higher version.
+    """
+
+    def may_be_confirmed(run: Run) -> bool:
+        holder_names = {
+            name
+            for name, copy in copies.items()
+            if copy.label_version >= run.label_version and not _have_forked_labels(copy, run)
+        }.union(missing_names)
+        groups = (group for layout in layouts for group in _list_witnesses(copies, layout))
+        return any(len(holder_names.intersection(g.names)) >= g.quorum_size for g in groups)
+
+    runs = sorted(copies.values(), key=lambda run: run.label_version, reverse=True)
+    for run in runs:
+        if not any(_have_forked_labels(run, other) and may_be_confirmed(other) for other in runs):
+            return run
+    return None
 
 
 def _includes_all(run: Run, others: list[Run]) -> bool:

@@ -1,0 +1,16 @@
+# A refused label edit undid a confirmed one
+
+**Found by** a developer (a model), while reading how a recovery orders copies; then scripted in the simulator.
+
+**How it showed.** A label edit was confirmed, and etcd was restored to before it while its two witnesses were down. An edit of another label got
+503, but reached etcd and the third disk. After a recovery with all three disks, the run had the refused label and lacked the confirmed one.
+
+**Cause.** The recovery took the labels with the highest `label_version`, which counts edits within one history only.
+
+**Fix.** A value includes another only if its log of label requests continues the other's. Of two that have forked, the recovery takes the one
+that a majority may have stored, and waits for missing nodes if both may have been.
+
+**Cost.** If the deciding disk is lost, such a fork needs `--allow-missing-nodes`. The log has the last 64 requests, so a fork is missed after more
+refused edits of one run than that.
+
+**Test.** `test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one` in `tests/simulator/test_restored_sealed_runs.py`.
