@@ -20,4 +20,10 @@ now stays in the index of all runs, so the first list stores it on a majority.
 
 **Cost.** Deleting an open run gets 503 while a majority of its nodes is down. It takes effect when they return, also on empty directories.
 
-**Test.** `tests/simulator/test_deletions.py`. The simulator and the fault test now require a refusal of every request after a deletion.
+**What cannot be fixed.** If a majority of a run's nodes is replaced, and their old processes reach only each other, they go on serving it. They see
+what two nodes see while etcd and the third are down, when they must serve. Their successors see what they would after a loss of two disks, when
+the run must be deletable. The simulator excuses a request only while replaced processes are a quorum by themselves; 1 of 400 seeds with
+`--fault delete_behind_partition` needed that.
+
+**Test.** `tests/simulator/test_deletions.py`, and the checkers of the simulator and the fault test. On six real nodes, with a group paused and cut off from etcd, 0.3.0
+acknowledged a record for each of the 9 runs whose deletion had got 204. Now all those deletions get 503, and 204 after the fault.

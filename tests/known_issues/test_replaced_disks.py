@@ -15,6 +15,7 @@ from tests.simulator.test_recovery_faults import (
 )
 from tests.simulator.unchecked_steps import (
     block_messages,
+    delete_run,
     disconnect_store,
     get_cluster_status,
     get_outcome,
@@ -101,5 +102,24 @@ def test_run_accepts_records_if_two_disks_were_replaced_during_its_creation(has_
         outcome = await get_outcome(submit_records(first, [0]))
         assert_correct(outcome == "ok", outcome)
         assert not (await seal_run(first)).lost_disks
+
+    simulate(steps)
+
+
+@xfail_with_trigger("the old processes of a replaced majority take their partition for an outage")
+def test_replaced_majority_acknowledges_no_record_of_a_deleted_run(has_trigger):
+    async def steps(cluster):
+        *originals, third = cluster.machines
+        await create_run(third)
+        await submit_records(originals[0], [0])
+        successors = [cluster.add_machine(machine.node_name) for machine in originals]
+        disconnect_store(cluster, originals)
+        partition_machines(cluster, originals, [third, *successors])
+        if not has_trigger:
+            originals[1].lose_power()
+        await start_machines(successors)
+        await delete_run(successors[0])
+        outcome = await get_outcome(submit_records(originals[0], [1]))
+        assert_correct(outcome != "ok", "a record was acknowledged after the deletion")
 
     simulate(steps)

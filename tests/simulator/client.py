@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import Awaitable, Callable, Sequence
 
 from forkline.errors import (
@@ -192,7 +193,11 @@ class RunClient:
 
 def get_client_view(cluster: Cluster, run_id: str) -> ClientView:
     """Return what a request that starts now must reflect."""
-    return cluster.checker.runs[run_id].known
+    known = cluster.checker.runs[run_id].known
+    if (known.is_deleted or known.is_pinned) and cluster.has_replaced_quorum(run_id):
+        # They cannot tell their partition from an outage of the store and of a minority.
+        return dataclasses.replace(known, is_deleted=False, is_pinned=False)
+    return known
 
 
 async def read_export(runs: RunService, run_id: str, *, late: bool) -> list[bytes]:

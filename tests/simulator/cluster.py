@@ -146,9 +146,15 @@ class Cluster:
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
-    def has_old_process(self) -> bool:
-        """Whether the replica of a replaced machine still runs."""
-        return any(m.replica_loop and self.nodes.get(m.node_name) is not m for m in self.machines)
+    def has_replaced_quorum(self, run_id: str) -> bool:
+        """Whether replaced machines that still run are a quorum of the run by themselves."""
+        replaced = (m for m in self.machines if self.nodes.get(m.node_name) is not m)
+        names = {machine.node_name for machine in replaced if machine.replica_loop}
+        if not (names and (run := self.checker.runs[run_id].stored)):
+            return False
+        groups = [(home.names, home.quorum_size) for home in self.list_homes(run_id)]
+        groups += [(s.replicas, s.majority) for s in run.streams if not s.is_final]
+        return any(len(names.intersection(group)) >= size for group, size in groups)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `coroutine` on the controller's loop. An exception fails the simulation at once."""

@@ -154,6 +154,31 @@ class FaultSchedule:
         self._call_later(0.2, self._workload.submit_records, client, group[0])
         self._call_later(0.3, lambda: client.get_result(self._cluster.machines[-1]))
 
+    def delete_behind_partition(self, _: Machine) -> None:
+        """Pin or delete a run while some of its nodes, or their old processes, are cut off."""
+        rng, workload = self._rng, self._workload
+
+        async def change_and_request() -> None:
+            client = workload.add_client()
+            await client.create_run(workload.choose_machine())
+            _, group = workload.choose_group(client)
+            await asyncio.gather(*(workload.submit_records(client, machine) for machine in group))
+            if rng.random() < 0.4:
+                await client.seal(group[0], allow_incomplete=True)
+            old_side = group[: rng.randint(1, len(group) // 2 + 1)]
+            replaced_count = rng.randint(0, len(old_side))
+            replaced, uninformed = old_side[:replaced_count], old_side[replaced_count:]
+            self._faults.inject(lambda _: self._replace_and_split(replaced, uninformed), group[0])
+            await asyncio.sleep(rng.choice((0, 0.1, 0.4)))
+            machines = [machine for machine in self._cluster.machines if machine not in old_side]
+            await rng.choice((client.pin_run, *[client.delete_run] * 3))(rng.choice(machines))
+            for machine in old_side:
+                workload.submit_records(client, machine)
+                client.get_result(machine)
+                client.get_run(machine)
+
+        self.store_faults.start_task(change_and_request)
+
     def remove_majority(self, _: Machine) -> None:
         """Destroy and remove a majority of a run's nodes, or all. Add nodes if too few remain."""
         _, group = self._workload.choose_group()
@@ -200,6 +225,7 @@ class FaultSchedule:
         budget, store_faults = self._faults.budget, self.store_faults
         weights, majority_faults = store_faults.get_fault_weights(), self._list_majority_faults()
         faults = (*self._list_single_faults(), *self._list_composite_faults(), *weights)
+        faults += (self.delete_behind_partition,)
         fault = {fault.__name__: fault for fault in (*faults, *majority_faults)}[name]
         budget.is_cumulative = fault in weights
         budget.allows_majority |= fault in majority_faults

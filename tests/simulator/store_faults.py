@@ -69,7 +69,7 @@ class StoreFaults:
             for _ in range(2):
                 await self._workload.repeat_job(client)
 
-        self._start_task(restore_and_repeat)
+        self.start_task(restore_and_repeat)
 
     def replace_store_without_majority(self, _: Machine) -> None:
         """Lose the store while the majority that has a run's newest changes stays down."""
@@ -84,7 +84,7 @@ class StoreFaults:
             if self._try_replace_store(image):
                 self._take_offline(majority)
 
-        self._start_task(change_and_replace)
+        self.start_task(change_and_replace)
 
     def replace_store_and_damage_majority(self, _: Machine) -> None:
         """Lose the store, and the disks or logs of the majority that has acknowledged a batch."""
@@ -104,7 +104,7 @@ class StoreFaults:
                     faults.inject(rng.choice(kinds) if image.entries else faults.wipe_disk, machine)
                 self._restart_some_to_recover()
 
-        self._start_task(submit_and_replace)
+        self.start_task(submit_and_replace)
 
     def replace_store_and_roll_back_disk(self, _: Machine) -> None:
         """Lose the store, roll back one disk of a bare majority, and perhaps stop the others."""
@@ -127,7 +127,7 @@ class StoreFaults:
                     faults.inject(rng.choice(kinds), machine)
                 self._take_offline(rng.choice(([], holders, holders)))
 
-        self._start_task(change_and_replace)
+        self.start_task(change_and_replace)
 
     def replace_store_during_start(self, machine: Machine) -> None:
         """Delay a start's first commit until the store is stale or under recovery."""
@@ -197,7 +197,7 @@ class StoreFaults:
                 machine.is_offline = True
                 self._rng.choice((machine.lose_power, machine.kill_node))()
 
-    def _start_task(self, run_fault: Callable[[], Awaitable[None]]) -> None:
+    def start_task(self, run_fault: Callable[[], Awaitable[None]]) -> None:
         """Run one fault of several steps at a time."""
         if not self.is_in_progress():
             self._task = self._cluster.start_task(run_fault())

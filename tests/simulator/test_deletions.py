@@ -1,12 +1,16 @@
 """A deletion is answered only once no quorum can serve its run."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
+from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.schema import RunFilter
+from tests.simulator.checker import PromiseViolationError
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import METADATA_NAME
+from tests.simulator.simulation import run_seed
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     RUN_ID,
@@ -127,3 +131,16 @@ def test_list_omits_no_run_whose_deletion_only_one_node_has_stored():
         assert await list_run_ids(first, "deleted") == [RUN_ID]
 
     simulate(steps)
+
+
+def test_random_deletions_behind_partitions_find_replicas_that_still_serve():
+    def run_seeds(seed_count):
+        for seed in range(seed_count):
+            run_seed(seed, "delete_behind_partition", 6, is_only_fault=True)
+
+    run_seeds(10)
+    with (
+        mock.patch.object(ConfirmedRuns, "_retire_streams"),
+        pytest.raises(PromiseViolationError, match="after the run was deleted"),
+    ):
+        run_seeds(500)
