@@ -41,9 +41,40 @@ def test_empty_node_denies_no_run_and_joins_the_recovery(start_cluster, founder_
         wait_until(lambda: "waits for a node that has data" in founder.log_path.read_text())
     for node in others:
         node.start(["--recover-metadata"])
-    wait_until_ready(others)
     if founder_state == "stopped":
+        wait_until(lambda: "no reply from node node-0" in others[0].log_path.read_text())
         founder.start()
+    wait_until_ready(others)
     wait_until(founder.is_ready, "the empty node has joined")
     with forkline.Client([founder.url]) as client:
         assert client.export_result("sealed") == result
+
+
+@pytest.mark.parametrize("is_founder_first", [False, True])
+def test_group_of_empty_disks_yields_to_a_node_with_runs(start_cluster, is_founder_first):
+    arguments = ["--replication-factor", "1", "--request-timeout-seconds", "2"]
+    cluster = start_cluster(2, metadata="etcd", node_arguments=arguments)
+    [etcd], (founder, holder) = cluster.metadata.etcd_members, cluster.nodes
+    with forkline.Client(cluster.urls) as client:
+        created_at = client.create_run("x").created_at  # its home is the second group
+    for process in founder, holder, etcd:
+        process.stop()
+    for process in founder, etcd:
+        shutil.rmtree(process.data_directory)
+    etcd.start()
+    if is_founder_first:
+        cluster.restart_node(0)
+    holder.start()
+    wait_until(lambda: not holder.is_running(), "the node with the run refuses the store")
+    if not is_founder_first:
+        founder.start()
+    with forkline.Client([founder.url]) as client:
+        wait_until(lambda: "has runs that" in " ".join(client.get_cluster_status().problems))
+    for path in "/v1/runs", "/v1/runs/x", "/readyz":
+        assert send_request(founder, "GET", path).status_code == 503
+    assert send_request(founder, "PUT", "/v1/runs/x").status_code == 503
+
+    holder.start(["--recover-metadata", "--allow-missing-nodes"])
+    wait_until_ready(cluster.nodes)
+    with forkline.Client([founder.url]) as client:
+        assert client.get_run("x").created_at == created_at

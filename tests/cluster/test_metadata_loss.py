@@ -4,7 +4,6 @@ import contextlib
 import shutil
 import signal
 
-import httpx
 import pytest
 
 import forkline
@@ -109,16 +108,13 @@ def test_running_nodes_refuse_an_etcd_snapshot_and_recover_it(start_cluster, tmp
     cluster.nodes[0].start(["--recover-metadata"])
     log_path, advice = cluster.nodes[0].log_path, "no reply from node node-2: run `forkline node"
     wait_until(lambda: advice in log_path.read_text(), "the recovery names the stopped node")
-    assert not _has_result(cluster.nodes[0], result)
+    for node in cluster.nodes[:2]:
+        with forkline.Client([node.url]) as client:
+            wait_until(lambda client=client: advice in client.get_cluster_status().problems[0])
+        assert send_request(node, "GET", "/v1/runs/sealed/result").status_code == 503
     cluster.restart_node(2)
     with forkline.Client(cluster.urls) as client:
         assert_recovered(client, result)
-
-
-def _has_result(node, result):
-    with contextlib.suppress(OSError, httpx.TransportError):
-        return send_request(node, "GET", "/v1/runs/sealed/result").content == result
-    return False
 
 
 def test_recovery_refuses_without_a_majority_of_the_disks(start_cluster, tmp_path):

@@ -27,13 +27,14 @@ def test_result_that_was_damaged_under_0_1_0_is_not_served(start_cluster, tmp_pa
 
 
 @xfail_with_trigger("R empty disks on an emptied store see what they would at a first start")
-def test_group_of_empty_disks_denies_no_run_of_the_other_nodes(start_cluster, has_trigger):
+def test_group_of_empty_disks_denies_no_run_of_stopped_nodes(start_cluster, has_trigger):
     cluster = start_cluster(2, metadata="etcd", node_arguments=["--replication-factor", "1"])
     [etcd], node = cluster.metadata.etcd_members, cluster.nodes[0]
     with forkline.Client(cluster.urls) as client:
         client.create_run("x")  # its home is the second group
     node.stop()
     if has_trigger:
+        cluster.nodes[1].stop()
         etcd.kill()
         for process in etcd, node:
             shutil.rmtree(process.data_directory)

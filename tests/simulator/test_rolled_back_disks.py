@@ -4,17 +4,22 @@ import asyncio
 
 import pytest
 
+from forkline.metadata.registry import CLUSTER_ID_KEY
+from forkline.metadata.store import Entry
 from forkline.replication.witness.witness_store import WITNESS_FILE_NAME
+from tests.simulator.metadata import StoreImage
 from tests.simulator.missing_nodes import force_recovery
 from tests.simulator.store_faults import (
     EMPTY_IMAGE,
     bring_online,
     is_store_accepted,
+    list_holders,
     restart_to_recover,
 )
 from tests.simulator.test_homes import take_offline
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
+    RUN_ID,
     assert_blocked_until_volumes_return,
     create_run,
     delete_files,
@@ -271,3 +276,19 @@ def test_refilled_disk_counts_in_a_recovery_once_the_status_passes():
         assert (await seal_run(second)).record_count == 10
 
     simulate(steps)
+
+
+def test_empty_disks_found_no_cluster_beside_running_nodes_with_runs(monkeypatch):
+    async def steps(cluster):
+        await create_run(cluster.machines[0])
+        holders = list_holders(cluster, f"runs/{RUN_ID}")
+        founders = [machine for machine in cluster.machines if machine not in holders][:3]
+        for machine in founders:
+            delete_files(machine, "")
+        monkeypatch.setattr("tests.simulator.cluster.CLUSTER_ID", b"new")
+        cluster.replace_store(StoreImage({CLUSTER_ID_KEY: Entry(CLUSTER_ID_KEY, b"new", 2)}, 2))
+        await start_machines(founders)
+        assert (await get_outcome(get_run(founders[0]))).startswith("unavailable")
+        assert "has runs that this metadata store lacks" in (await get_problems(founders[0]))[0]
+
+    simulate(steps, node_count=9)

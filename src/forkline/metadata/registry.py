@@ -5,6 +5,7 @@ Keys, under one prefix:
     cluster_id
     generation            absent until a node finds the store stale, or recovers it
     generation/ID         empty; written with cluster_id when that generation begins
+    former_cluster        see `forkline.replication.witness.former_cluster`
     layout                the groups of nodes; absent until the cluster has enough nodes for one
     membership            the cluster's request logs; written whenever a node is drained or removed
     nodes/NAME

@@ -24,6 +24,7 @@ from forkline.replication.witness.witness_store import WitnessFormatError
 from forkline.restart_memory import RestartMemory
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, REPLICA_ROLE
 from forkline.server.ingress_process import run_ingress
+from forkline.server.recovery_responder import respond_until_open
 from forkline.server.shared_counters import create_counter_file
 from forkline.service.background.replica_process import run_replica
 from forkline.settings import NodeSettings
@@ -87,8 +88,11 @@ def _run_role(
     main: Main,
 ) -> None:
     configure_logging(settings.log_level, node=settings.name, role=role)
+    opening = open_context(settings, role, addresses, memory)
+    if role.startswith(INGRESS_ROLE_PREFIX):
+        opening = respond_until_open(settings, listener, opening)
     try:
-        uvloop.run(_serve_role(open_context(settings, role, addresses, memory), listener, main))
+        uvloop.run(_serve_role(opening, listener, main))
     except (IdentityError, WitnessFormatError) as error:
         raise ConfigurationError(str(error)) from error
     except ExceptionGroup as group:

@@ -229,6 +229,7 @@ class Reconciler:
         lagging_ids = dict.fromkeys(map(get_run_id, self._repairer.list_lagging_streams()))
         further_ids = [run_id for run_id in lagging_ids if run_id not in self._under_replicated_ids]
         run_ids = itertools.chain(self._under_replicated_ids, further_ids)
+        refusal = self._witness.refusal
         return ReplicaStatus(
             open_run_count=len(self.poller.open_run_ids),
             recovering_run_count=len(self._repairer.list_recovering_streams()),
@@ -249,7 +250,7 @@ class Reconciler:
             corruption_count=log.damaged_batch_count + self._archiver.corruption_count,
             is_scrubbing=bool(self._requested_sweeps) or self.poller.needs_store_sweep,
             has_metadata_copy=self._witness.has_metadata_copy and not self._has_unrecorded_repair(),
-            metadata_error=str(self._witness.refusal) if self._witness.refusal else None,
+            metadata_error=str(refusal) if refusal else self._witness.other_claim,
         )
 
     async def list_blockers(self, request: ListBlockers) -> dict[str, Blocker]:

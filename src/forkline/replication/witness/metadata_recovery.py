@@ -80,6 +80,7 @@ MAX_TRANSACTION_NODES = 120
 MAX_TRANSACTION_BYTES = 2**19
 MAX_NAMED_CONFLICTS = 5
 STORE_SOURCE = ""  # no node has this name
+WAIT_REASON_PATH = "recovery.txt"  # what the recovery waits for; the ingress processes report it
 
 logger = logging.getLogger(__name__)
 
@@ -103,6 +104,7 @@ async def open_witness(
         ConfigurationError: the store is stale, and `recover_metadata` is off or cannot help.
         NodeRestartError: a recovery has begun or ended.
     """
+    await archives.disk.run(functools.partial(archives.disk.remove, WAIT_REASON_PATH))
     header = WitnessHeader(cluster_id=context.cluster_id, generation=Generation())
     copies = WitnessStore(archives.disk, table, header)
     await copies.load()
@@ -297,8 +299,18 @@ class _Recovery:
                     await self._rebuild_if_first(may_omit_nodes=loop.time() > join_deadline)
                 except UnavailableError as error:
                     if str(error) != reported:
-                        logger.warning("the recovery is waiting: %s", reported := str(error))
+                        await self._report_wait(reported := str(error))
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+    async def _report_wait(self, reason: str) -> None:
+        def write_reason() -> None:
+            disk.remove(WAIT_REASON_PATH)
+            disk.write(WAIT_REASON_PATH, 0, [reason.encode()])
+
+        disk = self._archives.disk
+        logger.warning("the recovery is waiting: %s", reason)
+        with suppress(OSError):  # a full disk must not stop the recovery
+            await disk.run(write_reason)
 
     async def _publish_addresses(self) -> None:
         """Another node's merge can replace them, if it has seen a later epoch of this node."""
@@ -323,7 +335,7 @@ class _Recovery:
         # A node merges its copies of the entries before it responds, so this list has them all.
         nodes = await context.directory.refresh()
         is_first = min(pages, default=None) == settings.name or settings.allow_missing_nodes
-        if nodes.keys() != requests.keys() or not is_first:
+        if nodes.keys() != requests.keys() or not (is_first or may_omit_nodes):
             return
         names = {name for name, node in nodes.items() if node.membership != "removed"}
         replica_count = get_replication_factor(settings, nodes.values())
@@ -352,10 +364,11 @@ class _Recovery:
                     f"no reply from {advise_start(silent_names)}; or add --allow-missing-nodes, "
                     "after which their open runs report lost_disks"
                 )
-            await self._rebuild_store(sorted(pages), missing, removed)
+            if is_first:
+                await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
             # The node that began the recovery may have `allow_missing_nodes`.
-            if have_all_joined and settings.recover_metadata:
+            if is_first and have_all_joined and settings.recover_metadata:
                 raise ConfigurationError(str(error)) from None
             raise
 

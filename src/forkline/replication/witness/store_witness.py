@@ -24,6 +24,7 @@ from forkline.metadata.registry import (
     decode_generation,
     get_revision,
 )
+from forkline.replication.witness.former_cluster import claim_store, describe_other_claim
 from forkline.replication.witness.listing_index import IndexPage
 from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, TokenChain
 from forkline.replication.witness.witness_messages import StaleMetadataError
@@ -76,6 +77,7 @@ class Witness:
         self.has_all_runs = False  # whether this process has found or made its copies complete
         self.is_admitted = False  # whether its home group has checked the store for this process
         self.is_continuous = False  # whether this process provably continues an admitted one
+        self.other_claim: str | None = None  # from `describe_other_claim`
         self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
         self._commits = Coalescer(self._commit_group)
@@ -99,6 +101,8 @@ class Witness:
     @property
     def may_vote(self) -> bool:
         """Whether the disk has every value for which this node has voted in its home group."""
+        if self.other_claim:
+            return False
         if self.copies.header.completeness == "complete":
             return self.is_continuous or self.is_admitted
         return self.has_all_runs and self.is_admitted
@@ -394,7 +398,12 @@ class Witness:
         layout_read = asyncio.ensure_future(self._registry.read_layout())
         listing = asyncio.ensure_future(self._registry.list_nodes())
         # Concurrently, because confirmations wait for this.
-        checks = (self._require_generation(), self._require_anchors(), self.tokens.check_token())
+        checks = (
+            self._read_other_claim(),
+            self._require_generation(),
+            self._require_anchors(),
+            self.tokens.check_token(),
+        )
         for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):
             if isinstance(outcome, BaseException):
                 raise outcome
@@ -416,6 +425,11 @@ class Witness:
             nodes[name] = replace(nodes[name], shutdown_marker=None)
         return nodes, layout
 
+    async def _read_other_claim(self) -> None:
+        header = self.copies.header
+        if self.other_claim or not (header.anchor or header.generation.number):
+            self.other_claim = await describe_other_claim(self._registry.store, header.cluster_id)
+
     async def _require_generation(self) -> dict[str, int]:
         """Raise unless the store has the disk's generation. Returns the revision of that key."""
         store, own = self._registry.store, self.copies.header.generation
@@ -427,6 +441,8 @@ class Witness:
                 and self.copies.header.is_provisional(decode_generation(entry))
             ):
                 raise NodeRestartError("a recovery has replaced this node's new cluster")
+            if self.copies.header.anchor:
+                await claim_store(store, self.copies.header.cluster_id)
             raise self._build_refusal("it is empty, or belongs to another cluster")
         generation = decode_generation(entry)
         if generation.state == "stale":
