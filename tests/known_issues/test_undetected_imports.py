@@ -22,23 +22,16 @@ def is_refused(*paths):
     return True
 
 
-@xfail_with_trigger("tables without a model column look like the reports of two sandboxes")
-def test_tables_of_two_models_are_refused(tmp_path, has_trigger):
-    for score, model in enumerate("ab"):
-        write_table(tmp_path / f"{model}.csv", score, **{} if has_trigger else {"model": model})
+@xfail_with_trigger("tables that differ within chance look like the reports of two sandboxes")
+def test_tables_of_two_similar_models_are_refused(tmp_path, has_trigger):
+    for count, model in (10, "a"), (12, "b"):
+        scores = [int(index < count) for index in range(20)]
+        write_table(tmp_path / f"{model}.csv", scores, **{} if has_trigger else {"model": model})
     assert_correct(is_refused(tmp_path), "the tables are pooled as replicates")
 
 
-@xfail_with_trigger("among graded scores, only the rows at an edge are compared with the others")
-def test_total_with_an_unknown_label_is_refused(tmp_path, has_trigger):
-    test_ids, scores, index = list(TEST_IDS), [0.25, 0.75] * 10, 10 if has_trigger else 20
-    test_ids.insert(index, "Teilsumme")
-    scores.insert(index, sum(scores[:index]))
-    assert_correct(is_refused(write_table(tmp_path / "a.csv", scores, test_ids)), "it is a test")
-
-
-@xfail_with_trigger("a last row with an unusual ID and the others' mean looks like a summary")
-def test_last_row_with_the_mean_score_is_a_test(tmp_path, has_trigger):
-    scores = [0.25, 0.75] * 10 + [0.5 if has_trigger else 0.9]
-    path = write_table(tmp_path / "a.csv", scores, [*TEST_IDS, "quicksort"])
-    assert_correct(not is_refused(path), "it is refused as a summary")
+@xfail_with_trigger("a rounded mean with an unknown label looks like a test with that score")
+def test_rounded_mean_with_an_unknown_label_is_refused(tmp_path, has_trigger):
+    test_ids = [*TEST_IDS, "Keskiarvo" if has_trigger else "Average"]
+    path = write_table(tmp_path / "a.csv", [0.25, 0.75] * 10 + [0.5], test_ids)
+    assert_correct(is_refused(path), "it is a test")

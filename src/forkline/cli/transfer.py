@@ -33,6 +33,7 @@ from forkline.errors import (
     RunNotFoundError,
     UnavailableError,
 )
+from forkline.records.export_delimiters import ExportDelimiters
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 
@@ -282,19 +283,21 @@ def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[l
 def _write_stream(chunks: Iterable[list[bytes]], stream: BinaryIO) -> int:
     """Return the number of records written. A failure leaves `INCOMPLETE_MARKER` at the end."""
     record_count, is_terminal, withheld = 0, stream.isatty(), b""
+    delimiters = ExportDelimiters()
     try:
         for lines in chunks:
             record_count += len(lines)
             *first_lines, last_line = map(_escape_line, lines) if is_terminal else lines
             # The closing brace waits for the next write, so even SIGKILL leaves invalid JSON.
-            stream.write(b"".join((withheld, *first_lines, last_line[:-2])))
+            text = b"".join((withheld, *first_lines, last_line[:-2]))
+            stream.write(text if is_terminal else delimiters.add_start(text))
             withheld = last_line[-2:]
     except BaseException:
         with contextlib.suppress(OSError):
             stream.write(INCOMPLETE_MARKER)
             stream.flush()
         raise
-    stream.write(withheld)
+    stream.write(delimiters.add_end(withheld))
     stream.flush()
     return record_count
 

@@ -17,6 +17,7 @@ from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.directories import expand_directory
 from forkline.importers.file_reader import (
     ArchiveRecords,
+    JsonRecords,
     ResultsFileError,
     get_file_name,
     name_file_in_errors,
@@ -41,6 +42,7 @@ from forkline.importers.score_definition import (
     hash_shard,
 )
 from forkline.importers.table_attempts import align_attempts
+from forkline.importers.table_models import check_unnamed_tables
 from forkline.importers.table_repeats import check_repeats
 from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
@@ -97,6 +99,7 @@ class FileSet:
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         # Of the exported records that `iterate_records` has read: each mark's distinct values.
         self._marks: dict[str, dict[str, None]] = defaultdict(dict)
+        self._open_export_counts: dict[str, int] = {}  # by file name
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
         self.imported_records = ImportedRecords(format_names(self.paths))
@@ -140,7 +143,11 @@ class FileSet:
         The gaps of a JSON Lines export are known once `iterate_records` has ended.
         """
         gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
-        return [*gaps, *self._marks[INCOMPLETE_EXPORT_FIELD]]
+        gaps += self._marks[INCOMPLETE_EXPORT_FIELD]
+        if sum((counts := self._open_export_counts).values()) > 0:
+            name = max(counts, key=counts.__getitem__)
+            gaps.append(f"{name} has the first record of an export, and no file has its last")
+        return gaps
 
     @property
     def run_options(self) -> set[str]:
@@ -229,6 +236,9 @@ class FileSet:
                 elif len(self.paths) > 1 and not _is_part_of_run(content):
                     self.empty_file_names.append(get_file_name(path))
                     self._on_notice(f"{get_file_name(path)} has no records")
+                if isinstance(content, JsonRecords):
+                    count = content.delimiters.open_export_count
+                    self._open_export_counts[get_file_name(path)] = count
 
     def _add_file(self, path: str | Path, label: str) -> None:
         with contextlib.ExitStack() as stack:
@@ -292,6 +302,8 @@ class FileSet:
         check_pooled_scores(self.list_defined_scores(), self._options)
         check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
+        if not self._options.allow_mixed_models:
+            check_unnamed_tables(self.logs)
         self.logs = align_attempts(self.logs)
         self._find_absent_tasks()
         self._check_groups()

@@ -20,7 +20,9 @@ _THOUSANDS_POINT = re.compile(r"[-+]?[1-9]\d{0,2}\.\d{3}")
 _SUMMARY_WORD = r"(sub|grand)?totals?|average|avg|mean|overall|summary"
 SUMMARY_LABEL = re.compile(
     rf"\W*((\S+ ){{0,2}}({_SUMMARY_WORD})( \S+){{0,2}}|({_SUMMARY_WORD})_(score|accuracy|rate)"
-    r"|\w+[ _]rate|sum|all|median|count|std|accuracy)[\W_]*",
+    r"|\w+[ _]rate|sum|all|median|count|std|accuracy"
+    r"|gesamt|\w*summe|mittelwert|(durch)?schnitt|moyenne|promedio|média|totale|gemiddelde"
+    r"|итого|среднее|合计|总计|合計|平均)[\W_]*",
     re.IGNORECASE,
 )
 _DIGIT = re.compile(r"\d")
@@ -28,6 +30,7 @@ _MAX_SUMMARY_ROW_COUNT = 8  # at each end of a table, for rows without a known l
 _MAX_UNUSUAL_SHARE = 0.2
 _MIN_SUMMARIZED_ROW_COUNT = 5
 _MIN_SUBTOTAL = 5
+_MAX_CHANCE_OF_MEAN = 0.05
 _HALF_CREDIT = 0.5  # a common score, which the mean of pass/fail rows often equals by chance
 
 
@@ -96,6 +99,35 @@ def _find_subtotal_row(scores: list[float]) -> int | None:
     return indexes[0] if any(scores[index] != _HALF_CREDIT for index in indexes) else None
 
 
+def _compute_rounding_tolerance(score: float) -> float:
+    return 0.51 * 10.0 ** -len(repr(score).partition(".")[2].rstrip("0"))
+
+
+def _find_graded_subtotal_row(scores: list[float], unusual_indexes: set[int]) -> int | None:
+    """Return a row that is the sum or mean of all rows above it, or of all other rows."""
+    present = [(index, item) for index, item in enumerate(scores) if not math.isnan(item)]
+    grand_total = sum(item for _, item in present)
+    total, lowest, highest, has_fractions = 0.0, math.inf, -math.inf, False
+    for count, (index, score) in enumerate(present):
+        if count >= _MIN_SUMMARIZED_ROW_COUNT:
+            is_outlier = lowest >= 0 and 0 < 2 * highest < score
+            if index in unusual_indexes:
+                tolerance, rest = _compute_rounding_tolerance(score), grand_total - score
+                is_sum = min(abs(score - total), abs(score - rest)) < min(tolerance, 0.051)
+                means = total / count, rest / (len(present) - 1)
+                is_mean = min(abs(score - mean) for mean in means) < tolerance
+                is_precise = 2000 * tolerance * len(unusual_indexes) < highest - lowest
+                if (is_outlier and is_sum and score > 1) or (is_mean and is_precise):
+                    return index
+            elif is_outlier and has_fractions and highest <= 1 < score:
+                has_long_block = count >= 2 * _MIN_SUMMARIZED_ROW_COUNT
+                if has_long_block and math.isclose(score, total):
+                    return index
+        total, lowest, highest = total + score, min(lowest, score), max(highest, score)
+        has_fractions = has_fractions or score % 1 > 0
+    return None
+
+
 def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset: int) -> bool:
     """Return whether `score`, `offset` rows from the table's edge, is an aggregate of `others`."""
     others = [item for item in others if not math.isnan(item)]
@@ -103,14 +135,16 @@ def _is_summary(score: float, others: list[float], has_unusual_id: bool, offset:
     if len(others) < _MIN_SUMMARIZED_ROW_COUNT or score in values or score in (0, 1):
         return False
     total, is_pass_fail = sum(others), values <= {0, 1} and (score != _HALF_CREDIT)
-    decimal_count = len(repr(score).partition(".")[2].rstrip("0"))
-    tolerance = 0.51 * 10.0**-decimal_count
+    tolerance = _compute_rounding_tolerance(score)
     if abs(score - total) < tolerance and score > max(values) + 2 * tolerance and min(values) >= 0:
         return True
     mean = total / len(others)
     is_mean = abs(score - mean) < min(tolerance, 0.051) or abs(score - 100 * mean) < tolerance
     # Each sign also occurs by chance. The more rows are tried, the closer a lone match must be.
     is_exact_mean = is_mean and 1000 * tolerance * (1 + offset) ** 2 < max(values) - min(values)
+    # A graded test has the mean score by chance if few values of its precision lie in the range.
+    if is_mean and not values <= {0, 1} and min(values) < score < max(values):
+        is_mean = 2 * tolerance < _MAX_CHANCE_OF_MEAN * (max(values) - min(values))
     return is_exact_mean or is_mean + is_pass_fail + has_unusual_id >= 2
 
 
@@ -135,4 +169,7 @@ def find_summary_row(test_ids: Sequence[str], scores: list[float]) -> int | None
                 return index
             if not is_unusual and (scores[index] in (0, 1) or not plain_ids):
                 break  # Summary rows are adjacent to the edge.
-    return _find_subtotal_row(scores)
+    if (found := _find_subtotal_row(scores)) is not None or set(scores) <= {0, 1}:
+        return found
+    unusual_indexes = {index for index, item in enumerate(test_ids) if item in unusual_ids}
+    return _find_graded_subtotal_row(scores, unusual_indexes)

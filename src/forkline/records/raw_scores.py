@@ -31,6 +31,13 @@ def convert_raw_scores(scores: Any, evidence: Any, score_range: object) -> dict[
             raise build_field_error("evidence", requirement, evidence)
         return {"scores": _merge_repeats(scores.items()), "evidence": evidence}
     is_pandas = hasattr(scores, "index") and hasattr(scores, "to_dict")
+    if is_pandas and (scores.ndim == 2 or not names_test_cases) and scores.index.dtype.kind in "iu":
+        requirement = (
+            "test case IDs as text; call set_index(COLUMN), or rename(index=str) if these numbers "
+            "identify the same tests in every worker"
+        )
+        for label in scores.index[:1].tolist():
+            raise build_field_error("the index of scores", requirement, label)
     if is_pandas and scores.ndim == 2:
         rows = zip(scores.index, scores.to_dict("records"), strict=True)
         return {"scores": _merge_repeats(rows), "evidence": evidence}

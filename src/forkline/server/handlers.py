@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from forkline.concurrency import limit_duration
 from forkline.errors import ForklineError, OverloadedError, RunSealedError, UnavailableError
+from forkline.records.export_delimiters import ExportDelimiters
 from forkline.records.export_mark import add_export_marks
 from forkline.records.ingest import parse_body
 from forkline.replication.reducers import Selection
@@ -345,11 +346,12 @@ async def _iterate_export(
     if backend.export_count >= MAX_CONCURRENT_EXPORTS:
         raise OverloadedError(f"the process serves its limit of {MAX_CONCURRENT_EXPORTS} exports")
     backend.export_count += 1
-    size, withheld = 0, b""
+    size, withheld, delimiters = 0, b"", ExportDelimiters()
     try:
         async with aclosing(backend.runs.export_records(selections)) as pages:
             async for stored_page in pages:
                 page = add_export_marks(stored_page, marks)
+                page = delimiters.add_start(page) if marks else page  # A raw export has no marks.
                 size += len(page)
                 if expected_size is not None and size > expected_size:
                     break
@@ -357,6 +359,7 @@ async def _iterate_export(
                 withheld = page[-len(_RECORD_END) :]
     finally:
         backend.export_count -= 1
-    if expected_size not in (None, size):
+    last_chunk = delimiters.add_end(withheld)
+    if expected_size not in (None, size + len(last_chunk) - len(withheld)):
         raise UnavailableError(f"the export differs from its declared size of {expected_size}")
-    yield withheld
+    yield last_chunk
