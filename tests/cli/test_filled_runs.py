@@ -113,3 +113,39 @@ def test_assumed_random_order_is_checked(client, run_on_cluster, run_id):
             client.submit(run_id + name, item)
         outcome = run_on_cluster("check", run_id + name, *look, exit_code=exit_code)
     assert "order is not random" in outcome.stderr
+
+
+def create_run_with_late_records(client, run_id, late_score):
+    create_run(client, run_id, build_records(BETTER), expected_workers=20)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_records({f"slow-{test}": late_score for test in BETTER}))
+
+
+@pytest.mark.parametrize(("late_score", "exit_code"), [(0, 3), (1, 0)])
+def test_gate_covers_late_records_of_reported_workers(
+    client, run_on_cluster, run_id, late_score, exit_code
+):
+    create_run_with_late_records(client, run_id, late_score)
+    run_on_cluster("check", run_id, "--at-least=0.7", exit_code=exit_code)
+    run_on_cluster("check", run_id, "--at-least=0.7", "--allow-incomplete")
+
+
+@pytest.mark.parametrize(("late_score", "expected"), [(0, "inconclusive"), (1, "a_higher")])
+def test_verdict_covers_late_records(client, run_id, late_score, expected):
+    create_run(client, run_id, build_records(BETTER), expected_workers=20)
+    create_run(client, f"{run_id}-b", build_records(BASELINE))
+    assert client.compare(run_id, f"{run_id}-b").verdict == "a_higher"
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_records(dict.fromkeys(BETTER, late_score)))
+    assert client.compare(run_id, f"{run_id}-b").verdict == expected
+
+
+def test_baseline_of_means_does_not_reweight_a_scored_run():
+    shared = {f"shared-{n}": n % 20 > 0 for n in range(180)}
+    private = {f"t{n}": n % 7 < 3 for n in range(2000)}
+    worse = [item | {"scores": item["scores"] | shared} for item in build_records(private, 100)]
+    better = shared | {f"t{n}": n % 7 < 4 for n in range(2000)}
+    baseline = list(map(convert_to_mean, build_records(better)))
+    assert forkline.pool(worse).interval.upper < forkline.pool(baseline).estimate
+    assert forkline.compare(worse, baseline).verdict != "a_higher"
+    assert forkline.compare(baseline, worse).verdict != "b_higher"

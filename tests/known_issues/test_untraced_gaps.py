@@ -1,6 +1,8 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
 import forkline
+from tests.cli.conftest import run_command, run_on_cluster
+from tests.cli.test_filled_runs import client, create_run_with_late_records
 from tests.cli.test_gate_fill_property import gate_records
 from tests.cli.test_gate_rule import (
     BETTER,
@@ -9,7 +11,9 @@ from tests.cli.test_gate_rule import (
     expect_workers,
     gate_result,
 )
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+
+__all__ = ["client", "run_command", "run_on_cluster"]
 
 
 @xfail_with_trigger("a test that most workers omit looks like a private test of the others")
@@ -49,3 +53,12 @@ def test_false_declaration_of_random_order_passes_no_worse_model(has_trigger):
     result = expect_workers(forkline.pool(records[:100]), 1000, "provisional")
     interval = gate_result(result, assume_random_order=True).interval
     assert_correct(interval.lower < 0.6, interval)
+
+
+@xfail_with_trigger("the export of a run with expected workers does not show its late records")
+def test_gate_on_an_export_allows_for_late_records(client, run_on_cluster, run_id, has_trigger):
+    create_run_with_late_records(client, run_id, 0)
+    run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
+    with expect_no_error(AssertionError):
+        name = "export.jsonl" if has_trigger else run_id
+        run_on_cluster("check", name, "--at-least=0.7", exit_code=3)

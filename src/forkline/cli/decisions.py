@@ -175,6 +175,9 @@ def _build_filled_gate(
             _build_gate_input(source, result),
             gaps=source.gaps or source.survey.list_marks(INCOMPLETE_EXPORT_FIELD),
             has_uneven_workers=source.survey.has_uneven_workers,
+            late_records=source.read_late_records()
+            if isinstance(source, RunSource) and not assumptions.allow_incomplete
+            else (),
         )
         for source, result in zip(sources, results, strict=True)
     ]

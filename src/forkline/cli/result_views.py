@@ -141,6 +141,11 @@ def describe_widening(
             f"{numbers.format_interval(interval, sign)}."
         )
         sentences.append(f"By weight: {causes}.")
+    if gated.other_readings:
+        sentences.append(
+            f"The interval {numbers.format_interval(interval, sign)} allows for this: "
+            f"{'; '.join(gated.other_readings)}."
+        )
     return sentences
 
 

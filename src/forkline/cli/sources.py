@@ -323,6 +323,12 @@ class RunSource:
 
     reread_records = iterate_records
 
+    def read_late_records(self) -> list[bytes]:
+        """Return the stored late records, unless they are one of the `gaps`."""
+        if not (self.run.has_late_records and self.run.expected_workers):
+            return []
+        return list(parse_record_chunks(self.client.export_ndjson(self.name, late=True, raw=True)))
+
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Return the run's own result, or a new one if `arguments` differ from its options."""
         if self.result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):

@@ -36,6 +36,7 @@ class GateInput:
     declared_metric: str | None = None  # of its records that have only a mean
     has_uneven_workers: bool = False  # see `RecordSurvey`
     conflict: str | None = None  # why its imported scores are not one measurement
+    late_records: Sequence[bytes] = ()  # stored; of a run with expected workers
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,7 @@ class GateInterval:
     value_range: _Range | None  # of the score or the difference
     is_sequential: bool  # whether `present_interval` allows for repeated looks
     may_be_fraction: bool  # the range is unknown, and every run's mean is between 0 and 1
+    other_readings: Sequence[str] = ()  # further reasons for the width of `interval`
 
 
 def compute_result_interval(run: GateInput, assumptions: Assumptions) -> GateInterval:

@@ -121,9 +121,9 @@ def _compute_verdict(
         gated = gate.widen_interval(gated, ends)
     except (ConflictError, InvalidRequestError) as error:
         return "inconclusive", str(error)
-    if gated.missing_parts and not is_headline:
+    causes = [*(part.description for part in gated.missing_parts), *gated.other_readings]
+    if causes and not is_headline:
         return "inconclusive", None
-    causes = [part.description for part in gated.missing_parts]
     if gated.present_interval != comparison.interval:
         causes.append("a run is open" if gated.is_sequential else "workers may have effects")
     return get_verdict(gated.interval), "; ".join(causes) or None

@@ -112,9 +112,9 @@ class ReducerClient:
         return await self._call_root(selection, request, bytes)
 
     async def compute_comparison(
-        self, a: Selection, b: Selection, options: PoolingOptions
+        self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()
     ) -> bytes:
-        return await self._call_root(a, CompareSelections(a, b, options), bytes)
+        return await self._call_root(a, CompareSelections(a, b, options, late), bytes)
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         return await self._call_root(selection, ListRecordIds(selection), bytes)

@@ -61,6 +61,7 @@ class CompareSelections(PeerRequest, frozen=True):
     a: Selection
     b: Selection
     options: PoolingOptions
+    late: tuple[Selection, ...] = ()  # of either run
 
 
 class ListRecordIds(PeerRequest, frozen=True):

@@ -176,20 +176,20 @@ class Root:
             self._set_run_fields(comparison.b, b, _get_state(b)),
         )
         comparison = replace(comparison, a=result_a, b=result_b)
-        key = _compute_key(options, a, b), msgspec.json.encode((result_a, result_b))
-        decide = functools.partial(self._decide_verdicts, comparison, (a, b), options)
+        key = _compute_key(options, a, b, *request.late), msgspec.json.encode((result_a, result_b))
+        decide = functools.partial(self._decide_verdicts, comparison, request)
         return msgspec.json.encode(await self._comparisons.get(key, decide))
 
     async def _decide_verdicts(
-        self, comparison: Comparison, selections: tuple[Selection, ...], options: PoolingOptions
+        self, comparison: Comparison, request: CompareSelections
     ) -> Comparison:
         is_small = max(comparison.a.record_count, comparison.b.record_count) < SMALL_RECORD_COUNT
-        stream_id = selections[0].stream.stream_id
+        stream_id = request.a.stream.stream_id
         async with self._queues.admit(
             "comparison", "small" if is_small else "unindexed", stream_id
         ):
             return await decide_verdicts(
-                comparison, selections, options, self._read_buffers, self._cache.budget_bytes
+                comparison, request, self._read_buffers, self._cache.budget_bytes
             )
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:

@@ -132,9 +132,12 @@ class Reducers(Protocol):
         """Return the explanation as a JSON object."""
 
     async def compute_comparison(
-        self, a: Selection, b: Selection, options: PoolingOptions
+        self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()
     ) -> bytes:
-        """Return the comparison as a JSON object. The streams may have different replicas."""
+        """Return the comparison as a JSON object. The streams may have different replicas.
+
+        Its verdicts also hold with the `late` records of either run.
+        """
 
     async def list_record_ids(self, selection: Selection) -> bytes:
         """Return the sorted distinct record IDs, concatenated."""

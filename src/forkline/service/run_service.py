@@ -213,7 +213,13 @@ class RunService:
                 for selection in a, b:
                     if not (selection.stream.is_final or selection.has_records):
                         raise RunIncompleteError(f"run {selection.run_id!r} has no records")
-                body = await self._reducers.compute_comparison(a, b, options)
+                late = [
+                    await self._lifecycle.select_stream(run, stream)
+                    for run in (run_a, run_b)
+                    if run.config.expected_workers
+                    for stream in run.late_streams
+                ]
+                body = await self._reducers.compute_comparison(a, b, options, tuple(late))
             return _complete_comparison(body, run_a, run_b)
 
         return await self._retry_attempt(compare_runs)

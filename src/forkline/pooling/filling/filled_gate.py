@@ -8,7 +8,12 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import TYPE_CHECKING
 
-from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
+from forkline.errors import (
+    InvalidRecordError,
+    InvalidRequestError,
+    LimitExceededError,
+    RunIncompleteError,
+)
 from forkline.pooling.gate_intervals import (
     Assumptions,
     GateInput,
@@ -23,6 +28,12 @@ from forkline.schema import PoolingOptions
 
 if TYPE_CHECKING:
     from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
+
+
+def _include_bounds(gated: GateInterval, bounds: Sequence[float]) -> GateInterval:
+    old = gated.interval
+    lower, upper = min(old.lower, *bounds), max(old.upper, *bounds)
+    return replace(gated, interval=Interval(lower=lower, upper=upper, confidence=old.confidence))
 
 
 @dataclass
@@ -72,6 +83,55 @@ class FilledGate:
         Raises:
             RunIncompleteError: The range is unknown, or too much is missing to fill it in.
         """
+        gated = self._cover_late_records(self._cover_filled_runs(gated, ends))
+        lower, upper = gated.interval.lower, gated.interval.upper
+        for side, shift in self._reweighting_shifts.items():
+            lower, upper = lower + min(0, shift), upper + max(0, shift)
+            note = f"{self.inputs[side].name} is compared as means, and by test it differs by "
+            gated = replace(
+                gated, other_readings=[*gated.other_readings, f"{note}{abs(shift):.2g}"]
+            )
+        lowest, highest = gated.value_range or (lower, upper)
+        return _include_bounds(gated, [max(lower, lowest), min(upper, highest)])
+
+    @cached_property
+    def _reweighting_shifts(self) -> dict[int, float]:
+        """By side: how the difference moves if scores that face means count each test once."""
+        shifts = {}
+        for side, run in enumerate(self.inputs):
+            if not (run.result.metrics or run.result.unscored_record_count):
+                from forkline.pooling.filling.other_readings import measure_reweighting
+
+                records, options = self._runs[side].records, self.options.select_side(side)
+                shift = measure_reweighting(records, run.result, options)
+                assert run.result.interval
+                if abs(shift) > 1e-6 * (run.result.interval.upper - run.result.interval.lower):
+                    shifts[side] = -shift if side else shift
+        return shifts
+
+    @cached_property
+    def _amended_estimates(self) -> list[FilledEstimate]:
+        from forkline.pooling.filling.other_readings import pool_amended_runs
+
+        pairs = zip(self._runs, self.inputs, strict=True)
+        records = [[*run.records, *item.late_records] for run, item in pairs]
+        try:
+            return pool_amended_runs(records, self.options)
+        except (InvalidRecordError, InvalidRequestError) as error:
+            raise RunIncompleteError(
+                f"late records cannot be pooled with their run ({error}); pass --allow-incomplete "
+                "to ignore them"
+            ) from None
+
+    def _cover_late_records(self, gated: GateInterval) -> GateInterval:
+        notes = [f"{run.name} has late records" for run in self.inputs if run.late_records]
+        if self.assumptions.allow_incomplete or not notes:
+            return gated
+        intervals = [item.interval for item in self._amended_estimates]
+        bounds = [bound for item in intervals for bound in (item.lower, item.upper)]
+        return _include_bounds(replace(gated, other_readings=notes), bounds)
+
+    def _cover_filled_runs(self, gated: GateInterval, ends: Iterable[int]) -> GateInterval:
         gated = replace(gated, missing_parts=[*gated.missing_parts, *self._list_attempt_parts()])
         if not (parts := [part for part in gated.missing_parts if not part.is_filled]):
             return gated
@@ -91,8 +151,7 @@ class FilledGate:
                     upper = max(upper, min(interval.upper, gated.value_range[1]))
                 else:
                     lower = min(lower, max(interval.lower, gated.value_range[0]))
-        interval = Interval(lower=lower, upper=upper, confidence=gated.interval.confidence)
-        return replace(gated, interval=interval)
+        return _include_bounds(gated, [lower, upper])
 
     def _pool_filled_runs(self, parts: Sequence[MissingPart], end: int) -> list[FilledEstimate]:
         from forkline.pooling.filling.filled_runs import IncompleteRun, pool_filled_runs

@@ -3,20 +3,19 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
-from itertools import chain, cycle, islice
+from itertools import cycle, islice
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from forkline.errors import LimitExceededError
 from forkline.pooling.filling.filled_records import RecordFiller, build_unknown_tags
+from forkline.pooling.filling.other_readings import list_estimates
 from forkline.pooling.filling.placements import Placements, Position
 from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
 from forkline.pooling.gate_intervals import Assumptions, MissingPart, has_shared_tests
-from forkline.pooling.local_comparison import compare_reductions
-from forkline.pooling.methods import compute_result
 from forkline.pooling.pool import LocalReduction
-from forkline.results import Comparison, FilledEstimate, Result
+from forkline.results import FilledEstimate, Result
 from forkline.schema import PoolingOptions
 
 MAX_FILLED_SCORE_COUNT = 10_000_000
@@ -155,17 +154,9 @@ def pool_filled_runs(
                 indexed.pop(side, None)
                 records = run.build_records(fill, end ^ side)
                 indexed[side] = fill, records, LocalReduction(records, run.options)
-        reductions = [indexed[side][2] for side in range(len(runs))]
-        document: Result | Comparison
-        if len(runs) == 1:
-            document = reductions[0].run_rounds(compute_result(reductions[0].columns, options))
-        else:
-            document = compare_reductions(reductions, chain(indexed[0][1], indexed[1][1]), options)
-        estimate = document.estimate if isinstance(document, Result) else document.difference
-        assert estimate is not None
-        assert document.interval
-        items = [FilledEstimate(estimate=estimate, interval=document.interval)]
-        items += () if assumptions.allow_incomplete else document.filled_estimates
+        _, all_records, reductions = zip(*(indexed[side] for side in range(len(runs))), strict=True)
+        items = list_estimates(all_records, reductions, options)
+        items = items[:1] if assumptions.allow_incomplete else items
         estimates.extend(items)
         return max(item.interval.upper if end else -item.interval.lower for item in items)
 
