@@ -60,7 +60,7 @@ async def submit_batch(machine, index, run_id=RUN_ID):
     return await get_outcome(submit_records(machine, numbers, run_id))
 
 
-@xfail_with_trigger("no space is set aside for the witnesses' copy of a tombstone")
+@xfail_with_trigger("a copy-on-write file system, like the simulated one, refuses a tombstone")
 def test_run_can_be_deleted_from_disks_without_a_free_byte(has_trigger):
     async def steps(cluster):
         first = cluster.machines[0]

@@ -5,6 +5,7 @@ from unittest import mock
 
 from forkline.errors import CorruptDataError
 from forkline.metadata import history
+from forkline.metadata.model import Generation
 from forkline.storage.sorted_table import SqliteTable
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
@@ -37,6 +38,10 @@ def test_damaged_wal_of_a_killed_witness_is_detected(tmp_path, has_trigger):
 
 @xfail_with_trigger("0.3.0 stored no generation in label_version")
 def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(has_trigger):
+    def advance_version(version, generation, *, has_changed):
+        generation = Generation() if has_trigger else generation
+        return history.advance_edit_version(version, generation, has_changed=has_changed)
+
     async def steps(cluster):
         first, second, third = cluster.machines
         await archive_run(cluster)
@@ -45,8 +50,7 @@ def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(has_trigger):
         await recover_from_third_node(cluster)
         volume, _ = (delete_files(machine, "") for machine in (first, second))
         await start_machines(cluster.machines)
-        edit_count = 0 if has_trigger else history.EDITS_PER_GENERATION
-        with mock.patch.object(history, "EDITS_PER_GENERATION", edit_count):
+        with mock.patch("forkline.service.lifecycle.advance_edit_version", advance_version):
             await apply_edits(third, [True])
         await return_volume(first, volume)
         labels = (await get_run(first)).labels

@@ -60,3 +60,16 @@ def test_damage_beside_the_database_file_undoes_no_commit(tmp_path):
             path.with_name(f"crashed-{path.name}").write_bytes(content)
     with closing(SqliteTable(tmp_path / "crashed-table")) as table:
         assert table.scan("", "z", 1) == {"run": b"sealed result"}
+
+
+def test_small_writes_need_no_further_disk_space(tmp_path):
+    def get_file_sizes():
+        return {path.name: path.stat().st_size for path in tmp_path.iterdir()}
+
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"header": b""})
+    expected = get_file_sizes()
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        for value in b"a", b"b":
+            table.write({f"runs/{index}": value * 1000 for index in range(100)})
+    assert get_file_sizes() == expected

@@ -1,10 +1,11 @@
 """A durable map from text keys to bytes, in key order. `SqliteTable` implements it on a file."""
 
 import errno
+import os
 import sqlite3
 import threading
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -13,6 +14,9 @@ import xxhash
 from forkline.errors import CorruptDataError, StorageFullError
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
+# Free pages in the file, and as much journal, let small writes succeed on a full disk.
+RESERVED_BYTES = 2**19
+_COUNT_FREE_BYTES = "SELECT freelist_count * page_size FROM pragma_freelist_count, pragma_page_size"
 _CREATE = (
     "CREATE TABLE IF NOT EXISTS entries"
     " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
@@ -71,6 +75,8 @@ class SqliteTable:
                 connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
             )
             _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
+        with suppress(StorageFullError), self._use_connection() as connection:
+            self._reserve_space(connection)
 
     def verify_structure(self) -> None:
         with self._use_connection() as connection:
@@ -87,6 +93,24 @@ class SqliteTable:
             if self._connection is not None:
                 self._connection.close()
                 self._connection = None
+
+    def _reserve_space(self, connection: sqlite3.Connection) -> None:
+        """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
+        [(free_bytes,)] = connection.execute(_COUNT_FREE_BYTES).fetchall()
+        if free_bytes >= RESERVED_BYTES // 2:
+            return
+        try:
+            with Path(f"{self._path}-journal").open("ab") as journal:
+                os.posix_fallocate(journal.fileno(), 0, RESERVED_BYTES)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                return
+            raise
+        with connection:
+            connection.execute(
+                "INSERT INTO entries VALUES ('', zeroblob(?), x'')", (RESERVED_BYTES,)
+            )
+            connection.execute("DELETE FROM entries WHERE key = ''")
 
     @contextmanager
     def _use_connection(self) -> Iterator[sqlite3.Connection]:
@@ -111,6 +135,8 @@ class SqliteTable:
             # SQLite takes a damaged frame of a WAL for its end, and drops all later commits.
             connection.execute("PRAGMA journal_mode = PERSIST")
             connection.execute("PRAGMA synchronous = FULL")
+            # Otherwise the pages that one transaction adds and frees are a hole in the file.
+            connection.execute("PRAGMA secure_delete = ON")
             connection.execute(_CREATE)
         except SQLITE_ERRORS:
             connection.close()
