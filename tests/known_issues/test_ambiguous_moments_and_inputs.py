@@ -6,7 +6,6 @@ from scipy import stats
 from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.pooling.means.coverage import measure_mean_coverage, summarize_rows
-from tests.pooling.scores.score_builders import build_record, name_scores
 
 
 @xfail_with_trigger("a mean of few signed scores gets the margin of long-tailed costs")
@@ -25,20 +24,4 @@ def test_mean_of_very_long_tailed_costs_is_covered(has_trigger):
         return pool(summarize_rows(rng.lognormal(0, 2, (1, 100 if has_trigger else 30))))
 
     coverage = measure_mean_coverage(draw_result, np.exp(2))
-    assert_correct(coverage >= 0.88, coverage)
-
-
-@xfail_with_trigger("unequal input counts hide a weak effect of each shard's system prompt")
-def test_weak_prompt_effect_of_each_shard_is_covered(has_trigger):
-    def draw_record(rng, shard):
-        scores = name_scores(rng.normal(rng.normal(0, 0.2), 1, 100).tolist(), 100 * shard)
-        inputs = [f"input-{shard}-{index}" for index in range(150 if has_trigger else 100)]
-        return build_record(shard, scores, evidence={"prompt": [f"system-{shard}", *inputs]})
-
-    def draw_result(rng):
-        records = [draw_record(rng, shard) for shard in range(2)]
-        copies = [record | {"worker_id": f"copy-{record['worker_id']}"} for record in records]
-        return pool(records + copies, branch_depth=0)
-
-    coverage = measure_mean_coverage(draw_result, 0)
     assert_correct(coverage >= 0.88, coverage)

@@ -16,7 +16,7 @@ pytestmark = [
 ]
 
 
-def measure_width(has_scores, kind, count_inputs, shard_count, setting_step=0.0):
+def measure_width(has_scores, kind, count_inputs, shard_count, setting_step=0.0, **options):
     """A single shard's workers each skip a tenth of the tests."""
     rng, records = np.random.default_rng(0), []
     test_effects = rng.normal(size=200)
@@ -36,7 +36,7 @@ def measure_width(has_scores, kind, count_inputs, shard_count, setting_step=0.0)
         else:
             evidence["test_case"] = names
             records.append(forkline.Record.from_scores(scores, evidence, **fields))
-    interval = forkline.pool(records).interval
+    interval = forkline.pool(records, **options).interval
     return interval.upper - interval.lower
 
 
@@ -44,7 +44,12 @@ def measure_width(has_scores, kind, count_inputs, shard_count, setting_step=0.0)
 def test_unequal_input_counts_add_no_width(has_scores, kind, count_inputs, shard_count):
     expected = measure_width(has_scores, kind, lambda _: 2, shard_count)
 
-    assert measure_width(has_scores, kind, count_inputs, shard_count) < 1.1 * expected
+    # A shard's further prompts may be its settings, so they count unless they are fixed.
+    fixed_kinds = [kind] if kind == "prompt" and shard_count > 1 else []
+
+    width = measure_width(has_scores, kind, count_inputs, shard_count, fixed_kinds=fixed_kinds)
+
+    assert width < 1.1 * expected
 
 
 def test_unequal_input_counts_do_not_hide_a_setting_of_each_shard(has_scores, kind, count_inputs):

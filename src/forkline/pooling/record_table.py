@@ -70,7 +70,8 @@ class RecordTable:
         """Return the columns of `rows`, which are in the order of `record_ids`."""
         columns, table = np.empty((_COLUMN_COUNT, len(rows)), np.int64), self._rows.values
         _gather_columns(table, table.view(np.int64), rows, columns)
-        test_set_words = self._evidence_sets.keys.values[:, 0].view(np.int64)[columns[_TEST_SET]]
+        set_words = self._evidence_sets.keys.values[:, 0].view(np.int64)
+        test_set_words, evidence_set_words = set_words[columns[[_TEST_SET, _EVIDENCE_SET]]]
         for column in columns[_WORKER], columns[_EVIDENCE_SET], columns[_TEST_SET]:
             _renumber_by_first_appearance(column, np.zeros(2 * len(table), np.int32))
         node_parents, node_names = self._tree.extract_subtree(columns[_NODE])
@@ -83,6 +84,7 @@ class RecordTable:
             evidence_set_indexes=columns[_EVIDENCE_SET],
             test_set_indexes=columns[_TEST_SET],
             test_set_hashes=test_set_words >> 32,
+            evidence_set_hashes=evidence_set_words >> 32,
             view_sizes=dict(zip(_VIEWS, columns[_FIRST_VIEW:], strict=True)),
             node_indexes=columns[_NODE],
             node_parents=node_parents,

@@ -18,12 +18,12 @@ from forkline.pooling.index.score_index import (
     ROW,
     SUBJECT,
     TAGS,
+    TOTAL_COUNT,
     VALUES_START,
     ScoreLog,
 )
 from forkline.pooling.index.tag_table import TagTable
 from forkline.pooling.scores.score_queries import (
-    CONTEXT_GROUPS_PER_RECORD,
     NO_HOLDER_COUNT,
     ContextQuery,
     DifferingScoresQuery,
@@ -151,6 +151,12 @@ class SelectedScores:
         kernels.mark_keys(self._log_arrays, segments, has_first_tags)
         return TagTable(self.log, has_first_tags, self._row_positions)
 
+    def find_test_segments(self) -> Array:
+        """Return each record's longest segment of a metric, which lists its null tests too."""
+        segments = np.flatnonzero((self.log.segments[:, SUBJECT] >= 0) & (self.positions >= 0))
+        segments = segments[np.argsort(-self.log.segments[segments, TOTAL_COUNT], kind="stable")]
+        return segments[np.unique(self.positions[segments], return_index=True)[1]]
+
     def match_tags(self, where: dict[str, str]) -> Array:
         """Return whether each key has all tag values of `where`."""
         is_matching = np.ones(self.key_count, np.bool_)
@@ -180,7 +186,7 @@ class SelectedScores:
         segments, labels = self._label_holders(query.sets)
         keys = np.flatnonzero(labels)
         labels[keys] *= np.isin(labels[keys], query.labels)
-        answer = np.zeros((self._record_count, 2 * CONTEXT_GROUPS_PER_RECORD), np.int64)
+        answer = np.zeros((self._record_count, 2 * query.set_count), np.int64)
         positions, test_counts = self.positions[segments], np.array(query.test_counts, np.int64)
         kernels.rank_context(self._log_arrays, segments, positions, labels, test_counts, answer)
         return answer
@@ -189,12 +195,12 @@ class SelectedScores:
         """Return the segments of the kind of `query`, and the label of each key."""
         is_kind = np.maximum(0, CONTEXT - self.log.segments[:, SUBJECT]) & query.kind > 0
         if query.kind == TEST_CASE_MASK:
-            is_kind = self._find_metric_segments(query.metric)
+            is_kind = np.bincount(self.find_test_segments(), minlength=len(is_kind)) > 0
         branches = query.branches
         segments, groups, _ = self._sort_segments(is_kind, branches)
         states = allocate_zeros((self.key_count, 3), np.int64)
         labels = allocate_zeros((self.key_count,), np.int64)
-        order = segments, groups, self.positions[segments]
+        order = segments, groups, query.ranks[self.positions[segments]]
         limits = len(branches.positions), query.min_holder_count, branches.group_count == 1
         kernels.label_holders(self._log_arrays, order, limits, states, labels)
         return segments, labels

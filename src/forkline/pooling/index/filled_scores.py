@@ -16,7 +16,6 @@ from forkline.pooling.index.score_index import (
     PASSES_START,
     REPEATS_START,
     SUBJECT,
-    TOTAL_COUNT,
     VALUES_START,
     get_key,
 )
@@ -37,10 +36,8 @@ class FilledScores(SelectedScores):
     def __init__(self, scores: SelectedScores, fill: Fill) -> None:
         log, record_count = scores.log, scores._record_count
         subject = log.find_subject(fill.metric)
-        # A record's longest segment of a metric lists all of its tests.
         candidates = np.flatnonzero((log.segments[:, SUBJECT] >= 0) & (scores.positions >= 0))
-        candidates = candidates[np.argsort(-log.segments[candidates, TOTAL_COUNT], kind="stable")]
-        targets = candidates[np.unique(scores.positions[candidates], return_index=True)[1]]
+        targets = scores.find_test_segments()
         scored = candidates[log.segments[candidates, SUBJECT] == subject]
         sources, repeat_counts = np.full(record_count, -1), np.ones(record_count, np.int64)
         sources[scores.positions[scored]] = scored

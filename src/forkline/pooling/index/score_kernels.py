@@ -815,7 +815,7 @@ def rank_context(
     log: Any, segments: Any, positions: Any, labels: Any, test_counts: Any, answer: Any
 ) -> None:
     """Write the answer to `ContextQuery`."""
-    width = queries.CONTEXT_GROUPS_PER_RECORD
+    width = answer.shape[1] // 2
     for index in range(len(segments)):
         segment, row = log[0][segments[index]], answer[positions[index]]
         id_count, share = segment[TOTAL_COUNT], queries.FULL_CONTEXT_SHARE

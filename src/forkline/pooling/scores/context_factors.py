@@ -1,5 +1,6 @@
 """Arranges the records that share a prompt, an observation or a base model into factors."""
 
+import math
 from dataclasses import replace
 from typing import Any
 
@@ -10,7 +11,11 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.setting_factors import arrange_factors
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
-from forkline.pooling.scores.input_sets import classify_holder_sets, has_heterogeneous_sets
+from forkline.pooling.scores.input_sets import (
+    classify_holder_sets,
+    find_shard_sets,
+    has_heterogeneous_sets,
+)
 from forkline.pooling.scores.score_queries import (
     CONTEXT_GROUPS_PER_RECORD,
     FULL_CONTEXT_SHARE,
@@ -18,13 +23,15 @@ from forkline.pooling.scores.score_queries import (
     SETTING_KINDS,
     ContextQuery,
     HolderSetsQuery,
+    KeyedSums,
 )
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 _CONTEXT_KINDS = sorted({*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK} - {TEST_CASE_MASK})
 # Among observations that are listed by test, a setting is one that divides nearly all records.
 _MIN_DIVIDED_SHARE = 0.9
-_MAX_EXTRA_PAGE_COUNT = 3  # of CONTEXT_GROUPS_PER_RECORD sets each, in the search for exact covers
+# The search for divisions reads this many sets of each record, or more within the limit for all.
+_MIN_SEARCHED_SET_COUNT, _MAX_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT = 32, 512, 2**18
 
 
 def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]]:
@@ -40,36 +47,72 @@ def find_context_factors(records: RecordSet, metric: str) -> Rounds[list[Factor]
 
 
 def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[list[Factor]]:
-    branches = records.tree_factors[0].grouping
-    id_counts = records.columns.view_sizes[kind][records.positions]
-    is_listed_by_test = 2 * id_counts.sum() > records.test_counts.sum()
     # The setting of one record counts only in a run of one branch, which has no other term for it.
-    min_holder_count = 1 if kind & SETTING_KINDS and not is_listed_by_test else 2
-    query = HolderSetsQuery(metric, branches, kind, min_holder_count)
-    [id_sets] = yield [query]
-    labels, ambiguous_labels = id_sets.keys, id_sets.keys[:0]
-    if is_listed_by_test and len(labels):
-        [test_sets] = yield [HolderSetsQuery(metric, branches, TEST_CASE_MASK, min_holder_count)]
-        labels, ambiguous_labels = classify_holder_sets(id_sets, test_sets)
-    rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels)
-    if len(labels):
-        context_query = ContextQuery(query, labels, records.columns.metrics.test_counts)
-        [answer] = yield [context_query]
-        labels, shares = np.split(answer[records.positions], [CONTEXT_GROUPS_PER_RECORD], axis=1)
-        rows += _arrange_sets(records, labels * (shares >= FULL_CONTEXT_SHARE))
-        partial_rows = _arrange_sets(records, labels * (shares < FULL_CONTEXT_SHARE))
+    min_holder_count = 1 if kind & SETTING_KINDS else 2
+    branches = records.tree_factors[0].grouping
+    query = HolderSetsQuery(metric, branches, records.content_ranks, kind, min_holder_count)
+    setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
+    rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels, test_sets)
+    if len(setting_labels):
+        labels, shares = yield from _rank_sets(records, query, setting_labels)
+        rows += _arrange_sets(labels * (shares >= FULL_CONTEXT_SHARE))
+        partial_rows = _arrange_sets(labels * (shares < FULL_CONTEXT_SHARE))
         rows += filter(_divides_records, partial_rows)
         if labels[:, 1].any():
-            for cover in (yield from _find_exact_covers(records, context_query, labels)):
+            for cover in (yield from _find_covers(records, query, setting_labels, labels)):
                 if not any(_have_equal_groups(cover, row) for row in rows):
                     rows.append(cover)
-    factors = []
+    factors, has_local_setting = [], None
     for row in rows:
         # An ID that only a few records lack is common to the run, unless they have another one.
         has_several_sets = len(np.unique(row[row > 0])) > 1
-        if relevance := 1.0 if has_several_sets else rate_minority(row, records.test_counts):
+        relevance = 1.0 if has_several_sets else rate_minority(row, records.test_counts)
+        if relevance < 1 and kind & SETTING_KINDS and 2 * np.count_nonzero(row) > len(row):
+            if has_local_setting is None:
+                has_local_setting = yield from _find_local_settings(records, query, setting_labels)
+            relevance = 1.0 if has_local_setting[row == 0].any() else relevance
+        if relevance:
             factors.append(records.build_factor("context", row, relevance))
     return factors
+
+
+def _list_sets(
+    records: RecordSet, query: HolderSetsQuery
+) -> Rounds[tuple[Integers, Integers, KeyedSums]]:
+    """Return the labels of settings' sets, those of ambiguous sets, and the tests' sets."""
+    id_counts = records.columns.view_sizes[query.kind][records.positions]
+    [id_sets] = yield [query]
+    if not len(id_sets.keys) or 2 * id_counts.sum() <= records.test_counts.sum():
+        return id_sets.keys, id_sets.keys[:0], KeyedSums(id_sets.keys[:0], id_sets.sums[:0])
+    [test_sets] = yield [replace(query, kind=TEST_CASE_MASK)]
+    return *classify_holder_sets(id_sets, test_sets), test_sets
+
+
+def _rank_sets(
+    records: RecordSet,
+    query: HolderSetsQuery,
+    labels: Integers,
+    set_count: int = CONTEXT_GROUPS_PER_RECORD,
+) -> Rounds[list[Integers]]:
+    """Return the `set_count` most even of each record's sets among `labels`, and their shares."""
+    [answer] = yield [ContextQuery(query, labels, records.columns.metrics.test_counts, set_count)]
+    return np.split(answer[records.positions], 2, axis=1)
+
+
+def _find_local_settings(
+    records: RecordSet, query: HolderSetsQuery, known_labels: Integers
+) -> Rounds[Array]:
+    """Return whether each record may have a setting whose set is not among `known_labels`.
+
+    `query` omits the sets within one of several branches, such as that of a single record.
+    """
+    whole = records.build_factor("branches", np.zeros_like(records.positions)).grouping
+    query = replace(query, branches=whole)
+    setting_labels, ambiguous_labels, _ = yield from _list_sets(records, query)
+    if not len(labels := np.setdiff1d(np.r_[setting_labels, ambiguous_labels], known_labels)):
+        return np.zeros(len(records.positions), np.bool_)
+    labels, _ = yield from _rank_sets(records, query, labels, set_count=1)
+    return labels[:, 0] > 0
 
 
 def _divides_records(row: Integers) -> bool:
@@ -79,51 +122,68 @@ def _divides_records(row: Integers) -> bool:
 
 
 def _arrange_ambiguous_sets(
-    records: RecordSet, query: HolderSetsQuery, labels: Integers
+    records: RecordSet, query: HolderSetsQuery, labels: Integers, test_sets: KeyedSums
 ) -> Rounds[list[Integers]]:
-    """Return the factors of the sets with `labels` that differ in score."""
+    """Return the factors of the sets with `labels` that are shards, or that differ in score."""
     if not len(labels):
         return []
-    metrics = records.columns.metrics
-    [answer] = yield [ContextQuery(query, labels, metrics.test_counts)]
-    column = metrics.by_name[query.metric]
+    labels, _ = yield from _rank_sets(records, query, labels)
+    shard_labels = find_shard_sets(np.nonzero(labels)[0], labels[labels > 0], test_sets)
+    is_shard = np.isin(labels, shard_labels) & bool(query.kind & SETTING_KINDS)
+    rows = _arrange_sets(labels * ~is_shard)
+    return _arrange_sets(labels * is_shard) + _select_differing(records, query.metric, rows)
+
+
+def _select_differing(records: RecordSet, metric: str, factors: list[Integers]) -> list[Integers]:
+    """Return the `factors` whose sets differ in score."""
+    if not factors:
+        return []
+    column = records.columns.metrics.by_name[metric]
     _, rows, column_rows = np.intersect1d(records.positions, column.positions, return_indices=True)
     estimates = column.compute_estimates()[column_rows]
     variances = 1 / column.compute_precisions(0, first_only=False)[column_rows]
-    return [
-        row
-        for row in _arrange_sets(records, answer[records.positions, :CONTEXT_GROUPS_PER_RECORD])
-        if has_heterogeneous_sets(row[rows], estimates, variances)
-    ]
+    return [row for row in factors if has_heterogeneous_sets(row[rows], estimates, variances)]
 
 
-def _find_exact_covers(
-    records: RecordSet, query: ContextQuery, page: Integers
+def _find_covers(
+    records: RecordSet, query: HolderSetsQuery, all_labels: Integers, labels: Integers
 ) -> Rounds[list[Integers]]:
-    """Return the factors in which each record has a set. `page` has the labels that `query` gave.
+    """Return the factors in which nearly every record has a set. `labels` is from `_rank_sets`.
 
-    Other IDs can displace the sets of such a factor from that page, or from the greedy packing.
+    Other IDs can displace the sets of such a factor from `labels`, or from the greedy packing.
     """
-    record_count, pages = len(page), []
-    if record_count <= (100 * len(query.labels) ** 2).bit_length():
+    record_count = len(labels)
+    if record_count <= (100 * len(all_labels) ** 2).bit_length():
         return []  # two of so many sets can be complements by chance
-    for page_index in range(_MAX_EXTRA_PAGE_COUNT + 1):
-        # A set is complete if it divides the records more evenly than the last of each full row.
-        cutoff = page[:, -1].max() >> LABEL_HASH_BITS
-        pages.append(page * (page >> LABEL_HASH_BITS > cutoff))
-        balances = query.labels >> LABEL_HASH_BITS
-        query = replace(query, labels=query.labels[balances <= min(cutoff, balances.max() - 1)])
-        if not len(query.labels) or page_index == _MAX_EXTRA_PAGE_COUNT:
-            break
-        [answer] = yield [query]
-        page = answer[records.positions, :CONTEXT_GROUPS_PER_RECORD]
-    if not (labels := np.hstack(pages)).any():
+    if labels[:, -1].any():
+        set_count = min(
+            max(_MIN_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT // record_count),
+            _MAX_SEARCHED_SET_COUNT,
+            int(records.columns.view_sizes[query.kind].max()) + 1,
+        )
+        labels, _ = yield from _rank_sets(records, query, all_labels, set_count)
+    flags = np.zeros((2, len(all_labels)), np.bool_)
+    covers = _search_covers(labels[:, :_MIN_SEARCHED_SET_COUNT], record_count, flags)
+    # Among more sets, or without some records, many divisions arise by chance.
+    for min_count in (record_count, math.ceil(_MIN_DIVIDED_SHARE * record_count)):
+        covers += _select_differing(records, query.metric, _search_covers(labels, min_count, flags))
+    return covers
+
+
+def _search_covers(labels: Integers, min_count: int, all_flags: Array) -> list[Integers]:
+    """Return factors of the sets in `labels` that hold at least `min_count` records.
+
+    `all_flags` keeps the state of `arrange_factors`, so that no later search uses the same sets.
+    """
+    # A set is complete if it divides the records more evenly than the last of each full row.
+    labels = labels * (labels >> LABEL_HASH_BITS > labels[:, -1].max() >> LABEL_HASH_BITS)
+    if not labels.any():
         return []
-    members, starts = _list_members(records, labels)
-    factors = np.empty((CONTEXT_GROUPS_PER_RECORD, record_count), np.int64)
-    flags = np.zeros((2, len(starts) - 1), np.bool_)
-    limits = record_count, record_count, record_count
-    count = arrange_factors(members, starts, limits, flags, factors)
+    members, starts = _list_members(labels)
+    factors = np.empty((CONTEXT_GROUPS_PER_RECORD, len(labels)), np.int64)
+    flags = all_flags[:, : len(starts) - 1].copy()
+    count = arrange_factors(members, starts, (min_count, len(labels), len(labels)), flags, factors)
+    all_flags[:, : len(starts) - 1] = flags
     return list(filter(_divides_records, factors[:count] + 1))
 
 
@@ -132,22 +192,19 @@ def _have_equal_groups(row: Integers, other_row: Integers) -> bool:
     return pair_count == len(np.unique(row)) == len(np.unique(other_row))
 
 
-def _arrange_sets(records: RecordSet, labels: Integers) -> list[Integers]:
+def _arrange_sets(labels: Integers) -> list[Integers]:
     """Return each factor's set of each record, or 0. `labels` has a row for each record."""
     if not labels.any():
         return []
     factor_labels = np.zeros((CONTEXT_GROUPS_PER_RECORD, len(labels)), np.int64)
-    _assign_sets(*_list_members(records, labels), factor_labels)
+    _assign_sets(*_list_members(labels), factor_labels)
     return [row for row in factor_labels if row.any()]
 
 
-def _list_members(records: RecordSet, labels: Integers) -> tuple[Integers, Integers]:
+def _list_members(labels: Integers) -> tuple[Integers, Integers]:
     """Return the records of each set, the most even set first, and the offset of each set."""
     rows, columns = np.nonzero(labels)
-    distinct_labels, sets = np.unique(labels[rows, columns], return_inverse=True)
-    # Ties go by scores, because the hash in a label depends on the workers' names.
-    fingerprints = np.bincount(sets, records.fingerprints[rows])
-    sets = np.argsort(np.lexsort((fingerprints, -(distinct_labels >> LABEL_HASH_BITS))))[sets]
+    sets = np.unique(-labels[rows, columns], return_inverse=True)[1]
     return rows[np.argsort(sets, kind="stable")], np.r_[0, np.cumsum(np.bincount(sets))]
 
 

@@ -68,9 +68,10 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
             is_varied = np.bincount(units, variances[positions]) >= _MIN_CLONE_VARIANCE
             is_copy = is_unanimous[positions] | (records.clone_branch_counts > 0) & is_varied[units]
             limits = (np.bincount(units, ~is_copy) == 0)[units] - 1
-            hashes = records.columns.test_set_hashes[positions]
-            keys = [np.bincount(units, values) for values in (hashes, records.fingerprints, sizes)]
-            order = np.lexsort(keys)[::sign]
+            ranks = run.content_ranks[positions]
+            last_ranks = np.zeros(units.max() + 1, ranks.dtype)
+            np.maximum.at(last_ranks, units, ranks)
+            order = np.lexsort((last_ranks, np.bincount(units, sizes)))[::sign]
             ranks = (np.argsort(order) + 1)[units] * (limits + 1)
         is_suspect = (limits >= 0) & (ranks > ranks.min())
         branch_share = is_by_branch * np.mean(np.bincount(units, is_suspect) > 0)

@@ -15,6 +15,7 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.scores.content_order import rank_by_content
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.score_queries import AttemptRule, Grouping
@@ -45,6 +46,11 @@ class RecordSet:
     @property
     def fingerprints(self) -> Floats:
         return self.columns.metrics.fingerprints[self.positions]
+
+    @cached_property
+    def content_ranks(self) -> Array:
+        """Of each record in `columns`: its rank in an order that no renaming changes."""
+        return rank_by_content(self.columns)
 
     @property
     def tree_factors(self) -> list["Factor"]:

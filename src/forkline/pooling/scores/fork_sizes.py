@@ -13,8 +13,9 @@ from forkline.pooling.means.arithmetic import (
 )
 from forkline.pooling.queries import Floats, Integers
 
-# Siblings whose weights are within this fraction of their mean count as even.
-_MAX_EVEN_DEVIATION = 0.1
+# Siblings whose weights are within this fraction of their mean count as even. No ratio of small
+# integers equals it, so rounding does not decide.
+_MAX_EVEN_DEVIATION = 0.1 + 1e-9
 
 
 @dataclass(frozen=True)

@@ -9,13 +9,14 @@ from forkline.pooling.scores.score_queries import KeyedSums
 # A larger excess of IDs over a holder set's tests means that the tests' input counts vary.
 _MAX_SETTING_ID_COUNT, _MIN_TESTS_PER_SETTING_ID = 3, 4
 _HETEROGENEITY_LEVEL = 0.9
+_MIN_SHARD_RATIO = 3
 
 
 def classify_holder_sets(id_sets: KeyedSums, test_sets: KeyedSums) -> tuple[Integers, Integers]:
     """Return the keys of the holder sets that have a setting, and of those that may have one.
 
     If tests have unequal numbers of inputs, the count of IDs does not show whether the holders of
-    some tests also have a setting. Such a set is ambiguous; see `has_heterogeneous_sets`.
+    some tests also have a setting. Such a set is ambiguous; see `find_shard_sets`.
     """
     keys, id_rows, test_rows = np.intersect1d(id_sets.keys, test_sets.keys, return_indices=True)
     if not len(keys):
@@ -29,6 +30,20 @@ def classify_holder_sets(id_sets: KeyedSums, test_sets: KeyedSums) -> tuple[Inte
         has_inputs &= excess_counts <= 0
     is_ambiguous = has_inputs & (id_counts > test_counts) & excess_counts[has_inputs].any()
     return np.delete(id_sets.keys, id_rows[has_inputs]), keys[is_ambiguous]
+
+
+def find_shard_sets(members: Integers, keys: Integers, test_sets: KeyedSums) -> Integers:
+    """Return the ambiguous sets that are shards, given the record and set key of each membership.
+
+    A shard has several times the tests of any other ambiguous set of its records. It may have a
+    setting of any strength, whereas other sets arise from which tests each record happens to hold.
+    """
+    counts = test_sets.sums[np.searchsorted(test_sets.keys, keys), 0]
+    max_counts = np.zeros(members.max(initial=0) + 1, np.int64)
+    np.maximum.at(max_counts, members, counts)
+    is_large = _MIN_SHARD_RATIO * counts > max_counts[members]
+    is_shard = is_large & (np.bincount(members, is_large)[members] == 1)
+    return np.setdiff1d(keys, keys[~is_shard | (counts < _MIN_TESTS_PER_SETTING_ID)])
 
 
 def has_heterogeneous_sets(labels: Integers, estimates: Floats, variances: Floats) -> bool:

@@ -416,7 +416,8 @@ class HolderSetsQuery(MergedQuery):
 
     metric: str
     branches: Grouping
-    kind: int  # a kind mask; TEST_CASE_MASK selects the tests of `metric`
+    ranks: Array  # int32: of each record in the run, from which the hash is computed
+    kind: int  # a kind mask; TEST_CASE_MASK selects the tests, with a score or not
     min_holder_count: int
 
     def merge_answers(self, answers: Sequence[KeyedSums]) -> KeyedSums:
@@ -429,23 +430,25 @@ class HolderSetsQuery(MergedQuery):
 class ContextQuery(MergedQuery):
     """The largest of `labels` that each record's IDs have in `sets`.
 
-    A row of the answer has CONTEXT_GROUPS_PER_RECORD labels in descending order, or zeros, and then
-    the share of each.
+    A row of the answer has `set_count` labels in descending order, or zeros, and then their shares.
     """
 
     sets: HolderSetsQuery
     labels: Integers
     test_counts: Integers  # of each record
+    set_count: int
 
     def merge_answers(self, answers: Sequence[Integers]) -> Integers:
-        if len(answers) == 1:
-            return answers[0]
-        labels, shares = np.split(np.stack(answers, axis=2), 2, axis=1)
-        labels, shares = labels.reshape(len(labels), -1), shares.reshape(len(labels), -1)
-        merged = np.zeros_like(answers[0])
-        for column in range(CONTEXT_GROUPS_PER_RECORD):
-            merged[:, column] = labels.max(axis=1)
-            is_taken = labels == merged[:, column, None]
-            merged[:, CONTEXT_GROUPS_PER_RECORD + column] = (shares * is_taken).sum(axis=1)
-            labels, shares = labels * ~is_taken, shares * ~is_taken
+        merged = answers[0]
+        for answer in answers[1:]:
+            labels, shares = map(
+                np.hstack, zip(*(np.hsplit(item, 2) for item in (merged, answer)), strict=True)
+            )
+            order = np.argsort(-labels, axis=1, kind="stable")
+            labels, shares = (np.take_along_axis(item, order, axis=1) for item in (labels, shares))
+            ranks = np.cumsum(np.diff(labels, prepend=-1) != 0, axis=1) - 1
+            cells = np.nonzero((ranks < self.set_count) & (labels > 0))
+            merged = np.zeros_like(answer)
+            merged[cells[0], ranks[cells]] = labels[cells]
+            np.add.at(merged, (cells[0], self.set_count + ranks[cells]), shares[cells])
         return merged
