@@ -29,10 +29,12 @@ The test for each case was whether the nodes that answer can tell it from a faul
 After `--allow-missing-nodes` the operator has already given up data, so there every unfinished stream with a missing replica is
 marked. A seed had lost records with one replica missing and another cloned. The cost is a false `lost_disks` when the other two are current.
 
+0.4.0 [takes the first two](bugs/old-disk-with-lost-store.md), which removes the excuse below.
+
 ## The simulator's excuse
 
 The damage budget had avoided an old disk beside absent nodes, which also hid the detectable cases. It no longer does, and a new fault
-aims at them. An oracle decides from ground truth whether a violation is [excused](../docs/simulator.md#undetectable-old-disks), and the seed
+aims at them. An oracle decides from ground truth whether a violation is excused, and the seed
 then ends, since the state after a second creation has no specification. Taking the node's own verdict as the excuse would have been
 shorter, and would have excused every bug in the detection. With detection disabled, the scripts show that the oracle refuses.
 
@@ -148,6 +150,3 @@ One clean run bounds the failure rate at about 1 in 40,000 seeds (95%). Each ear
 ## Open
 
 - Batches of a stream that a forced recovery has given up stay in the log until their run is deleted and the replica restarts. No status reports them.
-- A start on a full disk can make that node count as missing in a later recovery.
-- A file copy that starts on its original's kernel, after that process has ended, is trusted like a moved directory.
-- If only `witness.sqlite3` is rolled back, on a majority, a recovery with every node accepts it as it does a full disk.

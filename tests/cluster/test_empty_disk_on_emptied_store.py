@@ -56,7 +56,8 @@ def test_group_of_empty_disks_yields_to_a_node_with_runs(start_cluster, is_found
     cluster = start_cluster(2, metadata="etcd", node_arguments=arguments)
     [etcd], (founder, holder) = cluster.metadata.etcd_members, cluster.nodes
     with forkline.Client(cluster.urls) as client:
-        created_at = client.create_run("x").created_at  # its home is the second group
+        client.create_run("x")  # its home is the second group, but its records can be on either
+        client.delete_run("x")
     for process in founder, holder, etcd:
         process.stop()
     for process in founder, etcd:
@@ -76,5 +77,4 @@ def test_group_of_empty_disks_yields_to_a_node_with_runs(start_cluster, is_found
 
     holder.start(["--recover-metadata", "--allow-missing-nodes"])
     wait_until_ready(cluster.nodes)
-    with forkline.Client([founder.url]) as client:
-        assert client.get_run("x").created_at == created_at
+    assert send_request(founder, "PUT", "/v1/runs/x").status_code == 410

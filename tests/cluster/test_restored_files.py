@@ -9,7 +9,7 @@ import pytest
 import forkline
 from forkline.node.linux_host import MEMORY_DIRECTORY, LinuxHost
 from forkline.node.local_process import wait_until_ready
-from tests.cluster.helpers import assert_pools, generate_records, wait_until
+from tests.cluster.helpers import assert_pools, generate_records, send_request, wait_until
 
 RECORDS = generate_records(10)
 # Each runs in the data directory. Like rsync -a --inplace, cp -a keeps the inode and the mtime.
@@ -117,3 +117,18 @@ def start_and_seal(cluster):
     assert not any(node.has_damaged_majority() for node in cluster.nodes)
     with forkline.Client(cluster.urls) as client:
         assert_pools(client.seal("x"), RECORDS)
+
+
+def test_node_at_another_path_reaches_its_peers_before_it_votes(start_cluster):
+    """The memory of the first path still vouches for the original directory."""
+    cluster = start_cluster(node_arguments=["--request-timeout-seconds", "2"])
+    moved, other, stopped = cluster.nodes
+    for node in moved, stopped:
+        node.stop()
+    run_shell(moved, 'cp -a "$PWD" "$PWD.new"')
+    moved.start(["--data-dir", f"{moved.data_directory}.new"])
+    with forkline.Client([other.url]) as client:
+        wait_until(lambda: client.get_cluster_status().nodes[0].replica, "the moved node answers")
+        assert send_request(other, "PUT", "/v1/runs/x").status_code == 503
+        stopped.start()
+        client.create_run("x")

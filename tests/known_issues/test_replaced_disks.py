@@ -13,6 +13,7 @@ from tests.simulator.test_recovery_faults import (
     start_machines,
     submit_records,
 )
+from tests.simulator.test_rolled_back_disks import roll_back_majority
 from tests.simulator.unchecked_steps import (
     block_messages,
     delete_run,
@@ -21,7 +22,6 @@ from tests.simulator.unchecked_steps import (
     get_outcome,
     partition_machines,
     simulate,
-    stop_cleanly,
 )
 
 
@@ -35,28 +35,15 @@ async def assert_seal_is_complete_or_refused(machine, acknowledged_count, *, may
         assert_correct(document.record_count >= acknowledged_count, observation)
 
 
-async def roll_back_majority(cluster, *, is_block_copy, is_rolled_back):
-    """Two nodes acknowledge a record that no checkpoint covers, crash, and get earlier disks."""
-    *majority, third = cluster.machines
-    await create_run(third)
-    await submit_records(majority[0], [0])
-    await asyncio.sleep(1)
-    await stop_cleanly([third])
-    outage = disconnect_store(cluster, majority)
-    volumes = [copy_volume(machine, is_block_copy=is_block_copy) for machine in majority]
-    await submit_records(majority[0], [1])
-    for machine, volume in zip(majority, volumes, strict=True):
-        (machine.lose_power if is_block_copy else machine.kill_node)()
-        if is_rolled_back:
-            machine.file_system.mount_volume(volume)
-    cluster.network.unblock(outage)
-    await start_machines(cluster.machines)
-    await assert_seal_is_complete_or_refused(third, 2, may_refuse=is_rolled_back)
-
-
-@xfail_with_trigger("a rollback by less than one checkpoint looks like a crash")
+@xfail_with_trigger("a rollback by less than one checkpoint looks like a power loss")
 def test_seal_omits_no_record_after_a_majority_of_block_devices_is_rolled_back(has_trigger):
-    simulate(lambda c: roll_back_majority(c, is_block_copy=True, is_rolled_back=has_trigger))
+    async def steps(cluster):
+        await roll_back_majority(
+            cluster, is_block_copy=True, is_reboot=True, is_rolled_back=has_trigger
+        )
+        await assert_seal_is_complete_or_refused(cluster.machines[2], 10, may_refuse=has_trigger)
+
+    simulate(steps)
 
 
 @xfail_with_trigger("a cloned machine looks like a reboot, while its original still acknowledges")

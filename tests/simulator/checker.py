@@ -1,8 +1,7 @@
 """The promises, checked at every reply to a client and at every commit to the metadata store."""
 
-import contextlib
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Set
+from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field, replace
 
 import msgspec
@@ -16,7 +15,6 @@ from forkline.errors import (
     StorageFullError,
     UnavailableError,
 )
-from forkline.metadata.history import Fact, list_facts
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
 from forkline.metadata.store import Entry
@@ -28,31 +26,7 @@ STREAM_STATES = ("open", "fenced", "closed", "archived")
 
 
 class PromiseViolationError(AssertionError):
-    run_id: str | None = None  # set if a reply or a commit contradicts the history of one run
-    is_excusable = True
-
-
-@contextlib.contextmanager
-def forbid_excuses() -> Iterator[None]:
-    """No old disk explains a violation in this block."""
-    try:
-        yield
-    except PromiseViolationError as error:
-        error.is_excusable = False
-        raise
-
-
-@contextlib.contextmanager
-def attribute_violations(run_id: str) -> Iterator[None]:
-    try:
-        yield
-    except PromiseViolationError as error:
-        error.run_id = run_id
-        raise
-
-
-def list_promised_facts(run: Run | None) -> set[Fact]:
-    return list_facts(run) | ({("pinned",)} if run.is_pinned else set()) if run else set()
+    pass
 
 
 def require(condition: object, message: str) -> None:
@@ -114,7 +88,6 @@ class RunChecker:
     late_streams: frozenset[tuple[str, float]] = frozenset()  # of any history, with `opened_at`
     # By late record: `late_streams` when a client first learned of it. It is in one of them.
     late_record_streams: dict[bytes, frozenset[tuple[str, float]]] = field(default_factory=dict)
-    lost_facts: set[Fact] = field(default_factory=set)  # that a replacement took from the store
     # What clients had been told before `--allow-missing-nodes`, by the time of the run's creation.
     abandoned_records: dict[float, frozenset[bytes]] = field(default_factory=dict)
     abandoned_results: dict[float, bytes] = field(default_factory=dict)
@@ -132,7 +105,6 @@ class RunChecker:
     def handle_store_replacement(self, run: Run | None) -> None:
         if self.committed_seals is None:
             self.committed_seals = {self.sealed_result: self.first_seal} if self.first_seal else {}
-        self.lost_facts |= list_promised_facts(self.stored) - list_promised_facts(run)
         self.stored = run
         if not self.is_result_published:
             self.sealed_result, self.sealed_records = None, frozenset()
@@ -173,8 +145,7 @@ class RunChecker:
     def check_transition(self, run: Run) -> None:
         previous, self.stored = self.stored, run
         self.stored_states.add(run.state)
-        with forbid_excuses():
-            require(self.may_be_deleted or not run.is_deleted, "a deletion without a request")
+        require(self.may_be_deleted or not run.is_deleted, "a deletion without a request")
         self.check_accepted_losses(run)
         self.late_streams |= _list_late_streams(run)
         if self.committed_seals is not None:  # a returning disk puts its late streams back
@@ -262,9 +233,8 @@ class RunChecker:
     def check_records(self, before: ClientView, records: list[bytes]) -> None:
         """Check the content of a result, an explanation or an export."""
         self.check_not_deleted(before)
-        with forbid_excuses():
-            require(len(set(records)) == len(records), "a read holds a record twice")
-            require_subset(records, self.submitted, "a read holds records that no client sent")
+        require(len(set(records)) == len(records), "a read holds a record twice")
+        require_subset(records, self.submitted, "a read holds records that no client sent")
         kept = before.records - self.forfeited
         require_subset(kept, records, "a read lacks acknowledged or earlier read records")
         if self.sealed_result is not None:
@@ -282,8 +252,7 @@ class RunChecker:
         self._check_loss_notice(before.records, document)
         if document.record_ids is not None:
             expected_ids = [record_id.hex() for record_id in list_record_ids(document.records)]
-            with forbid_excuses():
-                require(document.record_ids == expected_ids, "record_ids differs from the records")
+            require(document.record_ids == expected_ids, "record_ids differs from the records")
         if document.state == "sealed":
             is_same = encoded.startswith((self.sealed_result or b"none}").removesuffix(b"}"))
             require(is_same, "a sealed reply differs from the committed result")
@@ -294,9 +263,8 @@ class RunChecker:
 
     def check_late_export(self, before: ClientView, records: list[bytes]) -> None:
         self.check_not_deleted(before)
-        with forbid_excuses():
-            require(len(set(records)) == len(records), "a late record was exported twice")
-            require_subset(records, self.submitted, "late records that no client sent")
+        require(len(set(records)) == len(records), "a late record was exported twice")
+        require_subset(records, self.submitted, "late records that no client sent")
         kept = before.late_records - self.forfeited_late
         require_subset(kept, records, "the export lacks durable late records")
         require(self.sealed_records.isdisjoint(records), "a sealed record was exported as late")
@@ -328,8 +296,7 @@ class RunChecker:
     def check_accepted_losses(self, run: Run) -> None:
         for stream in run.streams:
             losses = {(stream.stream_id, *item) for item in stream.accepted_losses.items()}
-            with forbid_excuses():
-                require(self.may_have_loss or not losses, "a loss that no operator accepted")
+            require(self.may_have_loss or not losses, "a loss that no operator accepted")
             self.has_loss_notice |= bool(losses)
             # A forced recovery also reports a minority, which loses records only after a fork.
             is_loss = len(losses) >= stream.majority or any(stream.accepted_losses.values())
@@ -367,9 +334,8 @@ class RunChecker:
         require(is_allowed or document.lost_disks, "an incomplete run was sealed unasked")
         digest = count_records(records).record_set_digest
         [first, *others] = run.record_streams
-        with forbid_excuses():
-            require_subset(records, self.submitted, "the seal holds records that no client sent")
-            require(others or first.record_set_digest == digest, "the result has another digest")
+        require_subset(records, self.submitted, "the seal holds records that no client sent")
+        require(others or first.record_set_digest == digest, "the result has another digest")
         require(all(stream.is_final for stream in others), "the seal has left a stream open")
         for stream in run.record_streams:
             is_counted = stream.record_count or not (stream.is_evacuated and stream.manifest)
@@ -406,19 +372,14 @@ class Checker:
         for info in infos:
             is_match = info.state == state if state else info.state != "deleted"
             require(is_match, f"a list with {state=} holds a run that is {info.state}")
-            with attribute_violations(info.run_id):
-                self.runs[info.run_id].check_description(
-                    before.get(info.run_id, ClientView()), info
-                )
+            self.runs[info.run_id].check_description(before.get(info.run_id, ClientView()), info)
         for run_id, known in before.items():
             is_due = self.runs[run_id].is_due_in_list(known, state)
-            with attribute_violations(run_id):
-                require(run_id in run_ids or not is_due, f"a list with {state=} lacks {run_id}")
+            require(run_id in run_ids or not is_due, f"a list with {state=} lacks {run_id}")
 
     def check_metadata_writes(self, writes: Mapping[str, bytes | None]) -> None:
         for key, value in writes.items():
             if key.startswith(RUNS_PREFIX):
                 require(value is not None, f"the key {key} was removed")
                 run = decode_value(value, Run)
-                with attribute_violations(run.run_id):
-                    self.runs[run.run_id].check_transition(run)
+                self.runs[run.run_id].check_transition(run)

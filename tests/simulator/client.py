@@ -17,7 +17,7 @@ from forkline.schema import LossAcceptance, RunConfig
 from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
 from forkline.service.scaling.run_mover import RunMover
-from tests.simulator.checker import ClientView, attribute_violations, require
+from tests.simulator.checker import ClientView, require
 from tests.simulator.cluster import Cluster, ClusterOptions, Ingress, Machine
 from tests.simulator.disk import resolve_future
 from tests.simulator.reducers import split_records
@@ -184,8 +184,7 @@ class RunClient:
             return "ok"
 
         async def run_attributed(ingress: Ingress) -> str:
-            with attribute_violations(self.run_id):
-                return await run_request(ingress)
+            return await run_request(ingress)
 
         name, description = operation.__name__, f"{self.run_id} {detail}"
         return start_request(self._cluster, machine, run_attributed, name, description)

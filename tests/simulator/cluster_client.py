@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from forkline.errors import ForklineError, RunDeletedError
 from forkline.schema import RunFilter, RunInfo
 from forkline.service.run_service import RunService
-from tests.simulator.checker import ClientView, attribute_violations, require, require_refusal
+from tests.simulator.checker import ClientView, require, require_refusal
 from tests.simulator.client import get_client_view, read_export, start_request
 from tests.simulator.cluster import Cluster, Ingress, Machine
 
@@ -35,13 +35,12 @@ class ClusterClient:
             before, run_ids = self._get_client_view(), set()
             for info in await self._read_list(ingress.runs, DEFAULT_FILTER, 100):
                 known = before.get(info.run_id, ClientView())
-                with attribute_violations(info.run_id):
-                    try:
-                        await self._save_run(ingress.runs, info, known)
-                    except ForklineError as error:
-                        self._cluster.checker.runs[info.run_id].check_error(known, error)
-                        if isinstance(error, RunDeletedError):
-                            continue
+                try:
+                    await self._save_run(ingress.runs, info, known)
+                except ForklineError as error:
+                    self._cluster.checker.runs[info.run_id].check_error(known, error)
+                    if isinstance(error, RunDeletedError):
+                        continue
                 run_ids.add(info.run_id)  # stored, or named as a failure
             deleted = await self._read_list(ingress.runs, RunFilter(state="deleted"), 100)
             run_ids.update(info.run_id for info in deleted)

@@ -59,7 +59,11 @@ def claim_directory(disk: Disk, cluster_id: bytes, node_name: str, rng: random.R
             "check the node's name, data directory and metadata URLs"
         )
     if found != expected:
-        _write_identity(disk, expected)
+        if len(content := msgspec.json.encode(expected)) == size:
+            # Only the version changes. With a new inode, the directory would look like a copy.
+            disk.write(IDENTITY_PATH, 0, [content])
+        else:
+            _write_identity(disk, expected)
     return found.directory_id
 
 

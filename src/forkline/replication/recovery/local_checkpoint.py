@@ -73,12 +73,13 @@ class LocalCheckpoint:
         self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
         self._verified_processes = slot.verified_processes
         memory = find_final_memory(host, process)
-        names = process.memory_name, host.identify_process().memory_name
+        names = {process.memory_name, host.identify_process().memory_name}
         last_epoch = max(m.get_epoch() for m in (memory, *map(host.read_memory, names)) if m)
         # An upgrade may be repeated on a backup of the earlier release's directories.
         self.is_behind_memory = bool(process.memory_name) and last_epoch > slot.claimed_epoch
         if memory and not self.is_behind_memory:
-            self.is_continuous = memory.is_admitted()
+            # After a move, the peers must learn of an epoch that the original's memory will lack.
+            self.is_continuous = memory.is_admitted() and len(names) == 1
             self.witness_write_count = max(
                 slot.witness_write_count or 0, memory.get_witness_write_count()
             )

@@ -1,0 +1,18 @@
+# A group of empty disks served as a new cluster beside the old one's nodes
+
+**Found by** the developer (a model) of [the fix for one empty disk](empty-disk-founds-second-cluster.md).
+
+**How it showed.** etcd and as many disks as the replication factor were lost. Those nodes formed a new cluster, passed the status, and answered 404
+for runs that the other nodes held.
+
+**Cause.** They see what they would at a first start, and the other nodes refused the store without writing to it.
+
+**Fix.** A node with runs that finds another cluster's store without runs, or an empty one, writes its cluster ID to `forkline/former_cluster`. Nodes of
+another cluster that have stored no run then stop voting, and their status names the remedies.
+
+**Cost.** A node that is started with the URLs of another cluster's etcd stops that cluster if it has no run yet, until the key is deleted. While
+all nodes with runs are stopped, and for one poll after the first reaches etcd, the new cluster serves. Only an explicit step to create a cluster could close that, and
+every documented first start would then fail.
+
+**Tests.** `test_empty_disks_found_no_cluster_beside_running_nodes_with_runs` in `tests/simulator/test_rolled_back_disks.py`, and
+`tests/cluster/test_empty_disk_on_emptied_store.py`. `tests/known_issues/test_unwitnessed_metadata.py` shows what is open.

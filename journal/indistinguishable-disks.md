@@ -1,0 +1,60 @@
+# Rolled-back and cloned majorities that no node can detect
+
+## Problem
+
+Two faults still let a run seal without acknowledged records, and without `lost_disks`. Both copy a whole block device, and both are part
+of damage to a majority. `tests/known_issues/test_replaced_disks.py` shows them. The nodes are A, B and C.
+
+## What was closed
+
+A node can only be contradicted by state outside its disk. These are all such places, and each is now used:
+
+| State outside the disk | Detects |
+|---|---|
+| The checkpoint in etcd | A rollback past a checkpoint or a clean stop |
+| The peers | Any rollback of a minority, since a rebooted node asks them before it serves or votes |
+| [The machine's memory](bugs/file-copy-passes-for-restart.md) | Any rollback without a reboot, also of a block device |
+| Inodes and ctimes, which only a copy of the block device keeps | File copies, on any machine |
+
+## A rollback across a reboot
+
+C is down, and etcd does not answer A and B. Compare two executions:
+
+1. A and B lose power at time t. All three nodes start again.
+2. The devices of A and B are copied at t. A and B acknowledge a record, lose power, and get the copies back. All three start again.
+
+Afterwards every disk, all memory and etcd have the same bits in both. Only the client differs, and a sandbox exits after its 200. Any
+algorithm therefore does the same in both. In 1 it must seal without an operator and without `lost_disks`, because a power loss of any
+number of nodes is a promised fault. So it does that in 2. With one copy and one empty disk, 1 is a power loss that destroys one disk, which
+is promised too.
+
+The only way out is not to acknowledge in 2: an acknowledgement would need all R replicas, or a write to etcd. Rolling back all three
+disks defeats the first, so it would have to be the write. That puts a consensus round into every group commit, and stops all
+submissions in an etcd outage, which is a single fault under which open runs must accept records. With etcd up, the window is the 0.3 s
+between checkpoints.
+
+## A clone beside its original
+
+A and B reach only each other. Clones of them boot elsewhere, and reach C and etcd.
+
+- To A and B, this is an etcd outage while C is down, such as the loss of a host that ran C and the only etcd member. They must acknowledge.
+- To the clones, C and etcd, it is a power loss of A and B. They must seal.
+
+No message crosses between the two sides, so each behaves as in the fault that it cannot tell from this one, and the seal omits what A and
+B acknowledge. One side has to give up its promise:
+
+| Option | What it breaks |
+|---|---|
+| An acknowledgement needs all R replicas, or a read of the epochs in etcd after the fsync | This is safe without clocks, unless all R are cloned. Open runs refuse records whenever etcd and one node are down. While a replica is slow, each acknowledgement waits for etcd |
+| A lease from etcd, for which a successor waits | The same, or submissions stop in every etcd outage. Safety would rest on clocks, and a paused virtual machine outlives its lease |
+| A crashed disk on another boot counts as damaged | A power loss of a majority ends in `accept-loss` for every open run. Each then fails its gate with a false `lost_disks` |
+| The same, only if the node's address has changed | A clone can keep its address, and machines that get a new one at each boot have the previous row's cost |
+| A counter or key in a TPM | Virtual machines are cloned with theirs |
+
+None was built: each gives up a promise for an ordinary fault, against one that needs an operator to start second copies of a majority
+of running machines.
+
+## A change that all its holders have lost
+
+If etcd is restored to before a change, and A and B, which alone stored it, are emptied or rolled back across a reboot, no bit of that change
+is left anywhere. The state is that after the same disk faults without the change, under which sealed runs must be served again.
