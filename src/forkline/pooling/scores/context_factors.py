@@ -166,6 +166,8 @@ def _find_covers(
     covers = _search_covers(labels[:, :_MIN_SEARCHED_SET_COUNT], record_count, flags)
     # Among more sets, or without some records, many divisions arise by chance.
     for min_count in (record_count, math.ceil(_MIN_DIVIDED_SHARE * record_count)):
+        if _select_differing(records, query.metric, covers):
+            break  # the effects of these sets make those of a chance division differ too
         covers += _select_differing(records, query.metric, _search_covers(labels, min_count, flags))
     return covers
 
