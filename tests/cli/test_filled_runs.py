@@ -1,6 +1,7 @@
 """A gate pools the run with the workers, tests and attempts that no record names filled in."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -43,19 +44,16 @@ def test_gate_follows_a_change_of_the_method(monkeypatch):
     assert gate_records(records, 1).interval.lower <= filled.interval.lower + 1e-9 < 0.55
 
 
-@pytest.mark.parametrize("has_means", [False, True])
-def test_gate_covers_a_fork_from_which_no_worker_reported(has_means):
-    *records, last = build_records(BETTER, 100)
-    last = convert_to_mean(last, 100) if has_means else last
-    last |= {"scores": dict.fromkeys(last["scores"], 0)} if "scores" in last else {"estimate": 0}
+@pytest.mark.parametrize("convert", [dict, partial(convert_to_mean, precision=60)])
+def test_gate_covers_a_fork_from_which_no_worker_reported(convert):
     records = [
-        (convert_to_mean(item, 60) if has_means else item)
-        | {"lineage": ["snapshot", "fork-0", f"subfork-{index % 10}"]}
-        for index, item in enumerate(records)
+        item | {"lineage": ["snapshot", f"fork-{index // 14}"]}
+        for index, item in enumerate(build_records(BETTER, 100)[:91])
     ]
-    last["lineage"] = ["snapshot", "fork-1", "subfork-0"]
-    filled = forkline.pool([*records, last], score_range=(0, 1))
-    assert gate_records(records, 1).interval.lower <= filled.interval.lower + 1e-9
+    present = list(map(convert, records[:84]))
+    failed = [convert(item | {"scores": dict.fromkeys(item["scores"], 0)}) for item in records[84:]]
+    filled = forkline.pool(present + failed, score_range=(0, 1))
+    assert gate_records(present, 7).interval.lower <= filled.interval.lower + 1e-9
 
 
 @pytest.mark.parametrize("seed_count", [2, 3, 30])

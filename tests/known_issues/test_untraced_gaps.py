@@ -33,14 +33,14 @@ def test_workers_that_omit_the_same_failures_gain_nothing(has_trigger):
     assert_correct(interval.lower < 0.55, interval)
 
 
-@xfail_with_trigger("missing workers are placed only in snapshots that have reported")
-def test_gate_covers_a_missing_worker_in_a_snapshot_of_its_own(has_trigger):
+@xfail_with_trigger("an unreported fork is taken to be at least half as large as a reported one")
+def test_gate_covers_a_missing_worker_in_a_fork_of_its_own(has_trigger):
     *records, last = (
         item | {"lineage": ["snapshot", f"fork-{index % 10}"]}
         for index, item in enumerate(build_records(BETTER, 100))
     )
     last["scores"] = dict.fromkeys(last["scores"], 0)
-    last["lineage"][0] += "-other" * has_trigger
+    last["lineage"][1] += "-other" * has_trigger
     gated, filled = gate_records(records, 1), forkline.pool([*records, last])
     assert_correct(gated.interval.lower <= filled.interval.lower, (gated, filled.interval))
 

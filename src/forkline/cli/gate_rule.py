@@ -25,6 +25,8 @@ __all__ = [
 ]
 
 Decision = Literal["pass", "fail", "inconclusive"]
+# Above this, only the end of the interval on which the decision depends is filled in.
+_MAX_TWO_SIDED_RECORD_COUNT = 5000
 
 
 class Gate:
@@ -53,8 +55,14 @@ class Gate:
         """Return `gated` after the second stage, which also knows the gaps that records mark."""
         for run in filled.inputs:
             check_gaps(run.gaps, filled.assumptions.allow_incomplete)
+        is_failure = self.decide(gated) == "fail"
+        bounds = self.at_least, self.at_most
+        is_large = (
+            sum(run.result.record_count for run in filled.inputs) > _MAX_TWO_SIDED_RECORD_COUNT
+        )
+        ends = [end for end in (0, 1) if bounds[end ^ is_failure] is not None or not is_large]
         try:
-            return filled.widen_interval(gated)
+            return filled.widen_interval(gated, ends)
         except RunIncompleteError:
             if self.decide(gated) == "inconclusive":  # as it is with any wider interval
                 return gated

@@ -12,9 +12,10 @@ from forkline.errors import LimitExceededError
 from forkline.pooling.filling.filled_records import RecordFiller, build_unknown_tags
 from forkline.pooling.filling.other_readings import list_estimates
 from forkline.pooling.filling.placements import Placements, Position
-from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
+from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun, hash_keys
 from forkline.pooling.gate_intervals import Assumptions, MissingPart, has_shared_tests
 from forkline.pooling.pool import LocalReduction
+from forkline.records.identifiers import resolve_id
 from forkline.results import FilledEstimate, Result
 from forkline.schema import PoolingOptions
 
@@ -56,6 +57,20 @@ class IncompleteRun:
         self._omitted_count = sum(part.test_count for part in parts) - self._unnamed_count
         if self._worker_count or self._unnamed_count:
             _check_size(self._worker_count * max(self._run.sizes) + self._unnamed_count)
+        if self._worker_count and self._do_missing_workers_hold_other_tests():
+            self._omitted_count = 0
+
+    def _do_missing_workers_hold_other_tests(self) -> bool:
+        """Return whether the sides have the same workers, and no reported one omits a test."""
+        own, others = ({item.worker_id for item in run.workers} for run in (self._run, self._other))
+        is_held = any(namesakes for _, namesakes in self._other_tests)
+        capacity = self._worker_count * max(self._run.sizes)
+        return own < others and not is_held and len(self._other_tests) <= capacity
+
+    @property
+    def is_small(self) -> bool:
+        """Whether the run is small enough to try more than its extreme placements."""
+        return self._placements.tried_count > 0
 
     @cached_property
     def _placements(self) -> Placements:
@@ -84,6 +99,13 @@ class IncompleteRun:
         ]
         return sorted(tests, key=lambda item: not item[1])
 
+    @property
+    def _has_shared_other_test(self) -> bool:
+        """False if the other side shares some of its tests, and none of the omitted ones."""
+        other, keys = self._other, (resolve_id(test.test_id)[0] for test, _ in self._other_tests)
+        is_shared = other.find_shared(hash_keys(b"".join(keys))).any()
+        return bool(is_shared or not other.find_shared(other.test_hashes[0]).any())
+
     def iterate_test_placements(self) -> Iterator[_TestsByWorker]:
         """Yield the ways to give the omitted tests to the workers that have reported."""
         omitted, tags = self._other_tests[: self._omitted_count], build_unknown_tags(self.options)
@@ -96,7 +118,8 @@ class IncompleteRun:
         for holders in dict.fromkeys(tuple(items[: len(tests)]) for items in holder_lists):
             yield {index: tests[n :: len(holders)] for n, index in enumerate(holders)}
         run, shared = self._run, {}
-        if self._result.distinct_evidence and has_shared_tests(self._result):
+        may_be_shared = self._unnamed_count or self._has_shared_other_test
+        if may_be_shared and self._result.distinct_evidence and has_shared_tests(self._result):
             # They have as many holders as the average test, or else all workers hold them.
             _check_size(len(tests) * sum(run.sizes) // self._result.distinct_evidence.count)
             if len(tests) * len(run.workers) <= MAX_FILLED_SCORE_COUNT:
@@ -109,16 +132,16 @@ class IncompleteRun:
             mirrored[holder_lists[0][0]] += tests[len(omitted) :]
             yield {index: items for index, items in mirrored.items() if items}
 
-    def list_worker_placements(
-        self, assume_same_overlap: bool
-    ) -> list[tuple[list[Position], bool]]:
-        """Return the positions of the missing workers, and whether they share tests."""
-        if not self._worker_count:
-            return [([], False)]
-        does_overlap_matter = has_shared_tests(self._result) or self.options.cluster_by
-        overlaps = [False, True] if does_overlap_matter and not assume_same_overlap else [True]
-        placements = self._placements.list_worker_positions(self._worker_count)
-        return [(positions, overlap) for overlap in overlaps for positions in placements]
+    def list_worker_placements(self) -> list[list[Position]]:
+        """Return the sets of positions among which the missing workers are divided."""
+        count = self._worker_count
+        return self._placements.list_worker_positions(count) if count else [[]]
+
+    def list_overlaps(self, assume_same_overlap: bool) -> list[bool]:
+        """Return the values of `has_same_overlap` to try."""
+        does_matter = has_shared_tests(self._result) or self.options.cluster_by
+        is_open = self._worker_count and does_matter and not assume_same_overlap
+        return [False, True] if is_open else [True]
 
     def build_records(self, fill: _Fill, end: int) -> list[bytes]:
         """Return the filled run, with every missing score at the lowest (0) or highest (1) end."""
@@ -161,12 +184,17 @@ def pool_filled_runs(
         return max(item.interval.upper if end else -item.interval.lower for item in items)
 
     tests = [run.iterate_test_placements() for run in runs]
-    workers = [iter(run.list_worker_placements(assumptions.assume_same_overlap)) for run in runs]
-    worst = [_Fill(next(tests[side]), *next(workers[side])) for side in range(len(runs))]
+    positions = [run.list_worker_placements() for run in runs]
+    overlaps = [run.list_overlaps(assumptions.assume_same_overlap) for run in runs]
+    worst = [_Fill(next(tests[n]), positions[n][0], overlaps[n][0]) for n in range(len(runs))]
     worst_bound = measure_bound(worst)
     for side in range(len(runs)):
         changes: list[dict[str, Any]] = [{"tests_by_worker": item} for item in tests[side]]
-        changes += [{"positions": item, "has_same_overlap": flag} for item, flag in workers[side]]
+        changes += [{"positions": item} for item in positions[side][1:]]
+        for flag in overlaps[side][1:]:  # on shared tests, the smallest fork has the most weight
+            changes.append({"has_same_overlap": flag, "positions": positions[side][0]})
+            others = positions[side][1:] if runs[side].is_small else []
+            changes += [{"has_same_overlap": flag, "positions": item} for item in others]
         for change in changes:
             fills = [*worst[:side], worst[side]._replace(**change), *worst[side + 1 :]]
             if (bound := measure_bound(fills)) > worst_bound:

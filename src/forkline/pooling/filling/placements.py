@@ -4,7 +4,9 @@ The spread of groups is convex in the filled weight that each gets, so it is lar
 gets all. A small fork's mean saturates, so the k smallest forks can be worse than any one.
 """
 
+import math
 from collections import defaultdict
+from collections.abc import Iterator
 from itertools import takewhile
 from statistics import fmean
 from typing import NamedTuple
@@ -33,7 +35,7 @@ class Placements:
         ]
         self._depth = branch_depth or len(self._trunk) + 1
         self._forks = self._split_workers(self._indexes, self._depth)
-        self._tried_count = min(_MAX_TRIED_COUNT, _MAX_TRIED_SCORE_COUNT // sum(run.sizes))
+        self.tried_count = min(_MAX_TRIED_COUNT, _MAX_TRIED_SCORE_COUNT // sum(run.sizes))
         by_mean = sorted(self._forks, key=lambda fork: fmean(run.means[index] for index in fork))
         self._extreme_forks = [self._forks[0], self._forks[-1], by_mean[0], by_mean[-1]]
 
@@ -57,9 +59,9 @@ class Placements:
         """Return single workers, and one worker in each of the 2, 4, 16... smallest forks."""
         leaves = list(map(self._find_smallest_leaf, self._forks[:item_count]))
         counts = sorted({min(count, len(leaves)) for count in (2, 4, 16, len(leaves))})
-        forks = self._extreme_forks + self._forks[: self._tried_count]
+        forks = self._extreme_forks + self._forks[: self.tried_count]
         singles = list(map(self._find_smallest_leaf, forks))
-        if len(self._indexes) <= self._tried_count:
+        if len(self._indexes) <= self.tried_count:
             singles += self._indexes
         return [[index] for index in dict.fromkeys(singles)] + [leaves[:count] for count in counts]
 
@@ -75,13 +77,22 @@ class Placements:
             contexts = (run.context_hashes[index] for index in indexes)
             shared = b"".join(hashes[run.find_shared(hashes)].tobytes() for hashes in contexts)
             distinct[shared, *(item.lineage for item in positions)] = positions
-        placements, index = list(distinct.values()), self._forks[0][0]
-        lineage = max((worker.lineage for worker in run.workers), key=len)
+        return [*distinct.values(), *self._iterate_new_forks(worker_count)]
+
+    def _iterate_new_forks(self, worker_count: int) -> Iterator[list[Position]]:
+        """Yield one fork from which no worker has reported, and as many as the workers can form.
+
+        Such a fork has at least half as many workers as its smallest sibling.
+        """
+        lineage = max((worker.lineage for worker in self._run.workers), key=len)
         # A first entry that all lineages have names the snapshot. Any later one may be a fork.
         for depth in range(bool(self._trunk), min(self._depth, len(lineage))):
-            new_forks = [
-                Position((*lineage[:depth], f"missing fork {n}", *lineage[depth + 1 :]), index)
-                for n in range(worker_count)
+            sibling_size = min(map(len, self._split_workers(self._indexes, depth + 1)))
+            forks = [
+                Position(
+                    (*lineage[:depth], f"missing fork {n}", *lineage[depth + 1 :]),
+                    self._forks[0][0],
+                )
+                for n in range(worker_count // math.ceil(sibling_size / 2))
             ]
-            placements += [new_forks[:1], new_forks][:worker_count]
-        return placements
+            yield from [forks[:1], forks][: len(forks)]
