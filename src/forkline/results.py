@@ -126,6 +126,12 @@ class WorkerLayout(msgspec.Struct, frozen=True, kw_only=True):
     effective_branch_count: float = 1.0  # 1 over the sum of the branches' squared shares
     smallest_fork_sizes: list[float] = []  # at most 32, in units of the largest worker
     may_be_one_fork: bool = False  # the workers may all be in one of several forks
+    may_lack_groups: bool = False  # further workers may have other prompts, models or clusters
+    # Of scores with both kinds of test: the share of those that one worker holds, their mean minus
+    # the estimate, and its standard error. Further workers raise that share.
+    private_share: float = 0.0
+    private_shift: float = 0.0
+    private_error: float = 0.0
 
 
 class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -525,6 +525,17 @@ def test_comparison_names_no_winner_if_failures_are_null(cluster, page, run_id):
     expect(page.locator("main")).not_to_contain_text("is higher")
 
 
+def test_metric_with_missing_scores_is_inconclusive(cluster, page, run_id):
+    for side, null_count in ("a", 40), ("b", 0):
+        scores = {
+            f"t{n}": {"score": 1, "safety": None if n < null_count else 1} for n in range(100)
+        }
+        seal_run(cluster, f"{run_id}-{side}", {"worker_id": "w", "scores": scores})
+    open_comparison(cluster, page, run_id)
+    expect(page.locator("tr", has_text="safety")).to_contain_text("Inconclusive")
+    expect(page.locator(".warning")).to_contain_text("may bias their differences: safety")
+
+
 def test_trend_pairs_only_runs_of_one_subject(cluster, page, run_id):
     record = make_scored_record(5, 1, test_count=10)
     subjects = {"a": ("m1", "x"), "b": ("m2", "x"), "c": ("m1", "y")}

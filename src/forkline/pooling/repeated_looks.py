@@ -16,6 +16,9 @@ _MIXTURE_SCALE = 32
 # Workers that are all in one branch show no branch effect. Of two equal branches, so many are all
 # in the same one with a probability below 1%.
 _MIN_WORKER_COUNT = 8
+# The same for a prompt, model or cluster that a tenth of the workers have. A small run waits for
+# the share of its workers instead.
+_MIN_GROUPED_WORKER_COUNT, _MIN_GROUPED_PROGRESS = 44, 0.75
 
 
 def add_sequential_interval(result: Result) -> Result:
@@ -41,7 +44,7 @@ def compute_sequential_interval(
     shares = map(_get_progress, results)
     if not (progress := min((share for share in shares if share is not None), default=None)):
         return None
-    widened = _widen_interval(estimate, interval, progress)
+    widened = _widen_interval(estimate, interval, progress, _project_drift(estimate, results))
     lowest, highest = value_range or (-math.inf, math.inf)
     return Interval(
         lower=min(interval.lower, max(widened.lower, lowest)),
@@ -53,20 +56,43 @@ def compute_sequential_interval(
 def _get_progress(result: Result) -> float | None:
     """Return the fraction of the workers that have reported, if more are expected; 0 if few."""
     if result.state == "provisional" and result.is_incomplete and result.expected_workers:
-        may_be_one_fork = result.worker_layout and result.worker_layout.may_be_one_fork
-        has_enough = result.worker_count >= _MIN_WORKER_COUNT and not may_be_one_fork
+        layout, min_count = result.worker_layout, float(_MIN_WORKER_COUNT)
+        if layout and layout.may_lack_groups:
+            count = min(_MIN_GROUPED_WORKER_COUNT, _MIN_GROUPED_PROGRESS * result.expected_workers)
+            min_count = max(min_count, count)
+        has_enough = result.worker_count >= min_count and not (layout and layout.may_be_one_fork)
         return result.worker_count / result.expected_workers if has_enough else 0.0
     return None
 
 
-def _widen_interval(estimate: float, interval: Interval, progress: float) -> Interval:
+def _project_drift(estimate: float, results: Sequence[Result]) -> tuple[float, float]:
+    """Return how far `estimate` moves until the seal, and the standard error that this adds.
+
+    Further workers add private tests, so the shared ones lose weight.
+    """
+    finals, errors = [], []
+    for result in results:
+        layout, final = result.worker_layout, result.estimate or 0.0
+        if layout and (share := layout.private_share) and (progress := _get_progress(result)):
+            final_share = share / (share + (1 - share) * progress)
+            final += layout.private_shift * (final_share - share) / (1 - share)
+            errors.append(layout.private_error * math.sqrt(max(0, final_share**2 - share**2)))
+        finals.append(final)
+    return (finals[0] - sum(finals[1:]) - estimate, math.hypot(*errors)) if errors else (0.0, 0.0)
+
+
+def _widen_interval(
+    estimate: float, interval: Interval, progress: float, drift: tuple[float, float]
+) -> Interval:
     """Scale both margins from the normal critical value to that of Robbins's normal mixture."""
     error_rate, ratio = 1 - interval.confidence, _MIXTURE_SCALE * progress
     boundary = math.sqrt((1 + 1 / ratio) * (math.log1p(ratio) - 2 * math.log(error_rate)))
     critical_value = -NormalDist().inv_cdf(error_rate / 2)
     factor = boundary / critical_value if critical_value else 1.0
+    below, above = factor * (estimate - interval.lower), factor * (interval.upper - estimate)
+    shift, error = drift
     return Interval(
-        lower=estimate - factor * (estimate - interval.lower),
-        upper=estimate + factor * (interval.upper - estimate),
+        lower=estimate - max(below, math.hypot(below, boundary * error) - shift),
+        upper=estimate + max(above, math.hypot(above, boundary * error) + shift),
         confidence=interval.confidence,
     )

@@ -1,5 +1,6 @@
 """Describes a run's workers, so that a gate can weigh the workers and tests that the run lacks."""
 
+import math
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
@@ -14,6 +15,8 @@ from forkline.pooling.means.arithmetic import (
 )
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.scores import score_queries
+from forkline.records.record_layout import KIND_MASKS
 from forkline.results import WorkerLayout
 from forkline.schema import MethodOptions
 
@@ -59,8 +62,11 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
         degrees_of_freedom + ([result.cluster_count - 1] if result.cluster_count else []),
         is_closed,
     )
+    if not is_closed:
+        may_lack_groups = layout.may_lack_groups or result.cluster_count == 1
+        return _add_private_tests(replace(layout, may_lack_groups=may_lack_groups), pooled)
     top_forks = [term.effects for term in pooled.fit.terms if term.factor.kind == "fork"]
-    if not (is_closed and (top_forks or layout.smallest_fork_sizes)):
+    if not (top_forks or layout.smallest_fork_sizes):
         return layout
     # An omitted test may be private, and then outweighs each test that its fork shares.
     levels = [item.exposures[item.exposures > 0] for item in top_forks or [pooled.fit.branches]]
@@ -72,6 +78,22 @@ def describe_scored_workers(pooled: "PooledRun", is_closed: bool = False) -> Wor
         branch_count=len(weights),
         effective_branch_count=_count_effective_groups(weights),
         smallest_fork_sizes=(weights[:_MAX_LISTED_FORK_COUNT] / layout.largest_weight).tolist(),
+    )
+
+
+def _add_private_tests(layout: WorkerLayout, pooled: "PooledRun") -> WorkerLayout:
+    sums = pooled.fit.sums
+    if not 0 < (count := sums.test_count - sums.totals.shared_count) < sums.test_count:
+        return layout
+    shift = -sums.get_test_sum(score_queries.SHARED_SUM) / count
+    all_squares = sums.get_test_sum(score_queries.SQUARES)
+    squares = all_squares - sums.get_test_sum(score_queries.SHARED_SQUARES)
+    variance = max(squares / count - shift * shift, all_squares / sums.test_count)
+    return replace(
+        layout,
+        private_share=count / sums.test_count,
+        private_shift=shift * sums.unit,
+        private_error=math.sqrt(variance / count) * sums.unit,
     )
 
 
@@ -156,4 +178,9 @@ def _build_layout(
         effective_branch_count=effective_count,
         smallest_fork_sizes=fork_sizes.tolist(),
         may_be_one_fork=may_be_one_fork,
+        may_lack_groups=any(
+            columns.view_sizes[mask].any()
+            for kind, mask in KIND_MASKS.items()
+            if kind not in ("test_case", *options.fixed_kinds)
+        ),
     )

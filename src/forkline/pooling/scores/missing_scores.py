@@ -1,5 +1,6 @@
 """Measures the attempts that have no score, by pooling the run again with them filled in."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -22,7 +23,14 @@ from forkline.pooling.scores.score_queries import TotalsQuery
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun, pool_scores
 from forkline.pooling.worker_layout import describe_scored_workers
 from forkline.records.record_limits import MAX_REPEATS
-from forkline.results import Comparison, FilledEstimate, MissingScores, OmittedTests
+from forkline.results import (
+    Comparison,
+    FilledEstimate,
+    MissingScores,
+    OmittedTests,
+    RepeatedPassRate,
+    ScoreSummary,
+)
 
 
 @dataclass(frozen=True)
@@ -53,7 +61,8 @@ def add_missing_scores(pooled: PooledRun) -> Rounds[BoundedRun]:
         return bounded
     estimates, filled_runs = [], []
     for value in result.score_range or ():
-        filled_runs.append((yield from _pool_filled_run(run, Fill(run.metric, value))))
+        fill, needs_pass_rates = Fill(run.metric, value), bool(result.repeated_pass_rates)
+        filled_runs.append((yield from _pool_filled_run(run, fill, needs_pass_rates)))
         filled = filled_runs[-1].result
         assert filled.estimate is not None
         assert filled.interval
@@ -68,9 +77,31 @@ def add_missing_scores(pooled: PooledRun) -> Rounds[BoundedRun]:
         present_mean=min(max(present_mean, lowest), highest),
     )
     result = msgspec.structs.replace(
-        result, missing_scores=missing, filled_estimates=tuple(estimates)
+        result,
+        missing_scores=missing,
+        filled_estimates=tuple(estimates),
+        repeated_pass_rates=_cover_pass_rates([pooled, *filled_runs]),
     )
     return replace(bounded, result=result, filled_runs=tuple(filled_runs))
+
+
+def _cover_pass_rates(runs: Sequence[PooledRun]) -> tuple[RepeatedPassRate, ...]:
+    """Return the pass rates that all `runs` have: the first one's, widened to cover all."""
+
+    def cover_summaries(items: Sequence[ScoreSummary]) -> ScoreSummary:
+        lower = min(item.interval.lower for item in items)
+        upper = max(item.interval.upper for item in items)
+        interval = msgspec.structs.replace(items[0].interval, lower=lower, upper=upper)
+        return msgspec.structs.replace(items[0], interval=interval)
+
+    return tuple(
+        RepeatedPassRate(
+            k=rates[0].k,
+            pass_at_k=cover_summaries([rate.pass_at_k for rate in rates]),
+            pass_hat_k=cover_summaries([rate.pass_hat_k for rate in rates]),
+        )
+        for rates in zip(*(run.result.repeated_pass_rates for run in runs), strict=False)
+    )
 
 
 def add_missing_differences(
@@ -131,7 +162,7 @@ def _find_omitted_tests(
     return OmittedTests(count=count, share=count / test_count, worker_layout=layout)
 
 
-def _pool_filled_run(run: ScoredRun, fill: Fill) -> Rounds[PooledRun]:
+def _pool_filled_run(run: ScoredRun, fill: Fill, needs_pass_rates: bool) -> Rounds[PooledRun]:
     metrics = run.columns.metrics
     column, test_counts = metrics.by_name[fill.metric], metrics.test_counts
     limits = *column.observed_range, fill.value
@@ -157,5 +188,5 @@ def _pool_filled_run(run: ScoredRun, fill: Fill) -> Rounds[PooledRun]:
         summaries[:, index] = value
     filled = MetricColumn(np.arange(len(test_counts)), test_counts, summaries)
     columns = replace(run.columns, metrics=replace(metrics, by_name={fill.metric: filled}))
-    rounds = pool_scores(columns, run.options, fill.metric, needs_pass_rates=False)
+    rounds = pool_scores(columns, run.options, fill.metric, needs_pass_rates)
     return (yield from apply_fills([fill], rounds))

@@ -68,6 +68,8 @@ function listComparisonWarnings(runs, comparison) {
     counts.common > 0 &&
       hasUnsharedTests(comparison) &&
       `${basis} Tests only in A: ${formatCount(counts.only_a)}. Only in B: ${formatCount(counts.only_b)}.`,
+    comparison.incomplete_metrics?.length > 0 &&
+      `Scores are missing in these metrics, which may bias their differences: ${comparison.incomplete_metrics.join(", ")}.`,
     comparison.worker_effects_interval &&
       `With an effect of each worker without a lineage, the interval is ${formatInterval(comparison.worker_effects_interval)}. If they are only shards, declare branch_depth=0.`,
   ].filter(Boolean);
@@ -129,7 +131,7 @@ function renderDifferences(comparison, selection) {
     "The runs' own intervals can overlap although their difference excludes 0.",
     slices.length > 0 && "The intervals of the slices hold simultaneously.",
     slice_count > slices.length &&
-      `These are the ${slices.length} largest of ${formatCount(slice_count)}.`,
+      `Of ${formatCount(slice_count)} slices, these ${slices.length} are the largest or changed most.`,
   ];
   return createCard(
     "Difference",
@@ -138,8 +140,12 @@ function renderDifferences(comparison, selection) {
   );
 }
 
-function renderMetrics({ metrics = {} }, selection) {
-  const rows = Object.entries(metrics).map(([name, difference]) => ({ name, ...difference }));
+function renderMetrics({ metrics = {}, incomplete_metrics = [] }, selection) {
+  const rows = Object.entries(metrics).map(([name, difference]) => ({
+    name,
+    ...difference,
+    verdict_reason: incomplete_metrics.includes(name),
+  }));
   if (rows.length < 2) return null;
   const columns = [
     ["Metric", (row) => selection.createMetricLink(row.name)],

@@ -67,6 +67,7 @@ export function renderPassRates({ repeated_pass_rates = [] }) {
     ["Attempts", (rate) => `k = ${rate.k}`],
     ["Any passes (pass@k)", (rate) => formatSummary(rate.pass_at_k), "number"],
     ["All pass (pass^k)", (rate) => formatSummary(rate.pass_hat_k), "number"],
+    ["Tests", (rate) => formatCount(rate.pass_at_k.test_count), "number"],
   ];
   return createCard("Repeated attempts", null, createTable(columns, repeated_pass_rates));
 }
