@@ -15,6 +15,7 @@ Keys, under one prefix:
     active/RUN_ID         a copy of each run that still lives in the logs; empty for a large one
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
+    tokens/NAME/...       see `forkline.replication.witness.token_chain`
     damaged/KEY           a damaged value that a recovery has removed from KEY; never read
 """
 
