@@ -11,6 +11,7 @@ its IDs if none does.
 
 import abc
 import functools
+import math
 from collections.abc import Callable, Generator, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeVar
@@ -111,7 +112,14 @@ class MergedQuery(abc.ABC):
 
     @abc.abstractmethod
     def merge_answers(self, answers: Sequence[Any]) -> Any:
-        """Combine one answer from each partition. No bit depends on how the IDs were split."""
+        """Combine one answer from each partition. No bit depends on how the IDs were split.
+
+        The merged answer of some partitions can take the position of a partition's answer.
+        """
+
+    def bound_answer_bytes(self) -> int:
+        """Return the most bytes of the merged answer, or 0 if it need not be limited."""
+        return 0
 
 
 Query: TypeAlias = OverlapQuery | DistinctQuery | OwnerQuery | MergedQuery
@@ -154,19 +162,30 @@ def map_queries(convert: Callable[[Query], Query], rounds: Rounds[T]) -> Rounds[
         return value
 
 
-def gather_rounds(tasks: Iterable[Rounds[T]]) -> Rounds[list[T]]:
-    """Run `tasks` in the same rounds, and return their values in order."""
+def gather_rounds(
+    tasks: Iterable[Rounds[T]], max_answer_bytes: float = math.inf
+) -> Rounds[list[T]]:
+    """Run `tasks` in the same rounds, and return their values in order.
+
+    A round takes no further task once its answers can reach `max_answer_bytes`.
+    """
     running = dict(enumerate(tasks))
     values: dict[int, T] = {}
     answers: dict[int, Any] = dict.fromkeys(running)
+    pending: dict[int, list[Query]] = {}
     while True:
-        queries = {}
-        for index, task_answers in answers.items():
+        for index in list(answers):
             try:
-                queries[index] = running[index].send(task_answers)
+                pending[index] = running[index].send(answers.pop(index))
             except StopIteration as stop:
                 values[index] = stop.value
-        if not queries:
+        if not pending:
             return [values[index] for index in running]
+        queries, answer_bytes = {}, 0
+        for index in sorted(pending):
+            queries[index] = batch = pending.pop(index)
+            answer_bytes += sum(q.bound_answer_bytes() for q in batch if isinstance(q, MergedQuery))
+            if answer_bytes >= max_answer_bytes:
+                break
         remaining = iter((yield [query for batch in queries.values() for query in batch]))
         answers = {index: [next(remaining) for _ in batch] for index, batch in queries.items()}

@@ -68,6 +68,11 @@ class Cells:
         counts[groups] = self.log_arrays[0][:, KEY_COUNT][self.group_segments[groups]]
         return counts
 
+    def select_groups(self, start: int, end: int) -> "Cells":
+        """Return the cells of the groups from `start` to `end`, which are numbered from 0."""
+        bounds, segments = self.bounds[start : end + 1], self.group_segments[start:end]
+        return replace(self, bounds=bounds, group_segments=segments)
+
     def allocate_subset(self, max_count: int) -> "Cells":
         """Return empty cells of the same groups, with room for `max_count` and one more."""
         keys, values = _allocate_cells(max_count)

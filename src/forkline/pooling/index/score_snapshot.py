@@ -21,6 +21,8 @@ from forkline.pooling.scores.score_queries import KeyedSums, Sample, get_fixed_p
 
 _EXPONENT_COUNT = 2048
 _CHUNK_TEST_COUNT = 2**14  # bounds the memory of temporary arrays
+# Of the samples that wait for their moments. The cells of further ones are selected again.
+_MAX_CACHED_CELL_COUNT = 2**20
 _NO_CLUSTERS = np.empty(0, np.int32)
 _NO_GROUPS = np.empty(0, np.int64)
 
@@ -198,7 +200,9 @@ class ScoreSnapshot:
 
     def _compute_totals(self, sample: Sample) -> queries.Totals:
         subset = self._build_subset(sample)
-        self._cache[_get_cache_key(sample)] = subset
+        cached = [item for item in self._cache.values() if isinstance(item, _Subset)]
+        if sum(len(s.cells.keys) + len(s.is_selected) for s in cached) < _MAX_CACHED_CELL_COUNT:
+            self._cache[_get_cache_key(sample)] = subset
         is_selected, cells, table = subset.is_selected, subset.cells, self._get_table(sample)
         values, limits = (
             self._get_values(sample, subset),
@@ -231,22 +235,21 @@ class ScoreSnapshot:
     def _compute_moments(self, query: queries.MomentsQuery) -> queries.ScoreMoments:
         sample, table = query.sample, self._get_table(query.sample)
         subset = self._cache.pop(_get_cache_key(sample), None) or self._build_subset(sample)
-        values, clusters = self._get_values(sample, subset), _NO_CLUSTERS
+        end_group = query.first_group + len(query.cell_counts)
+        if end_group < len(subset.cells.group_segments):  # for the query of the next groups
+            self._cache[_get_cache_key(sample)] = subset
+        values, clusters = self._get_values(sample, subset), self._number_clusters(query)
         cluster_sums = np.zeros(len(query.cluster_hashes), np.int64)
-        if len(cluster_sums):
-            assert sample.cluster_by is not None
-            column = self._get_tag(sample, sample.cluster_by)
-            numbers = np.append(np.searchsorted(query.cluster_hashes, column.hashes), -1)
-            clusters = numbers.astype(np.int32)[column.codes]
         test_sums = np.zeros(queries.UNCLUSTERED_SQUARES + 1, np.int64)
         term_counts = query.test_count, query.worker_test_count
         center = float(query.mean), 1 / query.unit
         scales = *center, *(float(get_fixed_point_scale(count)) for count in term_counts)
-        test_clusters = subset.take_rows(clusters) if len(clusters) else clusters
-        columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
-        kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
+        if not query.first_group:
+            test_clusters = subset.take_rows(clusters) if len(clusters) else clusters
+            columns = subset.take_rows(values), subset.take_rows(table.holders), test_clusters
+            kernels.sum_residuals(subset.is_selected, columns, scales, test_sums, cluster_sums)
 
-        cells = subset.cells
+        cells = subset.cells.select_groups(query.first_group, end_group)
         group_sums = np.zeros((queries.PRIVATE_COUNT + 1, len(query.cell_counts)), np.int64)
         max_block_count = np.minimum(cells.count_by_group(), len(cluster_sums)).sum()
         blocks = np.empty((max_block_count, 3), np.int64)
@@ -262,6 +265,16 @@ class ScoreSnapshot:
         )
         block_sums = KeyedSums.from_rows(blocks[:block_count, 0], blocks[:block_count, 1:])
         return queries.ScoreMoments(test_sums, group_sums, cluster_sums, block_sums)
+
+    def _number_clusters(self, query: queries.MomentsQuery) -> Array:
+        """Return each key's index in `query.cluster_hashes`, or -1."""
+        if not len(query.cluster_hashes):
+            return _NO_CLUSTERS
+        assert query.sample.cluster_by is not None
+        column = self._get_tag(query.sample, query.sample.cluster_by)
+        numbers = np.append(np.searchsorted(query.cluster_hashes, column.hashes), -1)
+        clusters: Array = numbers.astype(np.int32)[column.codes]
+        return clusters
 
     def _sum_attempts(self, query: queries.AttemptSumsQuery) -> KeyedSums:
         attempts, firsts = (

@@ -7,7 +7,7 @@ in multiples of the square of a fit's `unit`, so that none underflows.
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
-from itertools import combinations
+from itertools import combinations, pairwise
 from typing import Any
 
 import numpy as np
@@ -32,6 +32,8 @@ _MIN_UNIT = 2.0**-1000  # its inverse must be finite
 _MAX_COPY_COUNT = 3
 # A false finding that sizes predict scores costs little width, but its warning stops a gate.
 _SIZE_WIDENING_CONFIDENCE, _SIZE_WARNING_CONFIDENCE = 0.9, 0.999
+# The answers of a round, which have 24 bytes for each cluster of each group.
+_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 256, 2**22, 2**28
 
 
 @dataclass(frozen=True)
@@ -40,8 +42,9 @@ class SampleSums:
 
     totals: Totals
     query: MomentsQuery
-    moments: ScoreMoments
+    moments: ScoreMoments  # without `block_sums`
     unit: float  # of `get_test_sum`; a power of two, at least `query.unit`
+    block_squares: Floats  # of each group: the squared shifts of its clusters
 
     @property
     def test_count(self) -> int:
@@ -157,7 +160,7 @@ def fit_samples(
     samples = [replace(item, branches=branches) if item.sharing else item for item in samples]
     for factor in factors:  # one at a time, so that a partition holds few tables
         tasks = (sum_sample(sample, factor) for sample in samples)
-        columns.append((yield from gather_rounds(tasks)))
+        columns.append((yield from gather_rounds(tasks, _limit_round_bytes(factor))))
     rows: Iterable[Any] = zip(*columns, strict=True)
     return [row[0] and _fit_sums(row, factors, confidence) for row in rows]
 
@@ -230,8 +233,44 @@ def sum_sample(sample: Sample, factor: Factor) -> Rounds[SampleSums | None]:
         # What every test has in common is part of the estimand.
         cluster_hashes=totals.cluster_sizes.keys[: None if _count_clusters(totals) > 1 else 0],
     )
-    [moments] = yield [query]
-    return SampleSums(totals, query, moments, query.unit)
+    pages = []
+    for page in _split_groups(query, _limit_round_bytes(factor)):
+        pages.append(_square_blocks(page, *(yield [page])))
+    moments, block_squares = zip(*pages, strict=True)
+    merged = replace(moments[0], group_sums=np.hstack([item.group_sums for item in moments]))
+    return SampleSums(totals, query, merged, query.unit, np.concatenate(block_squares))
+
+
+def _limit_round_bytes(factor: Factor) -> int:
+    size_bytes = _ROUND_BYTES_PER_RECORD * len(factor.record_groups)
+    return min(max(size_bytes, _MIN_ROUND_BYTES), _MAX_ROUND_BYTES)
+
+
+def _split_groups(query: MomentsQuery, max_answer_bytes: int) -> list[MomentsQuery]:
+    """Return `query` for consecutive groups with answers of about `max_answer_bytes`."""
+    page_indexes = np.cumsum(query.bound_group_bytes()) // max_answer_bytes
+    bounds = [0, *(np.flatnonzero(np.diff(page_indexes)) + 1).tolist(), len(page_indexes)]
+    return [
+        replace(
+            query,
+            first_group=start,
+            cell_counts=query.cell_counts[start:end],
+            max_copy_counts=query.max_copy_counts[start:end],
+        )
+        for start, end in pairwise(bounds)
+    ]
+
+
+def _square_blocks(query: MomentsQuery, moments: ScoreMoments) -> tuple[ScoreMoments, Floats]:
+    """Return `moments` without `block_sums`, and the `block_squares` that replace them."""
+    keys, blocks = moments.block_sums.keys, moments.block_sums.sums
+    groups = keys // max(1, len(query.cluster_hashes))
+    squares = np.square(blocks[:, 0] / queries.get_fixed_point_scale(query.cell_counts)[groups])
+    squares /= np.maximum(1, query.test_count - blocks[:, 1])
+    return (
+        replace(moments, block_sums=queries.KeyedSums(keys[:0].copy(), blocks[:0].copy())),
+        sum_by_group(groups, squares, len(query.cell_counts)),
+    )
 
 
 def count_unclustered_tests(totals: Totals) -> int:
@@ -344,11 +383,7 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
         active = active[factor.labels[active] > 0]  # without the records outside the forks
     if len(active) < 2:
         return effects
-    block_keys, blocks = moments.block_sums.keys, moments.block_sums.sums
-    block_groups = block_keys // max(1, len(query.cluster_hashes))
-    block_squares = np.square(blocks[:, 0] / scales[block_groups])
-    block_squares /= np.maximum(1, test_count - blocks[:, 1])
-    squares = squares / test_count + sum_by_group(block_groups, block_squares, len(exposures))
+    squares = squares / test_count + sums.block_squares
     shares, remaining_counts = exposures[active], test_count - private_counts[active]
     leverages = (1 - shares) / (shares * remaining_counts)
     means = leverages * shifts[active]

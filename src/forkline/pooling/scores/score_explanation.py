@@ -15,7 +15,7 @@ from forkline.pooling.means.arithmetic import (
 from forkline.pooling.means.explanation import get_path
 from forkline.pooling.queries import DistinctQuery, Floats, Integers, Rounds
 from forkline.pooling.scores.sample_fit import GroupEffects, estimate_effects, sum_sample
-from forkline.pooling.scores.score_queries import Sample, SliceSumsQuery
+from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.scored_run import PooledRun, name_fork_cause
 from forkline.results import (
     Action,
@@ -80,6 +80,7 @@ def select_slices(
     rows = sorted(
         (-count, tag, value, total / math.sqrt(count))
         for tag, row in sums.items()
+        if len(row) <= MAX_SLICES_PER_TAG
         for value, (count, total) in row.items()
     )
     largest, others = rows[: _MAX_SLICE_COUNT // 2], rows[_MAX_SLICE_COUNT // 2 :]

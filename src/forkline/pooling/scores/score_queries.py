@@ -229,6 +229,16 @@ class MomentsQuery(MergedQuery):
     cell_counts: Integers
     max_copy_counts: Array  # int8; see `sum_shifts`
     cluster_hashes: Integers
+    # The groups of `cell_counts` start at this one. Only an answer from 0 on has sums over tests.
+    first_group: int = 0
+
+    def bound_group_bytes(self) -> Integers:
+        """Return the most that each group adds to the merged answer."""
+        block_counts: Integers = np.minimum(self.cell_counts, len(self.cluster_hashes))
+        return 8 * (PRIVATE_COUNT + 1 + 3 * block_counts)
+
+    def bound_answer_bytes(self) -> int:
+        return int(self.bound_group_bytes().sum())
 
     def merge_answers(self, answers: Sequence[ScoreMoments]) -> Any:
         return _merge_fields(answers)
@@ -364,7 +374,7 @@ class TagConflictsQuery(MergedQuery):
 class SliceSumsQuery(MergedQuery):
     """For each value of each tag, the test count and the sum of the values times `scale`.
 
-    A partition lists a bounded number.
+    Of a tag with more than MAX_SLICES_PER_TAG values, only some are listed, but more than that.
     """
 
     sample: Sample
@@ -379,7 +389,7 @@ class SliceSumsQuery(MergedQuery):
                     merged = sums[tag].setdefault(value, [0, 0])
                     merged[:] = merged[0] + count, merged[1] + total
         rows = sorted(sums.items())[:MAX_SLICED_TAG_COUNT]
-        return {tag: row for tag, row in rows if len(row) <= MAX_SLICES_PER_TAG}
+        return {tag: dict(sorted(row.items())[: MAX_SLICES_PER_TAG + 1]) for tag, row in rows}
 
 
 @register_query_type
