@@ -39,7 +39,7 @@ def use_small_parts(monkeypatch):
 
 
 def test_comparison_equals_offline_comparison(tmp_path, records):
-    cluster = ReduceCluster(tmp_path, records, reduce_fan_in=2)
+    cluster = ReduceCluster(tmp_path, records, reduce_fan_in=2, reducer_count=2)
     layouts = [  # the streams, the partition count and the options
         (STREAM, replace(STREAM_B, replicas=STREAM.replicas), None, {}),
         (STREAM, replace(STREAM_B, replicas=("c",)), 5, {"confidence": 0.8}),

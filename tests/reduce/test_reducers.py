@@ -55,7 +55,7 @@ def signal_in_round(node, round_index, signal_number):
 
 @pytest.mark.parametrize(("partition_count", "fan_in"), [(None, 4), (3, 1), (7, 2), (16, 4)])
 def test_documents_equal_offline_pooling(tmp_path, records, partition_count, fan_in):
-    cluster = ReduceCluster(tmp_path, records, reduce_fan_in=fan_in)
+    cluster = ReduceCluster(tmp_path, records, reduce_fan_in=fan_in, reducer_count=6)
     everything = cluster.select(partition_count=partition_count, confidence=0.9)
     subset = {ORIGINS[0]: [2, 5, 9, 20], ORIGINS[1]: [0, 1]}
 

@@ -9,7 +9,7 @@ from forkline.context import NodeContext
 from forkline.errors import ForklineError, InvalidRecordError, InvalidRequestError, UnavailableError
 from forkline.metadata.model import Node, Stream
 from forkline.reduce.partition_placement import choose_slot, list_candidate_nodes
-from forkline.reduce.reducer_messages import CheckIdle
+from forkline.reduce.reducer_messages import AnswerRound, CheckIdle
 from forkline.replication.replica_messages import CountRecords, CountReducedRecords
 from forkline.rpc.liveness import PING_INTERVAL_SECONDS
 from forkline.rpc.transport import REDUCER_ROLE_PREFIX, Endpoint, PeerRequest, R
@@ -121,8 +121,13 @@ class Dispatcher:
 
         def start_call(endpoint: Endpoint) -> None:
             if endpoint in untried:
+                attempt = request
+                if isinstance(request, AnswerRound) and len(untried) < len(endpoints):
+                    attempt = request.flatten_subtrees()
                 untried.remove(endpoint)
-                calls[self._start_call(endpoint, request, reply_type)] = endpoint
+                call = self._start_call(endpoint, attempt, reply_type)
+                calls[call] = endpoint
+                stack.callback(call.cancel)
 
         async def hedge_slow_call() -> None:
             start_call(await self._wait_for_idle_reducer(stream, untried))
@@ -142,6 +147,8 @@ class Dispatcher:
                     except (InvalidRequestError, InvalidRecordError):
                         raise  # every node would refuse the request
                     except ForklineError as error:
+                        if error.details.get("has_tried_all_replicas"):
+                            raise
                         failures.append(str(error))
                 for endpoint in calls.values():
                     self._monitor.probe_endpoint(endpoint)

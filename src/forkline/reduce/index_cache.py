@@ -4,23 +4,26 @@ import asyncio
 import contextlib
 import functools
 import itertools
-import math
 import os
 import shutil
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from typing import NamedTuple, TypeVar
 
 import numpy as np
 
+from forkline.errors import LimitExceededError
 from forkline.metadata.model import Stream
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
-from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, plan_partition_count
+from forkline.reduce.memory_admission import AdmissionRequiredError, MemoryAdmission
+from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, limit_partition_count
 from forkline.reduce.reducer_messages import Reduction
+from forkline.reduce.reservations import Reservations, Snapshot, combine_snapshots
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
-from forkline.schema import RunConfig
+from forkline.schema import MAX_PARTITION_COUNT, RunConfig
 from forkline.settings import NodeSettings
 
 T = TypeVar("T")
@@ -35,13 +38,12 @@ OPEN_STREAM_EXPIRY_SECONDS = 1800
 IDLE_SECONDS = 60
 # Above this, only a reduce creates an index. The rest is room for existing indexes to grow.
 MAX_EAGER_BUDGET_FRACTION = 0.75
-# Another index is built only while the builds in progress are projected to need less than this.
-MAX_BUILD_BUDGET_FRACTION = 0.5
-BUILD_CHECK_INTERVAL_SECONDS = 0.005
+# An operation on a small or an indexed run needs admission only once it has added this much.
+MAX_UNADMITTED_BUDGET_FRACTION = 1 / 32
 SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
 MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any budget
-# An evicted index of an open run goes to disk, if its size is in this range. Loads are not admitted
-# by size as builds are, and a smaller index is rebuilt about as fast.
+# An evicted index of an open run goes to disk, if its size is in this range. A smaller index is
+# rebuilt about as fast.
 MIN_SPILLED_BYTES = 4 * 2**20
 MAX_SPILLED_BUDGET_FRACTION = 1 / 8
 # While spills of this size are in progress, further indexes are dropped.
@@ -64,10 +66,13 @@ class IndexKey(NamedTuple):
     partition_count: int
 
 
+_Sources = Sequence[tuple[IndexKey, Sequence[Selection]]]
+
+
 class IndexCache:
     """No index exceeds the budget, and `evict_indexes` brings their sum under it.
 
-    An index in use cannot be evicted, so large builds are admitted by their projected size.
+    An index in use cannot be evicted, so builds and loads are admitted by their projected size.
     """
 
     def __init__(self, reader: StreamReader, budget_bytes: int, settings: NodeSettings) -> None:
@@ -75,8 +80,10 @@ class IndexCache:
         self.indexes: dict[IndexKey, StreamIndex] = {}
         self.evicted_at: dict[tuple[str, ...], float] = {}  # by stream IDs, for lack of memory
         self._reader = reader
-        self._builds: dict[StreamIndex, int] = {}  # the `copy_count` that each is expected to reach
-        self._build_queue = asyncio.Lock()
+        self.reservations = Reservations()
+        self._limit_bytes = max(budget_bytes, MIN_INDEX_LIMIT_BYTES)
+        self._admission = MemoryAdmission(self._limit_bytes)
+        self._use_counts: Counter[IndexKey] = Counter()
         self._settings = settings
         self._spills: dict[StreamIndex, asyncio.Task[None]] = {}  # in progress
 
@@ -84,13 +91,21 @@ class IndexCache:
     def size_bytes(self) -> int:
         return sum(entry.size_bytes for entry in self.indexes.values())
 
+    def count_reducers(self, stream: Stream) -> int:
+        """Return the reducers of the stream's nodes, if each has as many as this node."""
+        return len(stream.replicas) * self._settings.reducer_count
+
+    def plan_partition_count(self, config: RunConfig, stream: Stream, record_count: int) -> int:
+        """Return P for a run whose root does not keep the index whole."""
+        return limit_partition_count(config, stream, record_count, self.count_reducers(stream))
+
     def choose_partition_count(self, config: RunConfig, stream: Stream, record_count: int) -> int:
         """Return P for a run of which this reducer is the root. It cannot change a result.
 
         A run starts with one index. It gets the planned count for good once that index has scores,
         is projected to be too large, or is lost.
         """
-        planned_count = plan_partition_count(config, stream, record_count)
+        planned_count = self.plan_partition_count(config, stream, record_count)
         if planned_count == 1 or config.partition_count is not None:
             return planned_count
         key = IndexKey((stream.stream_id,), config.fixed_kinds, 0, 1)
@@ -124,27 +139,48 @@ class IndexCache:
 
         `read` runs in a thread, under the lock of an index that has all of the selection.
         """
+        async with self.use_indexes(reduction, partition, read) as values:
+            return values
 
-        async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
-            async with self._lock_index(key, selections, reduction.record_count) as entry:
-                return await asyncio.to_thread(
-                    lambda: [read(entry.index, order) for order in entry.sort_records(selections)]
-                )
+    def use_indexes(
+        self, reduction: Reduction, partition: int, read: Callable[[RunIndex, RecordOrder], T]
+    ) -> contextlib.AbstractAsyncContextManager[list[T]]:
+        """Yield `read_indexes`. The indexes count in the budget until the block ends."""
 
-        parts = await asyncio.gather(
-            *itertools.starmap(read_index, _list_keys(reduction, partition))
-        )
-        return [value for part in parts for value in part]
+        def read_index(entry: StreamIndex, selections: Sequence[Selection]) -> list[T]:
+            return [read(entry.index, order) for order in entry.sort_records(selections)]
+
+        sources = _list_keys(reduction, partition)
+        return self._use_sources(sources, reduction.record_count, read_index)
+
+    @contextlib.asynccontextmanager
+    async def use_snapshot(self, reduction: Reduction, partition: int) -> AsyncIterator[Snapshot]:
+        """Yield what answers one round, and reserve it for the next."""
+        reservation = self.reservations.renew_reservation(reduction)
+        keys = [key for key, _ in _list_keys(reduction, partition)]
+        reservation.index_keys[partition] = keys
+        if partition in reservation.snapshots:
+            with self._prevent_eviction(keys):
+                yield reservation.snapshots[partition]
+            return
+        async with self.use_indexes(
+            reduction, partition, lambda index, order: (order.digest, index.take_snapshot(order))
+        ) as parts:
+            digests, snapshots = zip(*parts, strict=True)
+            snapshot = Snapshot(" ".join(digests), combine_snapshots(snapshots))
+            yield reservation.snapshots.setdefault(partition, snapshot)
 
     async def read_parts(
         self, reduction: Reduction, read: Callable[[RunIndex, RecordOrder], T]
     ) -> list[T]:
         """Like `read_indexes` of partition 0, for each part of the one selection."""
-        [(key, [selection])] = _list_keys(reduction, 0)
-        async with self._lock_index(key, [selection], reduction.record_count) as entry:
-            return await asyncio.to_thread(
-                lambda: [read(entry.index, *entry.sort_records([p])) for p in selection.parts]
-            )
+
+        def read_index(entry: StreamIndex, selections: Sequence[Selection]) -> list[T]:
+            return [read(entry.index, *entry.sort_records([p])) for p in selections[0].parts]
+
+        sources = _list_keys(reduction, 0)
+        async with self._use_sources(sources, reduction.record_count, read_index) as values:
+            return values
 
     def needs_build(self, reduction: Reduction) -> bool:
         """Return whether most records of a selection are missing from partition 0."""
@@ -170,13 +206,17 @@ class IndexCache:
 
     async def count_indexed(self, selections: list[Selection]) -> Progress | None:
         """Count at least `selections` of one run, if it has an index in memory."""
+
+        def count_rows(entry: StreamIndex, _: Sequence[Selection]) -> list[Progress]:
+            assert entry.index.table
+            rows = np.arange(entry.index.row_count)
+            return [Progress(len(rows), entry.index.table.count_workers(rows))]
+
         for key, entry in self.indexes.items():
             is_root = key.stream_ids == (selections[0].stream.stream_id,) and key.partition == 0
             if is_root and entry.index.row_count:
-                async with self._lock_index(key, selections, 0) as locked:
-                    assert locked.index.table
-                    rows = np.arange(locked.index.row_count)
-                    return Progress(len(rows), locked.index.table.count_workers(rows))
+                async with self._use_sources([(key, selections)], 0, count_rows) as [progress]:
+                    return progress
         return None
 
     def set_open_streams(self, stream_ids: set[str]) -> None:
@@ -192,46 +232,56 @@ class IndexCache:
     def discard_indexes(self, stream_id: str) -> None:
         """Have the next reduce of a run build its indexes from the stored records."""
         for key in [key for key in self.indexes if stream_id in key.stream_ids]:
-            del self.indexes[key]
+            self._drop_index(key)
 
-    def mark_used(self, reduction: Reduction, partition: int) -> None:
-        """Postpone the expiry of the reduction's indexes that exist."""
-        for key, _ in _list_keys(reduction, partition):
-            if key in self.indexes:
-                self.indexes[key].used_at = time.monotonic()
+    def _drop_index(self, key: IndexKey) -> None:
+        del self.indexes[key]
+        self.reservations.discard_snapshots(key)
 
-    def evict_indexes(self) -> None:
-        """Drop expired indexes, and then spill or drop others until the rest fit the budget."""
+    def evict_indexes(self, needed_bytes: int = 0) -> None:
+        """Drop expired indexes, and then spill or drop others until `needed_bytes` are free."""
         now = time.monotonic()
         spilling_bytes = sum(entry.size_bytes for entry in self._spills)
-        excess_bytes = self.size_bytes - spilling_bytes - self.budget_bytes
-        has_disk_space = functools.cache(self._has_disk_space)
+        excess_bytes = self.size_bytes + needed_bytes - spilling_bytes - self.budget_bytes
+        get_spare_disk_bytes = functools.cache(self._get_spare_disk_bytes)
+        self.reservations.release_expired()
+        reserved_keys = self.reservations.list_index_keys()
 
         def is_expired(entry: StreamIndex) -> bool:
             return now - entry.used_at > _get_expiry_seconds(entry)
 
-        def get_eviction_priority(entry: StreamIndex) -> tuple[bool, bool, float]:
+        def get_eviction_priority(key: IndexKey) -> tuple[bool, bool, bool, float]:
+            entry = self.indexes[key]
             # Among active runs the newest index goes first. Least-recently-used eviction would miss
             # on every read when more runs than fit are polled in turn.
+            if key in reserved_keys:
+                return False, False, False, entry.created_at
             is_idle = (
                 entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
             )
-            return is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
+            return True, is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
 
-        entries = sorted(self.indexes.items(), key=lambda item: get_eviction_priority(item[1]))
-        for key, entry in reversed(entries):
-            if entry.lock.locked() or entry in self._spills:
+        for key in sorted(self.indexes, key=get_eviction_priority, reverse=True):
+            entry, is_reserved = self.indexes[key], key in reserved_keys
+            is_in_use = key in self._use_counts or entry.lock.locked() or entry in self._spills
+            if is_in_use or is_reserved:
                 entry.used_at = now
-            elif is_expired(entry) or (entry.spill_file and not has_disk_space()):
-                excess_bytes -= self.indexes.pop(key).size_bytes
-            elif excess_bytes > 0 and not entry.is_spilled:
+            if is_in_use:
+                continue
+            allowed_excess_bytes = self._limit_bytes - self.budget_bytes if is_reserved else 0
+            if is_expired(entry) or (entry.spill_file and get_spare_disk_bytes() <= 0):
+                excess_bytes -= entry.size_bytes
+                self._drop_index(key)
+            elif excess_bytes > allowed_excess_bytes and not entry.is_spilled:
                 excess_bytes -= entry.size_bytes
                 self.evicted_at[key.stream_ids] = now
-                if self._may_spill(entry, spilling_bytes) and has_disk_space():
+                may_spill = is_reserved or self._may_spill(entry, spilling_bytes)
+                if may_spill and get_spare_disk_bytes() > spilling_bytes + entry.size_bytes:
                     spilling_bytes += entry.size_bytes
-                    self._spills[entry] = asyncio.create_task(self._spill_index(entry))
+                    self.reservations.discard_snapshots(key)
+                    self._spills[entry] = asyncio.create_task(self._spill_index(key, entry))
                 else:
-                    del self.indexes[key]
+                    self._drop_index(key)
         self.evicted_at = {
             stream_ids: evicted_at
             for stream_ids, evicted_at in self.evicted_at.items()
@@ -246,54 +296,130 @@ class IndexCache:
             and spilling_bytes < MAX_SPILLING_BUDGET_FRACTION * self.budget_bytes
         )
 
-    def _has_disk_space(self) -> bool:
+    def _get_spare_disk_bytes(self) -> int:
         free_bytes = shutil.disk_usage(self._settings.data_directory or os.curdir).free
-        return free_bytes > MIN_FREE_RESERVE_MULTIPLE * self._settings.reserved_disk_bytes
+        return free_bytes - MIN_FREE_RESERVE_MULTIPLE * self._settings.reserved_disk_bytes
 
-    async def _spill_index(self, entry: StreamIndex) -> None:
+    async def _spill_index(self, key: IndexKey, entry: StreamIndex) -> None:
         try:
             async with entry.lock:
-                await asyncio.to_thread(entry.spill_index, self._settings.data_directory)
+                if key not in self._use_counts:  # an operation can take it before this task starts
+                    await asyncio.to_thread(entry.spill_index, self._settings.data_directory)
         finally:
             del self._spills[entry]
 
-    @contextlib.asynccontextmanager
-    async def _lock_index(
-        self, key: IndexKey, selections: Sequence[Selection], record_count: int
-    ) -> AsyncIterator[StreamIndex]:
-        """Yield the locked index, once it has all records of `selections`."""
-        entry = self._get_entry(key)
-        entry.is_archived |= any(item.stream.state == "archived" for item in selections)
-        async with entry.lock:
-            try:
-                is_large = record_count >= SMALL_RECORD_COUNT or key.partition_count > 1
-                if is_large and _needs_build(entry, record_count):
-                    await self._wait_for_memory()
-                    self._builds[entry] = record_count * len(selections)
-                for selection in selections:
-                    await entry.add_missing_batches(self._reader, selection)
-            finally:
-                self._builds.pop(entry, None)
-            yield entry
+    @contextlib.contextmanager
+    def _prevent_eviction(self, keys: list[IndexKey]) -> Iterator[None]:
+        self._use_counts += Counter(keys)
+        try:
+            yield
+        finally:
+            self._use_counts -= Counter(keys)
 
-    async def _wait_for_memory(self) -> None:
-        max_bytes = MAX_BUILD_BUDGET_FRACTION * max(self.budget_bytes, MIN_INDEX_LIMIT_BYTES)
-        async with self._build_queue:
-            while sum(itertools.starmap(_project_size, self._builds.items())) >= max_bytes:
-                await asyncio.sleep(BUILD_CHECK_INTERVAL_SECONDS)
-        if self.size_bytes > self.budget_bytes:
+    @contextlib.asynccontextmanager
+    async def _use_sources(
+        self,
+        sources: _Sources,
+        record_count: int,
+        read: Callable[[StreamIndex, Sequence[Selection]], list[T]],
+    ) -> AsyncIterator[list[T]]:
+        """Yield the values of `read`, which runs in a thread once an index has its selections."""
+        operation = _Growth(self._admission, self._limit_bytes)
+
+        async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
+            entry = self._get_entry(key)
+            entry.is_archived |= any(item.stream.state == "archived" for item in selections)
+            async with entry.lock:
+                is_large = record_count >= SMALL_RECORD_COUNT and _needs_build(entry, record_count)
+                with operation.watch_index(key, entry, is_large):
+                    if is_large or entry.is_spilled:
+                        await self._free_memory(entry.spilled_bytes if entry.is_spilled else 0)
+                    for selection in selections:
+                        await entry.add_missing_batches(self._reader, selection)
+                return await asyncio.to_thread(read, entry, selections)
+
+        try:
+            while True:
+                with self._prevent_eviction([key for key, _ in sources]):
+                    try:
+                        values = await _gather_values(itertools.starmap(read_index, sources))
+                    except AdmissionRequiredError as error:
+                        size_bytes = error.size_bytes
+                    else:
+                        yield values
+                        return
+                self._admission.end_admission(operation)
+                await self._admission.wait_for_admission(operation, size_bytes)
+        finally:
+            self._admission.end_admission(operation)
+
+    async def _free_memory(self, needed_bytes: int) -> None:
+        """Evict other indexes before a build or a load. A large load waits for their spills."""
+        if needed_bytes > MAX_SPILLED_BUDGET_FRACTION * self._limit_bytes:
+            self.evict_indexes(needed_bytes)
+            if self._spills:
+                await asyncio.wait(self._spills.values())
+        elif self.size_bytes > self.budget_bytes:
             self.evict_indexes()
 
     def _get_entry(self, key: IndexKey) -> StreamIndex:
         entry = self.indexes.get(key)
         if entry is None or not (entry.lock.locked() or entry.index.is_consistent):
+            kept_keys = self.reservations.list_index_keys().union(self._use_counts)
             for other_key in [other for other in self.indexes if _has_outgrown(key, other)]:
-                del self.indexes[other_key]
-            max_size_bytes = max(self.budget_bytes, MIN_INDEX_LIMIT_BYTES)
-            entry = StreamIndex(key.fixed_kinds, key.partition, key.partition_count, max_size_bytes)
+                if other_key not in kept_keys:
+                    self._drop_index(other_key)
+            entry = StreamIndex(*key[1:], self._limit_bytes)
             self.indexes[key] = entry
         entry.used_at = time.monotonic()
         return entry
+
+
+class _Growth:
+    """The memory that one operation adds to its one or two indexes."""
+
+    def __init__(self, admission: MemoryAdmission, limit_bytes: int) -> None:
+        self._admission = admission
+        self._limit_bytes = limit_bytes
+        self._added_bytes: dict[StreamIndex, float] = {}  # projected
+
+    @contextlib.contextmanager
+    def watch_index(self, key: IndexKey, entry: StreamIndex, is_large: bool) -> Iterator[None]:
+        """Raise `AdmissionRequiredError` in the block if the locked `entry` may not grow yet."""
+        initial_bytes = entry.size_bytes
+        exempt_bytes = 0 if is_large else MAX_UNADMITTED_BUDGET_FRACTION * self._limit_bytes
+
+        def admit_growth(size_bytes: int, projected_bytes: float) -> None:
+            self._added_bytes[entry] = projected_bytes - initial_bytes
+            if size_bytes - initial_bytes > exempt_bytes:
+                self._admission.require_admission(self, sum(self._added_bytes.copy().values()))
+
+        def check_growth(projected_bytes: float) -> None:
+            total_bytes = sum(item.size_bytes for item in self._added_bytes.copy())
+            if total_bytes > self._limit_bytes and key.partition_count < MAX_PARTITION_COUNT:
+                raise LimitExceededError(
+                    f"the indexes of a comparison take {total_bytes} of {self._limit_bytes} bytes",
+                    indexed_record_count=entry.copy_count,
+                )
+            admit_growth(entry.size_bytes, projected_bytes)
+
+        loaded_bytes = entry.spilled_bytes if entry.is_spilled else initial_bytes
+        admit_growth(loaded_bytes, loaded_bytes)
+        entry.check_growth = check_growth
+        try:
+            yield
+        finally:
+            entry.check_growth = None
+
+
+async def _gather_values(reads: Iterator[Awaitable[list[T]]]) -> list[T]:
+    """Concatenate the values of `reads`. Raise only once all have released their locks."""
+    values: list[T] = []
+    for outcome in await asyncio.gather(*reads, return_exceptions=True):
+        if isinstance(outcome, BaseException):
+            raise outcome
+        values += outcome
+    return values
 
 
 def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:
@@ -302,13 +428,6 @@ def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:
 
 def _needs_build(entry: StreamIndex | None, record_count: int) -> bool:
     return entry is None or 2 * entry.copy_count < record_count
-
-
-def _project_size(entry: StreamIndex, final_copy_count: int) -> float:
-    """Return the size that a build will reach. Before its first records, that is unknown."""
-    if entry.size_bytes and entry.copy_count:
-        return entry.size_bytes * max(1, final_copy_count / entry.copy_count)
-    return math.inf
 
 
 def _list_keys(

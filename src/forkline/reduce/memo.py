@@ -5,6 +5,8 @@ import functools
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
+from forkline.rpc.waiting_callers import SharedCallers
+
 T = TypeVar("T")
 
 
@@ -15,6 +17,7 @@ class Memo(Generic[T]):
         self._expiry_seconds = expiry_seconds
         self._max_value_count = max_value_count
         self._tasks: dict[Hashable, asyncio.Task[T]] = {}
+        self._callers: dict[Hashable, SharedCallers] = {}  # of each task
         self._timers: dict[Hashable, asyncio.TimerHandle] = {}  # least recently used first
 
     def __len__(self) -> int:
@@ -22,14 +25,21 @@ class Memo(Generic[T]):
 
     async def get(self, key: Hashable, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
         """Return the value of `key`, calling `compute` only if no other caller has."""
+        callers = self._callers.setdefault(key, SharedCallers())
+
+        async def compute_for_all_callers() -> T:
+            with callers.replace_current_caller():
+                return await compute()
+
         if key not in self._tasks:
-            self._tasks[key] = asyncio.create_task(compute())
+            self._tasks[key] = asyncio.create_task(compute_for_all_callers())
             self._tasks[key].add_done_callback(functools.partial(self._keep_value, key))
         task = self._tasks[key]
         if key in self._timers:
             self._timers.pop(key).cancel()
             self._keep_value(key, task)
-        return await asyncio.shield(task)
+        with callers.add_current_caller():
+            return await asyncio.shield(task)
 
     def has_value(self, key: Hashable) -> bool:
         """Return whether `get` would return without waiting."""
@@ -39,7 +49,7 @@ class Memo(Generic[T]):
         """Forget the value of `key`, if it has one."""
         if key in self._timers:
             self._timers.pop(key).cancel()
-            del self._tasks[key]
+            del self._tasks[key], self._callers[key]
 
     def discard_values(self) -> None:
         """Forget every value."""
@@ -48,7 +58,7 @@ class Memo(Generic[T]):
 
     def _keep_value(self, key: Hashable, task: asyncio.Task[T]) -> None:
         if task.cancelled() or task.exception():
-            del self._tasks[key]
+            del self._tasks[key], self._callers[key]
             return
         self._timers[key] = task.get_loop().call_later(
             self._expiry_seconds, self.discard_value, key

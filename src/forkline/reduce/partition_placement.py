@@ -2,6 +2,7 @@
 
 import math
 
+from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from forkline.metadata.model import Stream
@@ -26,6 +27,18 @@ def plan_partition_count(config: RunConfig, stream: Stream, record_count: int) -
     replica_count = len(stream.replicas)
     partitions_per_replica = math.ceil(record_count / (MAX_RECORDS_PER_PARTITION * replica_count))
     return min(replica_count * partitions_per_replica, MAX_PARTITION_COUNT)
+
+
+def limit_partition_count(
+    config: RunConfig, stream: Stream, record_count: int, reducer_count: int
+) -> int:
+    """Return the planned P, with a second partition for a reducer only if the run's size needs it.
+
+    Every partition repeats the data of each record, so those of one reducer add memory and time.
+    """
+    needed_count = plan_partition_count(replace(config, partition_count=None), stream, record_count)
+    max_count = max(needed_count, reducer_count)
+    return min(plan_partition_count(config, stream, record_count), max_count)
 
 
 def list_candidate_nodes(stream: Stream, partition: int) -> tuple[str, ...]:

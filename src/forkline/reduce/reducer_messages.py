@@ -173,12 +173,15 @@ class AnswerRound(PeerRequest, frozen=True):
     # The last round of an explanation. It sends the few most shared IDs up the tree.
     lists_shared_evidence: bool = False
 
+    def flatten_subtrees(self) -> "AnswerRound":
+        """Return the request of a failover or a hedge, which would multiply at further levels."""
+        return msgspec.structs.replace(self, fan_in=len(self.partitions))
 
-class ReleaseSnapshot(PeerRequest, frozen=True):
-    """A hint that no further round follows for `partition`. Reply: None."""
+
+class ReleaseSnapshots(PeerRequest, frozen=True):
+    """A hint that no further round follows. Reply: None."""
 
     reduction: Reduction
-    partition: int
 
 
 class PartitionAnswer(msgspec.Struct, frozen=True, array_like=True):

@@ -77,7 +77,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         reducer_messages.ListStoredIds: reader.list_stored_ids,
         reducer_messages.ReadStreamPart: reader.read_part,
         reducer_messages.AnswerRound: tree.answer_round,
-        reducer_messages.ReleaseSnapshot: tree.release_snapshot,
+        reducer_messages.ReleaseSnapshots: tree.release_own_snapshots,
     }
     endpoint = Endpoint(settings.name, f"{REDUCER_ROLE_PREFIX}{slot}")
     with closing(await serve_peers(context, endpoint.role, listener, handlers)):

@@ -8,7 +8,7 @@ import itertools
 import logging
 import math
 from collections.abc import Awaitable, Callable, Hashable, Iterator
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -30,7 +30,7 @@ from forkline.reduce.finite_documents import require_finite
 from forkline.reduce.index_cache import SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.local_storage import StreamFiles, iterate_all_buffers, split_batches
 from forkline.reduce.memo import Memo
-from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, plan_partition_count
+from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT
 from forkline.reduce.query_codec import encode_value
 from forkline.reduce.reducer_messages import (
     AnswerRound,
@@ -43,18 +43,18 @@ from forkline.reduce.reducer_messages import (
     FindMissingWorkers,
     ListRecordIds,
     ListStoredIds,
-    PartitionSums,
     PrepareSeal,
     ReadRoster,
     Reduction,
 )
+from forkline.reduce.reservations import combine_snapshots
 from forkline.reduce.run_verdicts import decide_verdicts
 from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
-from forkline.reduce.tree import TreeNode, combine_snapshots, merge_partitions
+from forkline.reduce.tree import TreeNode
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
-from forkline.results import Comparison, Explanation, Result
+from forkline.results import Comparison, Explanation, Result, SharedEvidence
 from forkline.run_gaps import check_metric_of_means
 from forkline.schema import (
     MAX_PARTITION_COUNT,
@@ -345,8 +345,7 @@ class Root:
 
         async def run_explanation(reduction: Reduction) -> Explanation:
             explanation = await self._run_method(reduction, explain)
-            sums = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
-            candidates = [item for part in sums.answers.values() for item in part.shared_evidence]
+            _, candidates = await self._run_round(reduction, -1, [], lists_shared_evidence=True)
             most_shared = await self._read_buffers(
                 selection, functools.partial(merge_shared_evidence, candidates)
             )
@@ -395,7 +394,8 @@ class Root:
         """Run `operation` in its queue, and again with more partitions if one was too large."""
         stream_ids = tuple(selection.stream.stream_id for selection in selections)
         partition_count, record_count = self._min_partition_counts.get(stream_ids, 1), 0
-        choose = plan_partition_count if selections[1:] else self._cache.choose_partition_count
+        cache = self._cache
+        choose = cache.plan_partition_count if selections[1:] else cache.choose_partition_count
         for selection in selections:
             count_stored = functools.partial(self._reader.count_records, selection)
             count = await self._stored_counts.get(selection.compute_key(), count_stored)
@@ -413,6 +413,8 @@ class Root:
                     return await operation(reduction)
             except LimitExceededError as error:
                 indexed_count = error.details.get("indexed_record_count")
+                if "frame_bytes" in error.details:  # a smaller partition has a smaller reply
+                    indexed_count = record_count
                 if not indexed_count or partition_count >= MAX_PARTITION_COUNT:
                     raise
             factor = max(2, math.ceil(PARTITION_HEADROOM_FACTOR * record_count / indexed_count))
@@ -425,7 +427,9 @@ class Root:
             )
 
     def _classify_cost(self, reduction: Reduction) -> CostClass:
-        if reduction.partition_count > 1 or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
+        reducer_count = self._cache.count_reducers(reduction.selections[0].stream)
+        has_overflowed = reduction.partition_count > reducer_count
+        if has_overflowed or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
             return "partitioned"  # a whole index of that size is as slow to reduce
         if reduction.record_count < SMALL_RECORD_COUNT:
             return "small"
@@ -435,14 +439,14 @@ class Root:
         self, reduction: Reduction, method: Callable[[list[RecordColumns]], Rounds[T]]
     ) -> T:
         if reduction.partition_count == 1:  # one thread for all rounds: a handoff waits for a core
-            parts = await self._cache.read_indexes(
+            async with self._cache.use_indexes(
                 reduction,
                 0,
                 lambda index, order: (index.build_columns(order), index.take_snapshot(order)),
-            )
-            snapshot = combine_snapshots([part[1] for part in parts])
-            rounds = add_pauses(method([part[0] for part in parts]))
-            return await asyncio.to_thread(run_rounds, rounds, [snapshot])
+            ) as parts:
+                snapshot = combine_snapshots([part[1] for part in parts])
+                rounds = add_pauses(method([part[0] for part in parts]))
+                return await asyncio.to_thread(run_rounds, rounds, [snapshot])
         try:
             # Round 0 has no query. It makes all partitions index their missing batches at once.
             columns, _ = await asyncio.gather(
@@ -454,11 +458,11 @@ class Root:
             await self._tree.release_snapshots(reduction)
 
     async def _run_tree_rounds(self, reduction: Reduction, rounds: Rounds[T]) -> T:
-        step = await asyncio.to_thread(_advance_rounds, rounds, [], None)
+        step = await asyncio.to_thread(_advance_rounds, rounds, None)
         round_indexes = itertools.count(1)
         while isinstance(step, list):
-            sums = await self._run_round(reduction, next(round_indexes), step)
-            step = await asyncio.to_thread(_advance_rounds, rounds, step, sums)
+            answers, _ = await self._run_round(reduction, next(round_indexes), step)
+            step = await asyncio.to_thread(_advance_rounds, rounds, answers)
         return step
 
     def _run_round(
@@ -468,7 +472,7 @@ class Root:
         queries: list[Query],
         *,
         lists_shared_evidence: bool = False,
-    ) -> Awaitable[PartitionSums]:
+    ) -> Awaitable[tuple[list[Any], list[SharedEvidence]]]:
         request = AnswerRound(
             reduction,
             list(range(reduction.partition_count)),
@@ -477,7 +481,7 @@ class Root:
             encode_value(queries),
             lists_shared_evidence,
         )
-        return self._tree.answer_round(request)
+        return self._tree.run_round(request, queries)
 
     async def _read_index(
         self, selection: Selection, read: Callable[[RunIndex, RecordOrder], T]
@@ -520,12 +524,10 @@ def _starts_with_scores(files: StreamFiles) -> bool:
     return any(split_sections(stored).scores for stored in itertools.islice(records, 1))
 
 
-def _advance_rounds(
-    rounds: Rounds[T], queries: list[Query], sums: PartitionSums | None
-) -> list[Query] | T:
+def _advance_rounds(rounds: Rounds[T], answers: list[Any] | None) -> list[Query] | T:
     """Return the method's next queries, or its return value."""
     try:
-        return next(rounds) if sums is None else rounds.send(merge_partitions(queries, sums))
+        return next(rounds) if answers is None else rounds.send(answers)
     except StopIteration as stop:
         value: T = stop.value
         return value

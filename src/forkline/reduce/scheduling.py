@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from forkline.batch_sets import subtract_batches
 from forkline.pooling.queries import Rounds
 from forkline.replication.reducers import Selection
+from forkline.rpc.waiting_callers import SharedCallers, require_waiting_caller
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -99,6 +100,8 @@ class ReduceQueues:
         self, purpose: Purpose, cost_class: CostClass, stream_id: str
     ) -> AsyncIterator[None]:
         async with self._queues[purpose, cost_class]:
+            if purpose != "progress":  # a count continues for the next call
+                require_waiting_caller()
             operation = _Operation(purpose, cost_class, stream_id, self._running, time.monotonic())
             self._running.append(operation)
             token = _OPERATION.set(operation)
@@ -248,6 +251,7 @@ class _PollQueue:
     lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     selections: list[Selection] = field(default_factory=list)  # of the polls that hold or await it
     last_selection: Selection | None = None
+    callers: SharedCallers = field(default_factory=SharedCallers)
 
 
 class PollMerger:
@@ -268,13 +272,16 @@ class PollMerger:
         queue = self._queues[key]
         queue.selections.append(selection)
         try:
-            async with queue.lock:
-                queue.last_selection = next(
-                    candidate
-                    for candidate in (queue.last_selection, *reversed(queue.selections))
-                    if candidate and _includes_selection(candidate, selection)
-                )
-                yield queue.last_selection
+            with queue.callers.add_current_caller():
+                async with queue.lock:
+                    require_waiting_caller()
+                    queue.last_selection = next(
+                        candidate
+                        for candidate in (queue.last_selection, *reversed(queue.selections))
+                        if candidate and _includes_selection(candidate, selection)
+                    )
+                    with queue.callers.replace_current_caller():
+                        yield queue.last_selection
         finally:
             queue.selections.remove(selection)
             if not queue.selections:

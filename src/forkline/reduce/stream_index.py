@@ -6,7 +6,8 @@ import logging
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import closing
 
 import numpy as np
 
@@ -17,8 +18,10 @@ from forkline.pooling.index.kernel_threads import KERNEL_THREADS
 from forkline.pooling.index.record_chunk import RecordChunk, iterate_chunks, iterate_large_chunks
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.kinds import build_fixed_mask
+from forkline.records.encoding import Buffer
 from forkline.records.formats.archive import iterate_archive_batches, read_archive_info
 from forkline.reduce.local_storage import StreamFiles
+from forkline.reduce.memory_admission import AdmissionRequiredError
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.reduce.spill_file import SpillFile
 from forkline.reduce.stream_reader import StreamReader
@@ -51,6 +54,10 @@ class StreamIndex:
         self.has_overflowed = False  # then the index is empty, and `copy_count` filled it
         self.is_spilled = False  # then the index is empty until `add_missing_batches`
         self.spill_file: SpillFile | None = None
+        self.spilled_bytes = 0  # the `size_bytes` of the index in `spill_file`
+        self._is_spill_current = False  # `spill_file` has every addition
+        # Called in a thread after each chunk, with the projected `size_bytes`. It may raise.
+        self.check_growth: Callable[[float], None] | None = None
         self.lock = asyncio.Lock()
         self._thread_lock = threading.Lock()  # among the parts of one addition
         self.created_at = self.used_at = time.monotonic()
@@ -81,11 +88,14 @@ class StreamIndex:
         try:
             self.spill_file = self.spill_file or SpillFile(directory)
             if self.index.is_consistent:
-                self.spill_file.store_state((self.index, self._streams))
+                if not self._is_spill_current:
+                    self.spill_file.store_state((self.index, self._streams))
+                self.spilled_bytes = self.size_bytes
                 self.is_spilled = True
         except OSError as error:
             logger.warning("cannot spill an index to %s: %s", directory, error)
         self._clear_index()
+        self._is_spill_current = self.is_spilled
         if not self.is_spilled:
             self.spill_file, self.copy_count = None, 0
 
@@ -95,7 +105,7 @@ class StreamIndex:
             self.index, self._streams = self.spill_file.load_state()
         except (CorruptDataError, OSError) as error:
             logger.warning("rebuilding an index whose spill file is unreadable: %s", error)
-            self.spill_file, self.copy_count = None, 0
+            self.spill_file, self.copy_count, self._is_spill_current = None, 0, False
         self.is_spilled, self.size_bytes = False, self._measure_size()
 
     def _clear_index(self) -> None:
@@ -119,14 +129,19 @@ class StreamIndex:
             count = (
                 read_archive_info(path).record_count if path else _get_record_counts(files).sum()
             )
-            chunks: Iterator[RecordChunk] = (
+            chunks: Generator[RecordChunk, None, None] = (
                 chunk for buffer in buffers for chunk in iterate_chunks(buffer, has_batches=True)
             )
             if count >= _MIN_READ_AHEAD_RECORD_COUNT:
-                chunks = KERNEL_THREADS.iterate_ahead(iterate_large_chunks(buffers))
-            with self._thread_lock:
-                add_chunk = functools.partial(self._add_chunk, self.copy_count + int(count))
-                rows = [np.empty(0, np.uint32), *map(add_chunk, chunks)]
+                chunks = _iterate_ahead(buffers)
+            with self._thread_lock, closing(chunks):
+                initial_count, self._is_spill_current = self.copy_count, False
+                add_chunk = functools.partial(self._add_chunk, initial_count + int(count))
+                try:
+                    rows = [np.empty(0, np.uint32), *map(add_chunk, chunks)]
+                except AdmissionRequiredError:
+                    self.copy_count = initial_count  # the next attempt adds all of them again
+                    raise
                 stream_rows.add_rows(missing, files, np.concatenate(rows))
 
         if missing or stream.state == "archived":
@@ -174,6 +189,8 @@ class StreamIndex:
             self.has_overflowed = True
             self._clear_index()
             self._require_capacity()
+        if self.check_growth:
+            self.check_growth(self.size_bytes * max(1, final_copy_count / self.copy_count))
         return rows
 
     def _require_capacity(self) -> None:
@@ -226,6 +243,10 @@ class _StreamRows:
             first_number = origin_index << _SEQUENCE_BITS
             ranges.append((first_number + start, first_number + end))
         return ranges
+
+
+def _iterate_ahead(buffers: Iterator[Buffer]) -> Generator[RecordChunk, None, None]:
+    yield from KERNEL_THREADS.iterate_ahead(iterate_large_chunks(buffers))
 
 
 def _get_record_counts(files: StreamFiles) -> Array:

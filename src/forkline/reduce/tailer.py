@@ -126,7 +126,7 @@ class Tailer:
         stream, has_partition = item.stream, False
         selection = Selection("", item.config, stream, item.batches, holders=(), others=others)
         partition_count = plan_partition_count(item.config, stream, item.record_count)
-        if partition_count > 1 and item.config.partition_count is None:
+        if partition_count > 1:
             request = ChoosePartitionCount(item.config, stream, item.record_count)
             partition_count = await self._dispatcher.call_reducer(stream, 0, request, int)
         reduction = Reduction((selection,), item.config.fixed_kinds, partition_count)

@@ -4,20 +4,17 @@ The tree knows no query's type. The method defines the queries, and how answers 
 """
 
 import asyncio
-import functools
 from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
-from forkline.errors import CorruptDataError
-from forkline.pooling.index.pair_snapshot import PairSnapshot
+from forkline.errors import CorruptDataError, UnavailableError
 from forkline.pooling.pool import answer_queries
 from forkline.pooling.queries import Query, merge_answers
 from forkline.pooling.shared_evidence import find_shared_evidence
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.index_cache import IndexCache
-from forkline.reduce.memo import Memo
 from forkline.reduce.query_codec import decode_value, encode_value
 from forkline.reduce.reducer_messages import (
     AnswerRound,
@@ -25,15 +22,13 @@ from forkline.reduce.reducer_messages import (
     PartitionAnswer,
     PartitionSums,
     Reduction,
-    ReleaseSnapshot,
+    ReleaseSnapshots,
     RoundTag,
 )
-from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION
+from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, SharedEvidence
 from forkline.rpc.transport import Transport
-from forkline.schema import MAX_PARTITION_COUNT
 
-# Frees the snapshots of a root that failed before it released them.
-SNAPSHOT_EXPIRY_SECONDS = 60
+RELEASE_TIMEOUT_SECONDS = 60
 _METHOD_VERSIONS = f"{METHOD_VERSION} {SCORE_METHOD_VERSION}"
 
 
@@ -44,36 +39,73 @@ class TreeNode:
         self._cache = cache
         self._transport = transport
         self._dispatcher = dispatcher
-        self._snapshots: Memo[tuple[str, Any]] = Memo(SNAPSHOT_EXPIRY_SECONDS, MAX_PARTITION_COUNT)
 
     @property
     def is_idle(self) -> bool:
         """Whether this reducer holds no partition of a reduce in progress."""
-        return not self._snapshots
+        return not self._cache.reservations
+
+    async def run_round(
+        self, request: AnswerRound, queries: Sequence[Query]
+    ) -> tuple[list[Any], list[SharedEvidence]]:
+        """Return the answers to the `queries` of `request`, and its candidates for shared evidence.
+
+        Each pass of the tree asks every reducer for one partition, and is merged before the next.
+        """
+        pass_size = self._cache.count_reducers(request.reduction.selections[0].stream)
+        merged: list[list[Any]] = []
+        shared_evidence: list[SharedEvidence] = []
+        previous: list[PartitionSums] = []
+        for start in range(0, len(request.partitions), pass_size):
+            partitions = request.partitions[start : start + pass_size]
+            sums = merge_sums([*previous, await self._run_pass(request, partitions)])
+            previous = [PartitionSums(sums.tag, {})]
+            merged = [await asyncio.to_thread(merge_partitions, queries, merged, sums)]
+            for answer in sums.answers.values():
+                shared_evidence += answer.shared_evidence
+        return merged[0], shared_evidence
+
+    async def _run_pass(self, request: AnswerRound, partitions: list[int]) -> PartitionSums:
+        try:
+            return await self.answer_round(msgspec.structs.replace(request, partitions=partitions))
+        except UnavailableError as error:  # without its details, so that another root is tried
+            raise UnavailableError(str(error)) from None
 
     async def answer_round(self, request: AnswerRound) -> PartitionSums:
         """Return the sums of every partition in `request.partitions`."""
         calls = [
-            self._dispatcher.call_reducer(
-                request.reduction.selections[0].stream,
-                subtree[0],
-                msgspec.structs.replace(request, partitions=subtree),
-                PartitionSums,
-            )
+            asyncio.create_task(self._call_subtree(request, subtree))
             for subtree in split_subtrees(request.partitions[1:], request.fan_in)
         ]
-        return merge_sums(await asyncio.gather(self._answer_own_partition(request), *calls))
+        try:
+            return merge_sums(await asyncio.gather(self._answer_own_partition(request), *calls))
+        finally:
+            for call in calls:  # but not the own partition, whose thread needs its index locked
+                call.cancel()
+
+    async def _call_subtree(self, request: AnswerRound, partitions: list[int]) -> PartitionSums:
+        try:
+            return await self._dispatcher.call_reducer(
+                request.reduction.selections[0].stream,
+                partitions[0],
+                msgspec.structs.replace(request, partitions=partitions),
+                PartitionSums,
+            )
+        except UnavailableError as error:
+            raise UnavailableError(str(error), has_tried_all_replicas=True) from None
 
     async def release_snapshots(self, reduction: Reduction) -> None:
         """Tell every reducer that may have taken part in a reduce that it has ended."""
-        stream = reduction.selections[0].stream
+        stream, endpoints = reduction.selections[0].stream, set()
         for partition in range(reduction.partition_count):
-            request = ReleaseSnapshot(reduction, partition)
-            for endpoint in await self._dispatcher.list_reducers(stream, partition):
-                self._transport.call(endpoint, request, type(None), SNAPSHOT_EXPIRY_SECONDS)
+            endpoints.update(await self._dispatcher.list_reducers(stream, partition))
+        request = ReleaseSnapshots(reduction)
+        for endpoint in endpoints:
+            self._transport.call(endpoint, request, type(None), RELEASE_TIMEOUT_SECONDS)
+        await self.release_own_snapshots(request)
 
-    async def release_snapshot(self, request: ReleaseSnapshot) -> None:
-        self._snapshots.discard_value((request.reduction.compute_key(), request.partition))
+    async def release_own_snapshots(self, request: ReleaseSnapshots) -> None:
+        self._cache.reservations.release_reduction(request.reduction)
 
     async def _answer_own_partition(self, request: AnswerRound) -> PartitionSums:
         reduction, partition = request.reduction, request.partitions[0]
@@ -85,26 +117,10 @@ class TreeNode:
             )
             answer = PartitionAnswer(encode_value([]), shared_evidence)
         else:
-            digest, snapshot = await self._snapshots.get(
-                (reduction.compute_key(), partition),
-                functools.partial(self._take_snapshot, reduction, partition),
-            )
-            self._cache.mark_used(reduction, partition)
-            answer = await asyncio.to_thread(_answer_queries, snapshot, request.queries)
+            async with self._cache.use_snapshot(reduction, partition) as (digest, snapshot):
+                answer = await asyncio.to_thread(_answer_queries, snapshot, request.queries)
         tag = RoundTag(digest, _METHOD_VERSIONS, request.round_index)
         return PartitionSums(tag, {partition: answer})
-
-    async def _take_snapshot(self, reduction: Reduction, partition: int) -> tuple[str, Any]:
-        parts = await self._cache.read_indexes(
-            reduction, partition, lambda index, order: (order.digest, index.take_snapshot(order))
-        )
-        digests, snapshots = zip(*parts, strict=True)
-        return " ".join(digests), combine_snapshots(snapshots)
-
-
-def combine_snapshots(snapshots: Sequence[Any]) -> Any:
-    """Return what answers the queries of a reduction, given `read_indexes` of its snapshots."""
-    return snapshots[0] if len(snapshots) == 1 else PairSnapshot(*snapshots)
 
 
 def split_subtrees(partitions: list[int], fan_in: int) -> list[list[int]]:
@@ -121,11 +137,13 @@ def merge_sums(messages: Sequence[PartitionSums]) -> PartitionSums:
     return PartitionSums(tags.pop(), answers)
 
 
-def merge_partitions(queries: Sequence[Query], message: PartitionSums) -> list[Any]:
-    """Return the answer to each query over all partitions."""
-    partitions = [decode_value(message.answers[key].answers) for key in sorted(message.answers)]
+def merge_partitions(
+    queries: Sequence[Query], earlier: list[list[Any]], message: PartitionSums
+) -> list[Any]:
+    """Return the answer to each query over the `earlier` answers and those of `message`."""
+    parts = [decode_value(message.answers[key].answers) for key in sorted(message.answers)]
     return [
-        merge_answers(query, answers) for query, *answers in zip(queries, *partitions, strict=True)
+        merge_answers(query, items) for query, *items in zip(queries, *earlier, *parts, strict=True)
     ]
 
 

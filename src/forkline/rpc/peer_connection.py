@@ -2,7 +2,8 @@
 
 Each side first sends a 32-byte nonce, then HMAC-SHA-256 of its side's name and both nonces. The key
 binds the secret, the wire version, the cluster ID and the server's endpoint, so a connection to a
-stale address fails too. Every later frame is a header and a MessagePack body.
+stale address fails too. Every later frame is a header and a MessagePack body. An empty error frame
+from the client says that it no longer waits for the reply to that call.
 """
 
 import asyncio
@@ -15,6 +16,7 @@ from typing import cast
 
 import msgspec
 
+from forkline.errors import LimitExceededError
 from forkline.rpc.transport import Endpoint
 
 WIRE_VERSION = 4
@@ -34,6 +36,15 @@ logger = logging.getLogger(__name__)
 def derive_key(secret: str | None, cluster_id: bytes, endpoint: Endpoint) -> bytes:
     message = msgspec.msgpack.encode(("peer", WIRE_VERSION, cluster_id, endpoint))
     return hmac.digest((secret or "").encode(), message, "sha256")
+
+
+def check_frame_size(body: bytes) -> None:
+    """Refuse a frame for which the receiver would close the connection, and fail all its calls."""
+    if len(body) > MAX_FRAME_BYTES:
+        raise LimitExceededError(
+            f"a message between nodes has {len(body)} bytes, above the limit of {MAX_FRAME_BYTES}",
+            frame_bytes=len(body),
+        )
 
 
 class PeerConnection(asyncio.BufferedProtocol):

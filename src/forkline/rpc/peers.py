@@ -11,10 +11,17 @@ from typing import Any, NamedTuple
 import msgspec
 
 from forkline.concurrency import discard_outcome
-from forkline.errors import ForklineError, UnavailableError, build_error
+from forkline.errors import ForklineError, LimitExceededError, UnavailableError, build_error
 from forkline.rpc.dialing import dial_repeatedly
-from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, PeerConnection
-from forkline.rpc.transport import REPLICA_ROLE, Endpoint, PeerRequest, R, RefusedConnectionError
+from forkline.rpc.peer_connection import HANDSHAKE_TIMEOUT_SECONDS, PeerConnection, check_frame_size
+from forkline.rpc.transport import (
+    REDUCER_ROLE_PREFIX,
+    REPLICA_ROLE,
+    Endpoint,
+    PeerRequest,
+    R,
+    RefusedConnectionError,
+)
 
 # A replica that is this far behind is skipped, and repaired later.
 MAX_UNSENT_REPLICA_BYTES = 16 * 2**20
@@ -49,6 +56,8 @@ class _ClientConnection(PeerConnection):
         self._max_unsent_bytes = (
             MAX_UNSENT_REPLICA_BYTES if endpoint.role == REPLICA_ROLE else MAX_UNSENT_REDUCER_BYTES
         )
+        # Only a reducer queues calls for long.
+        self._reports_abandoned_calls = endpoint.role.startswith(REDUCER_ROLE_PREFIX)
         self._loop = asyncio.get_running_loop()
         self._call_ids = itertools.count()
         self._calls: dict[int, _Call] = {}
@@ -63,8 +72,15 @@ class _ClientConnection(PeerConnection):
         if self.failure or self._get_unsent_bytes() > self._max_unsent_bytes:
             _fail_future(future, self._build_error(self.failure or "its send queue is full"))
             return future
+        try:
+            check_frame_size(body)
+        except LimitExceededError as error:
+            _fail_future(future, error)
+            return future
         call_id, deadline = next(self._call_ids), self._loop.time() + timeout_seconds
         self._calls[call_id] = _Call(future, reply_type, deadline)
+        if self._reports_abandoned_calls:
+            future.add_done_callback(lambda _: self._report_abandoned(call_id))
         self._unanswered_since = min(self._unanswered_since, self._loop.time())
         if deadline < self._timer_deadline:
             self._set_timer(deadline)
@@ -126,8 +142,13 @@ class _ClientConnection(PeerConnection):
         now = max(self._loop.time(), self._timer_deadline)
         for call_id in [call_id for call_id, call in self._calls.items() if call.deadline <= now]:
             self.is_silent |= now >= self._unanswered_since + MAX_SILENCE_SECONDS
+            self._report_abandoned(call_id)
             self._fail_call(call_id, "timed out")
         self._set_timer(min((call.deadline for call in self._calls.values()), default=math.inf))
+
+    def _report_abandoned(self, call_id: int) -> None:
+        if self._reports_abandoned_calls and call_id in self._calls and self.is_authenticated:
+            self.send_frame(call_id, b"", is_error=True)
 
     def _get_unsent_bytes(self) -> int:
         if self.is_authenticated and not self.transport.is_closing():

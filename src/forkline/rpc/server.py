@@ -12,8 +12,9 @@ import msgspec
 
 from forkline.concurrency import BackgroundTasks
 from forkline.errors import ForklineError, UnavailableError
-from forkline.rpc.peer_connection import PeerConnection
+from forkline.rpc.peer_connection import PeerConnection, check_frame_size
 from forkline.rpc.transport import Handlers, PeerRequest
+from forkline.rpc.waiting_callers import IS_CALLER_WAITING
 
 logger = logging.getLogger(__name__)
 
@@ -31,24 +32,35 @@ class _ServerConnection(PeerConnection):
         self._decoder = decoder
         self._server = server
         self._tasks = BackgroundTasks()
+        self._awaited_call_ids: set[int] = set()
 
     def handle_frame(self, call_id: int, is_error: bool, body: memoryview) -> None:
+        if is_error:
+            self._awaited_call_ids.discard(call_id)
         # A connection outlives its server, while the process shuts down what the handlers use.
-        if self._server.is_serving():
+        elif self._server.is_serving():
             self._tasks.start(self._answer_call(call_id, self._decoder.decode(body)))
+            self._awaited_call_ids.add(call_id)
         else:
             self._send_error(call_id, UnavailableError("the process is stopping"))
 
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._awaited_call_ids.clear()
+
     async def _answer_call(self, call_id: int, request: PeerRequest) -> None:
+        IS_CALLER_WAITING.set(lambda: call_id in self._awaited_call_ids)
         try:
-            reply = await self._handlers[type(request)](request)
+            body = msgspec.msgpack.encode(await self._handlers[type(request)](request))
+            check_frame_size(body)
         except ForklineError as error:
             self._send_error(call_id, error)
         except Exception as error:
             logger.exception("the handler of %s failed", type(request).__name__)
             self._send_error(call_id, ForklineError(f"{type(error).__name__} in a peer"))
         else:
-            self.send_frame(call_id, msgspec.msgpack.encode(reply))
+            self.send_frame(call_id, body)
+        finally:
+            self._awaited_call_ids.discard(call_id)
 
     def _send_error(self, call_id: int, error: ForklineError) -> None:
         body = msgspec.msgpack.encode((error.code, str(error), error.details))

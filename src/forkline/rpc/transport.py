@@ -44,7 +44,7 @@ class Transport(Protocol):
         """Send `request` now, whether or not the future is awaited.
 
         The future fails with `UnavailableError` if the outcome is unknown. Cancelling it does not
-        stop the handler.
+        stop the handler, but a reducer begins no computation for a cancelled or expired call.
         """
 
 

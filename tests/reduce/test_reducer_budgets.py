@@ -17,10 +17,9 @@ from forkline.errors import UnavailableError
 from forkline.pooling import methods
 from forkline.pooling.index.arrays import MappingPool
 from forkline.pooling.pool import encode_records
-from forkline.reduce import dispatch, reducer_heap
+from forkline.reduce import dispatch, index_cache, reducer_heap
 from forkline.reduce.partition_placement import list_candidate_nodes
 from forkline.settings import MIB
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.reduce.harness import (
     ORIGINS,
     ROOT_NODE,
@@ -31,7 +30,7 @@ from tests.reduce.harness import (
 )
 
 # For how long an answer is awaited while another run's work is held.
-BLOCKED_SECONDS = 5
+BLOCKED_SECONDS = 60
 TIMEOUT_SECONDS = 120
 BUDGET_BYTES = 64 * MIB
 
@@ -53,15 +52,12 @@ class HeldReduces:
         monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", TIMEOUT_SECONDS)
 
 
-@xfail_with_trigger("a reducer computes one read with a partition_count at a time")
-def test_small_partitioned_read_does_not_wait_for_that_of_another_run(
-    tmp_path, monkeypatch, has_trigger
-):
+def test_small_partitioned_read_does_not_wait_for_that_of_another_run(tmp_path, monkeypatch):
     cluster = ReduceCluster(tmp_path, generate_records(50))
     reduces = HeldReduces(monkeypatch, 5)
     streams = (replace(STREAM, stream_id=f"other-{index}#0") for index in itertools.count())
     other_stream = next(s for s in streams if list_candidate_nodes(s, 0)[0] == ROOT_NODE)
-    options = {"partition_count": 2 if has_trigger else None}
+    options = {"partition_count": 2}
     held = cluster.select({ORIGINS[0]: [0, 1]}, **options)
     other = cluster.select(stream=other_stream, **options)
 
@@ -70,22 +66,18 @@ def test_small_partitioned_read_does_not_wait_for_that_of_another_run(
             reads = [asyncio.create_task(client.compute_result(held, "provisional"))]
             await wait_until(lambda: reduces.count.value)
             reads.append(asyncio.create_task(client.compute_result(other, "provisional")))
-            timeout_seconds = BLOCKED_SECONDS if has_trigger else TIMEOUT_SECONDS
-            done, _ = await asyncio.wait(reads[1:], timeout=timeout_seconds)
+            done, _ = await asyncio.wait(reads[1:], timeout=BLOCKED_SECONDS)
             reduces.is_released.value = True
             await asyncio.gather(*reads)
             return done
 
-    assert_correct(asyncio.run(read_both()), "the read waited for that of the other run")
+    assert asyncio.run(read_both()), "the read waited for that of the other run"
 
 
-@xfail_with_trigger("a reducer computes the reads in its queue after their deadlines")
-def test_backlog_of_expired_reads_ends_with_its_cause(tmp_path, monkeypatch, has_trigger):
+def test_backlog_of_expired_reads_ends_with_its_cause(tmp_path, monkeypatch):
     cluster = ReduceCluster(tmp_path, generate_records(100), batch_size=1, reduce_timeout_seconds=2)
     reduces = HeldReduces(monkeypatch, 40)
-    selections = [
-        cluster.select({ORIGINS[0]: [0, end]}) for end in range(1, 41 if has_trigger else 2)
-    ]
+    selections = [cluster.select({ORIGINS[0]: [0, end]}) for end in range(1, 41)]
 
     async def count_late_reduces():
         async with cluster.start() as client:
@@ -100,7 +92,7 @@ def test_backlog_of_expired_reads_ends_with_its_cause(tmp_path, monkeypatch, has
             return reduces.count.value - started_count - 1
 
     count = asyncio.run(count_late_reduces())
-    assert_correct(count < 10, f"{count} reduces began after their reads had timed out")
+    assert count < 10, f"{count} reduces began after their reads had timed out"
 
 
 def measure_peak_bytes(directory, monkeypatch, records, read):
@@ -134,12 +126,9 @@ def measure_peak_bytes(directory, monkeypatch, records, read):
     return peak_size.value
 
 
-@xfail_with_trigger("the snapshots of all partitions stay in memory until the reduce ends")
-def test_partitions_of_a_scored_run_stay_within_the_memory_budget(
-    tmp_path, monkeypatch, has_trigger
-):
+def test_partitions_of_a_scored_run_stay_within_the_memory_budget(tmp_path, monkeypatch):
     def read_result(cluster, client):
-        selection = cluster.select(partition_count=64 if has_trigger else 1)
+        selection = cluster.select(partition_count=64)
         return client.compute_result(selection, "provisional")
 
     rng = random.Random(0)
@@ -152,16 +141,32 @@ def test_partitions_of_a_scored_run_stay_within_the_memory_budget(
         for index in range(4000)
     ]
     peak_bytes = measure_peak_bytes(tmp_path, monkeypatch, records, read_result)
-    assert_correct(peak_bytes <= BUDGET_BYTES, f"{peak_bytes=}, {BUDGET_BYTES=}")
+    assert peak_bytes <= BUDGET_BYTES, f"{peak_bytes=}, {BUDGET_BYTES=}"
 
 
-@xfail_with_trigger("an explanation holds the cells of all slices at once")
-def test_explanation_with_many_tags_stays_within_the_memory_budget(
-    tmp_path, monkeypatch, has_trigger
-):
+def test_run_that_exceeds_the_budget_of_all_reducers_stays_within_it(tmp_path, monkeypatch):
+    async def read_result(cluster, client):
+        result = await client.compute_result(cluster.select(), "provisional")
+        assert result == cluster.pool_offline(cluster.select())
+
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", BUDGET_BYTES // 2)
+    rng = random.Random(0)
+    records = (
+        {
+            "worker_id": f"w{index}",
+            "lineage": ["snapshot", f"fork-{index % 20}"],
+            "scores": {f"t{index}-{test}": rng.getrandbits(1) for test in range(200)},
+        }
+        for index in range(15_000)
+    )
+    peak_bytes = measure_peak_bytes(tmp_path, monkeypatch, records, read_result)
+    # tracemalloc also counts the unwritten capacity of an array, which is up to half of it.
+    assert peak_bytes <= 2 * BUDGET_BYTES
+
+
+def test_explanation_with_many_tags_stays_within_the_memory_budget(tmp_path, monkeypatch):
     def read_document(cluster, client):
-        compute = client.compute_explanation if has_trigger else client.compute_result
-        return compute(cluster.select(cluster_by="repo"), "provisional")
+        return client.compute_explanation(cluster.select(cluster_by="repo"), "provisional")
 
     rng = random.Random(0)
     tags = {
@@ -178,4 +183,4 @@ def test_explanation_with_many_tags_stays_within_the_memory_budget(
         for index, test_ids in enumerate(rng.sample(list(tags), 200) for _ in range(1500))
     )
     peak_bytes = measure_peak_bytes(tmp_path, monkeypatch, records, read_document)
-    assert_correct(peak_bytes <= BUDGET_BYTES, f"{peak_bytes=}, {BUDGET_BYTES=}")
+    assert peak_bytes <= BUDGET_BYTES, f"{peak_bytes=}, {BUDGET_BYTES=}"

@@ -1,0 +1,52 @@
+"""Admits the operations that build or load indexes, by the memory that they will add."""
+
+import asyncio
+import threading
+from collections.abc import Hashable
+
+CHECK_INTERVAL_SECONDS = 0.005
+
+
+class AdmissionRequiredError(Exception):
+    """The operation must release its locks, wait until `size_bytes` are admitted, and restart."""
+
+    def __init__(self, size_bytes: float) -> None:
+        self.size_bytes = size_bytes
+
+
+class MemoryAdmission:
+    """Admits operations in order of arrival, while their sizes add up to at most `limit_bytes`."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._sizes: dict[Hashable, float] = {}
+        self._lock = threading.Lock()
+        self._queue = asyncio.Lock()
+        self._waiting_count = 0
+
+    def require_admission(self, operation: Hashable, size_bytes: float) -> None:
+        """Admit `operation`, update its size, or raise `AdmissionRequiredError`. Thread-safe."""
+        if not self._try_admission(operation, size_bytes, is_first=not self._waiting_count):
+            raise AdmissionRequiredError(size_bytes)
+
+    async def wait_for_admission(self, operation: Hashable, size_bytes: float) -> None:
+        """The caller must hold no lock that an admitted operation may need."""
+        self._waiting_count += 1
+        try:
+            async with self._queue:
+                while not self._try_admission(operation, size_bytes, is_first=True):
+                    await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        finally:
+            self._waiting_count -= 1
+
+    def end_admission(self, operation: Hashable) -> None:
+        with self._lock:
+            self._sizes.pop(operation, None)
+
+    def _try_admission(self, operation: Hashable, size_bytes: float, *, is_first: bool) -> bool:
+        size_bytes = min(size_bytes, self._limit_bytes)
+        with self._lock:
+            has_capacity = sum(self._sizes.values()) + size_bytes <= self._limit_bytes
+            if operation in self._sizes or (is_first and has_capacity):
+                self._sizes[operation] = size_bytes
+            return operation in self._sizes

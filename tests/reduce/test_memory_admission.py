@@ -1,0 +1,110 @@
+"""Builds are admitted by their bytes, and queued work only while a caller waits for it."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from forkline.errors import UnavailableError
+from forkline.reduce import index_cache
+from forkline.reduce.index_cache import IndexCache
+from forkline.reduce.local_storage import StreamFiles
+from forkline.reduce.memo import Memo
+from forkline.reduce.reducer_messages import Reduction
+from forkline.reduce.scheduling import PollMerger, ReduceQueues
+from forkline.rpc.waiting_callers import IS_CALLER_WAITING
+from forkline.settings import MIB, NodeSettings
+from tests.reduce.harness import (
+    ORIGINS,
+    ROOT_NODE,
+    STREAM,
+    ReduceCluster,
+    generate_records,
+    wait_until,
+)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """The index of these records takes between 2 and 4 MiB."""
+    return ReduceCluster(tmp_path, generate_records(200, ids_per_record=200, pattern="distinct"))
+
+
+@pytest.fixture
+def cache(cluster, monkeypatch):
+    async def read_stream(selection, batches, consume):
+        if selection.stream.stream_id == "unreachable":
+            await asyncio.Future()
+        request = SimpleNamespace(stream=selection.stream, batches=batches)
+        extents = (await cluster.replicas[ROOT_NODE]._locate(request)).extents
+        return consume(StreamFiles(None, extents.table, extents.segment_paths))
+
+    monkeypatch.setattr(index_cache, "MIN_INDEX_LIMIT_BYTES", 0)
+    settings = NodeSettings(name=ROOT_NODE, data_directory="", metadata_urls=())
+    return IndexCache(SimpleNamespace(read_stream=read_stream), 4 * MIB, settings)
+
+
+def build_reduction(cluster, stream_id, record_count, batches=None):
+    selection = cluster.select(batches, replace(STREAM, stream_id=stream_id))
+    return Reduction((selection,), (), 1, record_count=record_count)
+
+
+def count_workers(index, order):
+    return index.count_workers(order)
+
+
+def test_run_of_few_large_records_waits_for_memory_and_a_tiny_run_does_not(cluster, cache):
+    first, second = (build_reduction(cluster, name, 200) for name in "ab")
+    tiny = build_reduction(cluster, "c", 5, {ORIGINS[0]: [0, 1]})
+
+    async def read_runs():
+        async with asyncio.timeout(60), cache.use_indexes(first, 0, count_workers):
+            read = asyncio.create_task(cache.read_indexes(second, 0, count_workers))
+            await wait_until(lambda: read.done() or cache._admission._waiting_count)
+            await cache.read_indexes(tiny, 0, count_workers)
+            assert not read.done()
+        assert await read == [200]
+
+    asyncio.run(read_runs())
+
+
+def test_build_that_waits_for_its_records_blocks_no_other(cluster, cache):
+    blocked, other = (build_reduction(cluster, name, 10_000) for name in ("unreachable", "b"))
+
+    async def read_runs():
+        read = asyncio.create_task(cache.read_indexes(blocked, 0, count_workers))
+        await wait_until(lambda: cache.indexes)
+        assert await asyncio.wait_for(cache.read_indexes(other, 0, count_workers), 30) == [200]
+        read.cancel()
+
+    asyncio.run(read_runs())
+
+
+@pytest.mark.parametrize("is_poll", [False, True])
+@pytest.mark.parametrize("is_second_waiting", [False, True])
+def test_shared_computation_begins_only_if_any_caller_waits(cluster, is_poll, is_second_waiting):
+    queues, memo, polls = ReduceQueues(), Memo(60, 1), PollMerger()
+    is_queued = asyncio.Event()
+
+    async def compute_value():
+        async with queues.admit("poll", "partitioned", "run"):
+            return "computed"
+
+    async def read_value(is_waiting):
+        IS_CALLER_WAITING.set(lambda: is_waiting or not is_queued.is_set())
+        if not is_poll:
+            return await memo.get("key", compute_value)
+        async with polls.acquire_slot("run", cluster.select()):
+            return await memo.get("key", compute_value)
+
+    async def read_twice():
+        async with queues.admit("poll", "partitioned", "other"):
+            reads = asyncio.gather(
+                read_value(False), read_value(is_second_waiting), return_exceptions=True
+            )
+            await asyncio.sleep(0.01)
+            is_queued.set()
+        return {type(outcome) for outcome in await reads}
+
+    assert asyncio.run(read_twice()) == {str if is_second_waiting else UnavailableError}
