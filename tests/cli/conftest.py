@@ -1,5 +1,6 @@
 """Fixtures that run the command line in this process."""
 
+import contextlib
 import io
 import json
 import os
@@ -10,6 +11,7 @@ from typing import Any
 
 import pytest
 
+import forkline
 from forkline.cli import main
 from tests.cluster.helpers import encode_ndjson
 
@@ -58,3 +60,17 @@ def write_records(tmp_path) -> Callable[..., Path]:
         return tmp_path / name
 
     return write
+
+
+@pytest.fixture
+def open_client(start_cluster):
+    """A function that starts a cluster of one node, which its client has as `node`."""
+    with contextlib.ExitStack() as stack:
+
+        def start(*node_arguments, **options):
+            cluster = start_cluster(1, node_arguments=list(node_arguments))
+            client = stack.enter_context(forkline.Client(cluster.urls, **options))
+            client.cluster, client.node = cluster, cluster.nodes[0]
+            return client
+
+        yield start

@@ -27,20 +27,6 @@ class InterruptionError(Exception):
     """Stands for the end of the command's process."""
 
 
-@pytest.fixture
-def open_client(start_cluster):
-    """A function that starts a cluster of one node, which its client has as `node`."""
-    with contextlib.ExitStack() as stack:
-
-        def start(*node_arguments, **options):
-            cluster = start_cluster(1, node_arguments=list(node_arguments))
-            client = stack.enter_context(forkline.Client(cluster.urls, **options))
-            client.cluster, client.node = cluster, cluster.nodes[0]
-            return client
-
-        yield start
-
-
 def create_run(client, run_id, records=RECORDS, *, is_sealed=True, late_records=(), **options):
     client.create_run(run_id, **options)
     client.submit_many(run_id, records)

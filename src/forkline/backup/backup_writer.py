@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from forkline.backup.backup_files import (
     ARCHIVE_DIRECTORY,
@@ -31,12 +32,14 @@ from forkline.errors import (
     RunDeletedError,
     UnavailableError,
 )
-from forkline.records.formats.archive_description import ArchiveDescription
+from forkline.records.formats.archive import read_description
+from forkline.records.formats.archive_description import ArchiveDescription, decode_description
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.ingest import parse_body
 from forkline.records.set_digest import compute_record_set_digest
-from forkline.schema import RunConfig, RunInfo
+from forkline.run_gaps import list_late_gaps
+from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 
 LOCK_NAME = "backup.lock"
 TEMPORARY_SUFFIX = ".incomplete"
@@ -135,13 +138,21 @@ def _save_sealed_records(
     with contextlib.suppress(CorruptDataError):
         path = get_archive_path(directory, run.run_id, expected_digest)
         verify_archive(path, expected_digest, result)
-        return expected_digest
+        saved = decode_description(read_description(path))
+        if saved and saved.config.labels.get(GAP_LABEL) == _build_labels(run).get(GAP_LABEL):
+            return expected_digest
     digest = _save_records(client, directory, run, result, is_late=False)
     if digest != expected_digest:  # 0.3.0 could seal a run with the digest of no set
         record_ids = client.get_result(run.run_id, include_record_ids=True).record_ids
         if digest != (compute_record_set_digest(record_ids) if record_ids else None):
             raise UnavailableError("its export differs from its sealed records")
     return digest
+
+
+def _build_labels(run: RunInfo) -> dict[str, str]:
+    """Return the labels of an archive, from which a gate learns what the sealed result lacks."""
+    gaps = filter(None, [run.labels.get(GAP_LABEL), *list_late_gaps(run.has_late_records, None)])
+    return {GAP_LABEL: gap} if (gap := next(gaps, None)) else run.labels
 
 
 def _save_records(
@@ -151,7 +162,7 @@ def _save_records(
     description = ArchiveDescription(
         run_id=run.run_id,
         content="late_records" if is_late else "records",
-        config=msgspec.convert(get_creation_fields(run, RunConfig), RunConfig),
+        config=replace(RunConfig(**get_creation_fields(run, RunConfig)), labels=_build_labels(run)),
         created_at=run.created_at,
         sealed_at=run.sealed_at,
         result=msgspec.Raw(result or b"null"),
@@ -159,6 +170,11 @@ def _save_records(
     buffers = _iterate_export(client, run.run_id, is_late)
     with _create_temporary_path(directory / ARCHIVE_DIRECTORY) as temporary_path:
         info = write_archive(temporary_path, buffers, msgspec.json.encode(description))
+        min_count = run.received_count if run.state == "open" and not is_late else None
+        if info.record_count < (min_count or 0):
+            raise _BrokenExportError(
+                f"its export has {info.record_count} records, expected at least {min_count}"
+            )
         if not info.record_count:
             return None
         temporary_path.replace(get_archive_path(directory, run.run_id, info.record_set_digest))

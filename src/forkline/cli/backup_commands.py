@@ -24,8 +24,12 @@ def back_up_cluster(
     The cluster keeps serving. Sealed runs that the directory already has are not fetched again.
     """
     from forkline.backup import write_backup
+    from forkline.client import Client
 
-    with connection.open_client() as client:
+    arguments = connection.build_client_arguments()
+    # An unreadable run would otherwise delay the later ones by the deadline of a reduce.
+    arguments["unavailable_timeout_seconds"] = connection.timeout
+    with Client(connection.url, **arguments) as client:
         summary = write_backup(client, directory)
     if summary.failures:
         for run_id, reason in summary.failures.items():

@@ -27,6 +27,7 @@ class ClientArguments(TypedDict, total=False):
     timeout_seconds: float
     reduce_timeout_seconds: float
     connect_timeout_seconds: float | None
+    unavailable_timeout_seconds: float | None
     failover_seconds: float
     use_run_nodes: bool
     max_concurrency: int
@@ -47,6 +48,8 @@ class ClientOptions:
             silence within an export.
         connect_timeout_seconds: A shorter deadline that applies while this client has never
             reached any node, so that an interactive tool reports a wrong URL promptly.
+        unavailable_timeout_seconds: No further round of attempts starts after this long if the
+            nodes answer 503. An attempt at a node that has not failed keeps the full deadline.
         failover_seconds: The time scale of failover. A request that is unanswered for this long
             triggers a liveness probe, and none goes to a second node in less than half of it.
         use_run_nodes: Prefer the nodes that store a run, once they have proved reachable.
@@ -61,6 +64,7 @@ class ClientOptions:
     timeout_seconds: float = 30.0
     reduce_timeout_seconds: float = 300.0
     connect_timeout_seconds: float | None = None
+    unavailable_timeout_seconds: float | None = None
     failover_seconds: float = 0.1
     use_run_nodes: bool = True
     max_concurrency: int = 200

@@ -274,7 +274,7 @@ class _Delivery:
                 break
             if reply := await self._try_node(url):
                 return reply
-        if self._has_exceeded_connect_timeout():
+        if self._has_exceeded_connect_timeout() or self._has_exceeded_unavailable_timeout():
             self._raise_deadline_error()
         self._report_failed_round(sent_at)
         return None
@@ -472,6 +472,17 @@ class _Delivery:
         return (
             timeout_seconds is not None
             and not (self._nodes.has_reached_node or self._is_outcome_unknown)
+            and time.monotonic() - self._started_at >= timeout_seconds
+        )
+
+    def _has_exceeded_unavailable_timeout(self) -> bool:
+        timeout_seconds, failure = self._options.unavailable_timeout_seconds, self._round_failure
+        return (
+            timeout_seconds is not None
+            and failure is not None
+            and failure.is_reply
+            and isinstance(failure.error, UnavailableError)
+            and self._failures.keys() >= set(self._list_busy_urls())
             and time.monotonic() - self._started_at >= timeout_seconds
         )
 
