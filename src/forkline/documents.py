@@ -18,9 +18,11 @@ from forkline.schema import (
     MAX_ROSTER_LENGTH,
     MethodOptions,
     PoolingOptions,
+    RestoredRunRequest,
     RunConfig,
     RunFilter,
     RunInfo,
+    get_method_fields,
 )
 
 DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
@@ -98,7 +100,7 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
 
 def _normalize_names(document: DocumentT) -> DocumentT:
     """Convert the metrics and tags in the options of the method as those in records are."""
-    if not isinstance(document, MethodOptions):
+    if not isinstance(document, MethodOptions) or isinstance(document, RestoredRunRequest):
         return document
     names = [name for name in _NAMING_FIELDS if getattr(document, name, None)]
     values = {name: _normalize_value(name, getattr(document, name)) for name in names}
@@ -142,8 +144,9 @@ def resolve_pooling_options(
     fields, names = dict(overrides), list(MethodOptions.__struct_fields__)
     if len(runs) > 1 and fields.get("branch_depth") is None:
         names.remove("branch_depth")
+    declarations = list(map(get_method_fields, runs))
     for name in names:
-        values = [value for run in runs if (value := getattr(run, name)) is not None]
+        values = [item[name] for item in declarations if item[name] is not None]
         if fields.get(name) is not None or not values:
             continue
         if values.count(values[0]) < len(values):

@@ -1,5 +1,6 @@
 """What the records of a run do not show: what the run lacks, and how it is pooled."""
 
+import unicodedata
 from collections.abc import Iterable, Sequence
 from typing import Any
 
@@ -13,17 +14,17 @@ from forkline.records.export_mark import (
 )
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.results import Result
-from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo
+from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo, get_method_fields
 
 
 def get_run_arguments(run: RunInfo | RunConfig) -> dict[str, Any]:
     """Return the options of the method that `run` has, as keyword arguments of `pool`."""
-    arguments = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
-    return {name: value for name, value in arguments.items() if value is not None}
+    return {name: value for name, value in get_method_fields(run).items() if value is not None}
 
 
 def check_metric_of_means(result: Result, declared_metric: str | None, metric: str | None) -> None:
     """Raise `InvalidRequestError` if `result` takes means of `declared_metric` for `metric`."""
+    declared_metric = declared_metric and unicodedata.normalize("NFC", declared_metric)
     if result.unscored_record_count and declared_metric and metric and metric != declared_metric:
         raise InvalidRequestError(
             f"metric must be the run's own, {declared_metric!r}, because "

@@ -1,6 +1,7 @@
 """Run and cluster documents of the HTTP API, shared by the server and the client."""
 
-from typing import Annotated, Literal
+import unicodedata
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -116,6 +117,12 @@ class RunRequest(RunOptions, frozen=True, kw_only=True):
             )
 
 
+class RestoredRunRequest(RunRequest, frozen=True, kw_only=True):
+    """The body of `PUT /v1/runs/{run_id}/restore`. Its names are not normalized."""
+
+    roster_digest: Annotated[str, Meta(max_length=64)] | None = None  # if `roster` was given up
+
+
 class RunConfig(RunOptions, frozen=True, kw_only=True):
     """A run's configuration in the metadata store. It never changes."""
 
@@ -123,8 +130,14 @@ class RunConfig(RunOptions, frozen=True, kw_only=True):
 
     def get_pooling_options(self) -> PoolingOptions:
         """Return the options of the run's own result."""
-        names = MethodOptions.__struct_fields__
-        return PoolingOptions(**{name: getattr(self, name) for name in names})
+        return PoolingOptions(**get_method_fields(self))
+
+    def normalize_names(self) -> "RunConfig":
+        """Return a copy with names in Unicode form NFC. Releases before 0.4.0 stored any form."""
+        ranges = self.score_range
+        if isinstance(ranges, dict):
+            ranges = {unicodedata.normalize("NFC", name): item for name, item in ranges.items()}
+        return msgspec.structs.replace(self, **get_method_fields(self) | {"score_range": ranges})
 
 
 class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
@@ -167,6 +180,21 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     is_restoring: bool = False  # then it serves only its restore, its description and a deletion
 
 
+def get_method_fields(run: RunConfig | RunInfo) -> dict[str, Any]:
+    """Return the fields of `MethodOptions` with which `run` is pooled.
+
+    Records have names in Unicode form NFC, and releases before 0.4.0 stored options in any form.
+    A key of `score_range` in another form is omitted, because it has refused no score.
+    """
+    fields = {name: getattr(run, name) for name in MethodOptions.__struct_fields__}
+    for name in "metric", "cluster_by":
+        fields[name] = fields[name] and unicodedata.normalize("NFC", fields[name])
+    if isinstance(ranges := run.score_range, dict):
+        names = [name for name in ranges if unicodedata.is_normalized("NFC", name)]
+        fields["score_range"] = {name: ranges[name] for name in names}
+    return fields
+
+
 class RunEdit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The body of `PATCH /v1/runs/{run_id}`."""
 
@@ -191,6 +219,19 @@ class RunFilter(msgspec.Struct, frozen=True, kw_only=True):
     order: RunOrder = "id"
 
 
+class RestoreOwner(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The entry of a manifest from which a run is being restored."""
+
+    entry_digest: Annotated[str, Meta(max_length=64)]  # of its records, result, labels and pin
+    result_digest: Annotated[str, Meta(max_length=64)] | None  # the SHA-256 of the sealed reply
+    record_count: Annotated[int, Meta(ge=0, le=10**12)]  # includes the late records
+
+    def is_earlier(self, other: "RestoreOwner") -> bool:
+        """Return whether `other` is a later state of the same run."""
+        own, others = ((bool(item.result_digest), item.record_count) for item in (self, other))
+        return own < others
+
+
 class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The body of `POST /v1/runs/{run_id}/restore`: what a backup knows beyond the records."""
 
@@ -201,7 +242,7 @@ class RunRestoration(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     result: str | None = None  # the sealed reply, which the run is sealed with byte for byte
     # Of the records, where the result has another: 0.3.0 could seal with the digest of no set.
     record_set_digest: Annotated[str, Meta(max_length=64)] | None = None
-    is_restoring: bool = False  # True: stop serving other clients, until the restore is finished
+    owner: RestoreOwner | None = None  # the run serves no other client until this one finishes
 
     def __post_init__(self) -> None:
         if (self.result is None) != (self.sealed_at is None):
@@ -213,6 +254,7 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
     labels: _Labels
     is_pinned: bool
+    owner: RestoreOwner | None = None
 
 
 class RunContent(msgspec.Struct, frozen=True, kw_only=True):
@@ -222,7 +264,7 @@ class RunContent(msgspec.Struct, frozen=True, kw_only=True):
     late_record_ids: list[str]
     result: str | None  # the sealed reply
     is_suspended: bool  # it served clients before it became `is_restoring`
-    suspension_digest: str | None  # of the records that its restore is adding
+    restore_owner: RestoreOwner | None
 
 
 class RunPage(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,11 +2,13 @@
 
 from unittest import mock
 
+import pytest
+
 import forkline
-from forkline.backup import write_backup
+from forkline.backup import restore_backup, write_backup
 from forkline.backup.backup_files import get_archive_path, read_manifest, read_saved_ids
-from forkline.errors import UnavailableError
-from tests.cluster.helpers import generate_records
+from forkline.errors import ConflictError, UnavailableError
+from tests.cluster.helpers import generate_records, wait_until
 
 
 def test_backup_saves_and_names_the_records_of_a_run_without_its_roster(start_cluster, tmp_path):
@@ -21,3 +23,28 @@ def test_backup_saves_and_names_the_records_of_a_run_without_its_roster(start_cl
     assert str(get_archive_path(directory, "x", digest)) in summary.failures["x"]
     assert read_saved_ids(directory, "x", digest) == set(result.record_ids)
     assert not read_manifest(summary.manifest_path).entries
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_run_whose_roster_was_given_up_accepts_its_creation_after_a_restore(
+    start_cluster, tmp_path, is_sealed
+):
+    records = generate_records(3)
+    roster = [record["worker_id"] for record in records]
+    with forkline.Client(start_cluster(1).urls) as client:
+        client.create_run("x", roster=roster)
+        client.submit("x", records[0])
+        if is_sealed:
+            client.seal("x", allow_incomplete=True)
+        with mock.patch.object(client, "get_roster", side_effect=ConflictError("given up")):
+            write_backup(client, tmp_path / "backup")
+    with forkline.Client(start_cluster(1).urls) as client:
+        for _ in range(2):
+            assert not restore_backup(client, tmp_path / "backup").restore_errors
+            assert not write_backup(client, tmp_path / "backup").failures
+        client.submit("x", records[0])
+        assert client.get_result("x").is_incomplete
+        wait_until(lambda: client.get_cluster_status().is_healthy)
+        client.create_run("x", roster=roster)
+        if not is_sealed:
+            assert client.get_missing_workers("x").missing_worker_ids == sorted(roster[1:])

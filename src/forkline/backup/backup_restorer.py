@@ -3,11 +3,14 @@
 A run ends up as the manifest records it, with any records that it has gained since, or is refused.
 """
 
+import contextlib
 import functools
+import hashlib
 from collections import Counter
 from itertools import chain
 from pathlib import Path
 
+import msgspec
 from msgspec.structs import asdict, replace
 
 from forkline.backup.backup_files import (
@@ -24,9 +27,9 @@ from forkline.backup.manifest_order import find_regressions
 from forkline.backup.run_tasks import BackupSummary, map_concurrently, record_failure
 from forkline.client import Client
 from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
-from forkline.documents import convert_document
 from forkline.errors import (
     ConflictError,
+    CorruptDataError,
     ForklineError,
     InvalidRequestError,
     RunDeletedError,
@@ -37,7 +40,15 @@ from forkline.records.encoding import deduplicate_records, split_records
 from forkline.records.formats import archive
 from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
 from forkline.records.record_layout import RECORD_ID_SIZE
-from forkline.schema import RestoreCompletion, RunContent, RunInfo, RunOptions, RunRestoration
+from forkline.schema import (
+    RestoreCompletion,
+    RestoredRunRequest,
+    RestoreOwner,
+    RunConfig,
+    RunContent,
+    RunInfo,
+    RunRestoration,
+)
 
 
 def restore_backup(client: Client, path: Path) -> BackupSummary:
@@ -63,9 +74,8 @@ def restore_backup(client: Client, path: Path) -> BackupSummary:
             f"the newest manifest {manifest_path} lacks {len(gaps)} runs, such as {run_id!r} "
             f"({reason}); pass the path of that manifest or of an earlier one"
         )
-    for run_id, entry in entries.items():
-        for digest in filter(None, (entry.records_digest, entry.late_records_digest)):
-            verify_archive(get_archive_path(directory, run_id, digest), digest)
+    for entry in entries.values():
+        _verify_archives(directory, entry)
     errors: dict[str, ForklineError] = {}
 
     def try_restore_run(entry: RunEntry) -> str | None:
@@ -76,6 +86,11 @@ def restore_backup(client: Client, path: Path) -> BackupSummary:
 
     states = filter(None, map_concurrently(try_restore_run, entries.values()))
     return BackupSummary(manifest_path, Counter(states), failures, errors)
+
+
+def _verify_archives(directory: Path, entry: RunEntry) -> None:
+    for digest in filter(None, (entry.records_digest, entry.late_records_digest)):
+        verify_archive(get_archive_path(directory, entry.run.run_id, digest), digest)
 
 
 def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
@@ -89,20 +104,72 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
             return
         raise
     if target is None or (target.is_restoring and entry.state != "deleted"):
-        options = get_creation_fields(run, RunOptions)
+        request = RestoredRunRequest(roster=entry.roster, **get_creation_fields(run, RunConfig))
         try:
-            target = client.begin_restore(run_id, run.created_at, roster=entry.roster, **options)
+            target = client.begin_restore(run_id, run.created_at, request)
         except RunExistsError:  # a suspended run can have been created with other labels
             if target is None:
                 raise
-    if not target.is_restoring:
+    content = None
+    if target.is_restoring:
+        if target.created_at != run.created_at:
+            raise ConflictError(f"the cluster is restoring another run {run_id!r}")
+        content = client.get_run_content(run_id)
+        if earlier_entry := _find_suspending_entry(directory, entry, content):
+            _verify_archives(directory, earlier_entry)
+            _add_content(client, directory, earlier_entry, target, content)
+            target, content = client.get_run(run_id), None
+    if content is None or (content.is_suspended and not _is_owner(entry, content)):
         _require_same_description(target, entry)
-    elif target.created_at != run.created_at:
-        raise ConflictError(f"the cluster is restoring another run {run_id!r}")
     if entry.state == "deleted":
         client.delete_run(run_id)
-        return
-    _add_content(client, directory, entry, target)
+    else:
+        _add_content(client, directory, entry, target, content or client.get_run_content(run_id))
+
+
+def _compute_entry_digest(entry: RunEntry) -> str:
+    content = entry.records_digest, entry.late_records_digest, entry.result
+    fields = entry.state, content, entry.run.labels, entry.run.is_pinned
+    return hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()
+
+
+def _build_owner(directory: Path, entry: RunEntry) -> RestoreOwner:
+    digests = filter(None, (entry.records_digest, entry.late_records_digest))
+    paths = (get_archive_path(directory, entry.run.run_id, digest) for digest in digests)
+    return RestoreOwner(
+        entry_digest=_compute_entry_digest(entry),
+        result_digest=entry.result and hashlib.sha256(entry.result.encode()).hexdigest(),
+        record_count=sum(len(archive.read_record_ids(path)) for path in paths) // RECORD_ID_SIZE,
+    )
+
+
+def _is_owner(entry: RunEntry, content: RunContent) -> bool:
+    owner = content.restore_owner
+    return owner is not None and owner.entry_digest == _compute_entry_digest(entry)
+
+
+def _find_suspending_entry(
+    directory: Path, entry: RunEntry, content: RunContent
+) -> RunEntry | None:
+    """Return another entry whose restore has suspended the run, and so must be finished first.
+
+    Raises:
+        ConflictError: the run's owner is a later state than `entry`.
+    """
+    if content.restore_owner is None or _is_owner(entry, content):
+        return None
+    owner_entry, location = None, "in another directory"
+    for path in reversed(list_manifests(directory)):
+        with contextlib.suppress(CorruptDataError):
+            other = read_manifest(path).entries.get(entry.run.run_id)
+            if other and _is_owner(other, content):
+                owner_entry, location = other, str(path)
+                break
+    if entry.state != "deleted" and _build_owner(directory, entry).is_earlier(
+        content.restore_owner
+    ):
+        raise ConflictError(f"it is being restored; finish that from the later manifest {location}")
+    return owner_entry if content.is_suspended else None
 
 
 def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
@@ -129,46 +196,46 @@ def _require_same_description(target: RunInfo, entry: RunEntry) -> None:
     ]:
         raise ConflictError(
             f"the cluster has it with {', '.join(differences)}; a restore does not overwrite that"
+            f"{_format_advice(target)}"
         )
 
 
 def _get_description(run: RunInfo) -> dict[str, object]:
-    """Earlier releases stored the names of metrics and tags without normalizing them."""
-    options = convert_document(get_creation_fields(run, RunOptions), RunOptions)
-    state = {"labels": run.labels, "is_pinned": run.is_pinned, "roster_digest": run.roster_digest}
-    return asdict(options) | state
+    config = RunConfig(**get_creation_fields(run, RunConfig)).normalize_names()
+    return asdict(config) | {"labels": run.labels, "is_pinned": run.is_pinned}
 
 
-def _add_content(client: Client, directory: Path, entry: RunEntry, target: RunInfo) -> None:
+def _add_content(
+    client: Client, directory: Path, entry: RunEntry, target: RunInfo, content: RunContent
+) -> None:
     """Add the records, the seal and the late records that `target` lacks, and let it serve."""
     run, run_id = entry.run, entry.run.run_id
-    content = client.get_run_content(run_id)
     record_ids = read_saved_ids(directory, run_id, entry.records_digest)
     _require_earlier_content(content, record_ids, entry, target)
-    completion = RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned)
-    is_suspended = content.is_suspended
-    if content.result is None:
-        missing_ids = record_ids.difference(content.record_ids)
-        restoration = RunRestoration(
-            created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
-        )
-        if (is_suspended or not target.is_restoring) and (missing_ids or entry.result):
-            is_suspended = True
-            suspension = {"is_restoring": True, "record_set_digest": entry.records_digest}
-            client.restore_run(run_id, replace(restoration, **suspension))
-        _send_records(client, directory, run_id, entry.records_digest, missing_ids)
-        digest = entry.result and entry.records_digest
-        seal = {"result": entry.result, "sealed_at": run.sealed_at, "record_set_digest": digest}
+    missing_ids = record_ids.difference(content.record_ids)
+    needs_seal = content.result != entry.result
+    needs_owner = target.is_restoring or missing_ids or needs_seal
+    owner = _build_owner(directory, entry) if needs_owner else None
+    completion = RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned, owner=owner)
+    restoration = RunRestoration(
+        created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
+    )
+    if owner or content.result is None:
+        client.restore_run(run_id, replace(restoration, owner=owner))
+    _send_records(client, directory, run_id, entry.records_digest, missing_ids)
+    if needs_seal:
+        restoration = replace(restoration, result=entry.result, sealed_at=run.sealed_at)
         try:
-            client.restore_run(run_id, replace(restoration, **seal))
+            client.restore_run(run_id, replace(restoration, record_set_digest=entry.records_digest))
         except ConflictError:
-            if is_suspended:  # an ingress that had cached the run has acknowledged another record
+            # An ingress that had cached a suspended run has acknowledged another record.
+            if client.get_run_content(run_id).is_suspended:
                 client.finish_restore(run_id, completion)
             raise
     late_ids = read_saved_ids(directory, run_id, entry.late_records_digest)
     missing_ids = late_ids.difference(content.late_record_ids)
     _send_records(client, directory, run_id, entry.late_records_digest, missing_ids)
-    if target.is_restoring or is_suspended:
+    if owner:
         client.finish_restore(run_id, completion)
 
 
@@ -182,15 +249,19 @@ def _require_earlier_content(
         raise ConflictError(
             f"the cluster has lost {len(lost_ids)} of its records; restore into a new cluster"
         )
-    if content.is_suspended and content.suspension_digest == entry.records_digest:
+    if content.is_suspended and _is_owner(entry, content):
         return  # it must serve again, whatever it has acknowledged since
     is_in_use = not target.is_restoring and target.created_at == entry.run.created_at
     other_ids = set(content.record_ids) - record_ids
     if other_ids and (entry.result or not is_in_use or record_ids.difference(content.record_ids)):
-        advice = "; finish its restore from the later manifest" if target.is_restoring else ""
         raise ConflictError(
-            f"it has {len(other_ids)} records in the cluster that the backup lacks{advice}"
+            f"it has {len(other_ids)} records in the cluster that the backup lacks"
+            f"{_format_advice(target)}"
         )
+
+
+def _format_advice(target: RunInfo) -> str:
+    return "; first finish its restore from the other backup" if target.is_restoring else ""
 
 
 def _send_records(

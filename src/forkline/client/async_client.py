@@ -39,6 +39,7 @@ from forkline.schema import (
     LossAcceptance,
     MissingWorkers,
     RestoreCompletion,
+    RestoredRunRequest,
     Roster,
     RunContent,
     RunEdit,
@@ -208,12 +209,11 @@ class AsyncClient:
         return (await self._get_session().send(request)).body
 
     async def begin_restore(
-        self, run_id: str, created_at: float, **config: Unpack[RunArguments]
+        self, run_id: str, created_at: float, request: RestoredRunRequest
     ) -> RunInfo:
         """Create a run of a backup, unless it exists. It serves clients after `finish_restore`."""
         path = build_run_path(run_id, "/restore") + build_query(created_at=created_at)
-        body = msgspec.json.encode(convert_document(config, RunRequest))
-        is_long = config.get("roster") is not None
+        body, is_long = msgspec.json.encode(request), request.roster is not None
         return await self._fetch_run(ApiRequest("PUT", path, body, run_id=run_id, is_long=is_long))
 
     async def get_run_content(self, run_id: str) -> RunContent:

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_digest
 
 from forkline.batch_sets import BatchSet
 from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
-from forkline.schema import RunConfig, RunRestoration, RunState
+from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 2  # version 1 has no checksum
@@ -163,7 +163,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     restoration: RunRestoration | None = None  # while it is being sealed with a backup's result
     is_restoring: bool = False  # it has only a part of its backup, and serves no other client
     is_suspended: bool = False  # it served clients before it became `is_restoring`
-    suspension_digest: str | None = None  # of the records that its restore is adding
+    restore_owner: RestoreOwner | None = None  # only its restore ends `is_restoring`
+    is_restored_without_roster: bool = False  # an operator had given it up before the backup
     # False if a release before 0.4.0 committed this version. Only its witnesses can then show
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False
@@ -246,6 +247,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
         return not (
             self.config.roster_digest is None
             or self.has_stored_roster
+            or self.is_restored_without_roster
             or any(
                 s.kind == "roster" and s.is_abandoned and s.accepted_losses for s in self.streams
             )

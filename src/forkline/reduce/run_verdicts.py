@@ -47,7 +47,7 @@ async def decide_verdicts(
         await read_buffers(item, lambda buffers: RecordSurvey(_iterate_records(buffers)))
         for item in selections
     ]
-    metrics = [item.config.metric for item in selections]
+    metrics = [item.config.get_pooling_options().metric for item in selections]
     runs = await asyncio.to_thread(build_gate_inputs, comparison, options, surveys, metrics)
     for late in request.late:
         late_records = await read_buffers(late, _load_records)

@@ -22,6 +22,7 @@ from forkline.schema import (
     LossAcceptance,
     RequestId,
     RestoreCompletion,
+    RestoredRunRequest,
     RunEdit,
     RunRestoration,
     UnixTime,
@@ -150,7 +151,7 @@ async def unpin_run(backend: Backend, request: HttpRequest, body: bytes) -> Resp
 
 async def begin_restore(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Create a run of a backup, unless it exists. It serves clients once its restore finishes."""
-    config, roster_records = await backend.documents.decode_run_request(body)
+    config, roster_records = await backend.documents.decode_run_request(body, RestoredRunRequest)
     run_id, created_at = request.resource_id, request.query.created_at
     run = await backend.runs.begin_restore(run_id, config, roster_records, created_at)
     return build_json_response(run)

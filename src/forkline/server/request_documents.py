@@ -32,9 +32,11 @@ class DocumentDecoder:
         """Return `decode_document(body, document_type)`."""
         return await self._call_decoder(partial(decode_document, document_type=document_type), body)
 
-    async def decode_run_request(self, body: bytes) -> tuple[RunConfig, list[bytes]]:
+    async def decode_run_request(
+        self, body: bytes, request_type: type[RunRequest] = RunRequest
+    ) -> tuple[RunConfig, list[bytes]]:
         """Return the configuration to store, and the records of the roster."""
-        return await self._call_decoder(_decode_run_request, body)
+        return await self._call_decoder(partial(_decode_run_request, request_type), body)
 
     async def _call_decoder(self, decode: Callable[[bytes], T], body: bytes) -> T:
         call = SlowCall(decode, body)
@@ -45,8 +47,10 @@ class DocumentDecoder:
         return document
 
 
-def _decode_run_request(body: bytes) -> tuple[RunConfig, list[bytes]]:
-    fields = msgspec.structs.asdict(decode_document(body, RunRequest))
+def _decode_run_request(
+    request_type: type[RunRequest], body: bytes
+) -> tuple[RunConfig, list[bytes]]:
+    fields = msgspec.structs.asdict(decode_document(body, request_type))
     if (worker_ids := fields.pop("roster")) is None:
         return RunConfig(**fields), []
     roster = encode_roster(worker_ids)

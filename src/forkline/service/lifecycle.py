@@ -125,8 +125,9 @@ class Lifecycle:
         if run is None:
             run = await self._place_run(run_id, config, created_at, nodes, is_restoring)
         run = await self.runs.confirm_run(run)
-        if require_live(run).config != config:
-            stored, given = msgspec.structs.asdict(run.config), msgspec.structs.asdict(config)
+        configs = require_live(run).config, config
+        stored, given = (msgspec.structs.asdict(item.normalize_names()) for item in configs)
+        if stored != given:
             differences = ", ".join(
                 f"{name}={stored[name]!r}, not {value!r}"
                 for name, value in given.items()

@@ -2,7 +2,10 @@
 
 It first gets `is_restoring`, which keeps every other client from it. It then gets its records,
 its times and sealed result, and its late records. The last commit adds its labels and its pin.
+A restore becomes the run's owner before it sends a record, and only the owner makes that commit.
 """
+
+import hashlib
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +14,7 @@ from forkline.errors import ConflictError, InvalidRequestError
 from forkline.metadata.model import Run
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.replication.reducers import RecordCounts, Selection
-from forkline.schema import RestoreCompletion, RunContent, RunRestoration
+from forkline.schema import RestoreCompletion, RestoreOwner, RunContent, RunRestoration
 from forkline.service.lifecycle import Lifecycle, get_restored_digest, require_live
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.run_mover import RunMover
@@ -39,14 +42,12 @@ async def restore_run(
             )
 
     def apply_restoration(run: Run) -> Run:
+        if restoration.owner:
+            run = _set_owner(run, restoration.owner)
         if run.state != "open":
-            if restoration.result is None:
+            if not (restoration.result or restoration.owner):
                 raise ConflictError(f"run {run_id!r} is {run.state}, expected open")
             return run
-        if restoration.is_restoring and not run.is_restoring:
-            run = replace(run, is_restoring=True, is_suspended=True).advance_placement()
-        if restoration.is_restoring:
-            run = replace(run, suspension_digest=restoration.record_set_digest)
         stream = run.primary_stream
         # Epoch 0 precedes every disk of this cluster, so it excuses no damage here.
         losses = dict.fromkeys(restoration.lost_disks, 0) | stream.accepted_losses
@@ -65,9 +66,23 @@ async def restore_run(
         run = await lifecycle.close_records(run_id)
         if run.result != restoration.result.encode():
             raise ConflictError(f"run {run_id!r} is sealed with another result")
-    elif restoration.is_restoring:
+    elif run.is_suspended and run.state == "open":
         await RunMover(lifecycle).invalidate_caches(run)
     return run
+
+
+def _set_owner(run: Run, owner: RestoreOwner) -> Run:
+    """A later entry has the records that an earlier owner may yet send, so it can take over."""
+    if run.restore_owner and owner.is_earlier(run.restore_owner):
+        raise ConflictError(f"run {run.run_id!r} is being restored from a later manifest")
+    if run.is_restoring:
+        return replace(run, restore_owner=owner)
+    if run.state == "open":
+        run = replace(run, is_restoring=True, is_suspended=True, restore_owner=owner)
+        return run.advance_placement()
+    if not run.result or hashlib.sha256(run.result).hexdigest() != owner.result_digest:
+        raise ConflictError(f"run {run.run_id!r} is {run.state}, expected open")
+    return run  # another restore has finished it
 
 
 async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
@@ -91,27 +106,39 @@ async def read_content(lifecycle: Lifecycle, run_id: str) -> RunContent:
         late_record_ids=late_ids,
         result=run.result.decode() if run.result else None,
         is_suspended=run.is_suspended,
-        suspension_digest=run.suspension_digest,
+        restore_owner=run.restore_owner,
     )
 
 
 async def finish_restore(
     lifecycle: Lifecycle, run_id: str, completion: RestoreCompletion, guard: RunRequestGuard
 ) -> None:
-    """Let the run serve clients. A run that has served any keeps its labels and its pin."""
+    """Let the run serve clients. A run that has served any keeps its labels and its pin.
+
+    Raises:
+        ConflictError: the run has another owner, or serves with other labels or another pin.
+    """
 
     def apply_completion(run: Run) -> Run:
-        if run.is_suspended or not run.is_restoring:
-            return replace(run, is_restoring=False, is_suspended=False, suspension_digest=None)
-        return replace(
-            run,
-            is_restoring=False,
-            pin_version=run.pin_version + (run.is_pinned != completion.is_pinned),
-            edited_labels=None if completion.labels == run.config.labels else completion.labels,
-            label_version=run.label_version + 1,
-        )
+        if not run.is_restoring:
+            return run
+        if run.restore_owner != completion.owner:
+            raise ConflictError(f"the restore of another manifest has taken run {run_id!r} over")
+        if not run.is_suspended:
+            run = replace(
+                run,
+                pin_version=run.pin_version + (run.is_pinned != completion.is_pinned),
+                edited_labels=None if completion.labels == run.config.labels else completion.labels,
+                label_version=run.label_version + 1,
+            )
+        return replace(run, is_restoring=False, is_suspended=False, restore_owner=None)
 
-    require_live(await lifecycle.runs.modify_run(run_id, guard.wrap_change(apply_completion)))
+    run = require_live(await lifecycle.runs.modify_run(run_id, guard.wrap_change(apply_completion)))
+    if (run.labels, run.is_pinned) != (completion.labels, completion.is_pinned):
+        raise ConflictError(
+            f"run {run_id!r} serves with labels={run.labels!r} and is_pinned={run.is_pinned}, not "
+            f"{completion.labels!r} and {completion.is_pinned}; a restore does not overwrite that"
+        )
 
 
 class _ResultIdentity(RecordCounts, frozen=True):

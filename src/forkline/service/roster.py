@@ -44,6 +44,18 @@ async def verify_roster(lifecycle: Lifecycle, run: Run) -> Run:
     return require_live(await lifecycle.runs.modify_run(run.run_id, store_count))
 
 
+async def omit_restored_roster(lifecycle: Lifecycle, run: Run) -> Run:
+    """Let a run of a backup go on without its roster, until a repeated creation stores that."""
+    if not (run.is_restoring and run.awaits_roster and run.roster_stream):
+        return run
+    await lifecycle.close_stream(run.run_id, run.roster_stream.stream_id)  # abandoned as short
+    return require_live(
+        await lifecycle.runs.modify_run(
+            run.run_id, lambda run: replace(run, is_restored_without_roster=True)
+        )
+    )
+
+
 class RosterWriter:
     """Fills and closes the roster stream, which is created with the run.
 

@@ -59,7 +59,7 @@ from forkline.service.request_guard import (
 )
 from forkline.service.request_ids import issue_run_request_id
 from forkline.service.restoration import finish_restore, read_content, restore_run
-from forkline.service.roster import RosterWriter, require_stored_roster
+from forkline.service.roster import RosterWriter, omit_restored_roster, require_stored_roster
 from forkline.service.run_listing import find_runs
 from forkline.service.submissions import Submissions, build_score_policy
 
@@ -197,7 +197,7 @@ class RunService:
     async def get_explanation(self, run_id: str, overrides: Overrides = NO_OVERRIDES) -> bytes:
         async def explain_run() -> bytes:
             async with self._select_records(run_id) as (run, selection):
-                options = resolve_pooling_options([run.config], overrides)
+                options = _apply_overrides(run, overrides)
                 body = await self._reducers.compute_explanation(selection, _get_state(run), options)
             return complete_explanation(body, run, options)
 
@@ -258,6 +258,8 @@ class RunService:
     ) -> RunInfo:
         async def create_run() -> Run:
             run = await self._lifecycle.create_run(run_id, config, created_at, is_restoring=True)
+            if config.roster_digest and not roster_records:
+                return await omit_restored_roster(self._lifecycle, run)
             return await self._roster_writer.store_roster(run, roster_records)
 
         run = await self._retry_attempt(create_run)
@@ -361,7 +363,7 @@ class RunService:
     async def _read_result(self, key: tuple[str, bool, str]) -> bytes:
         run_id, include_record_ids, overrides = key
         async with self._select_records(run_id) as (run, selection):
-            options = resolve_pooling_options([run.config], json.loads(overrides))
+            options = _apply_overrides(run, json.loads(overrides))
             is_default = options == run.config.get_pooling_options()
             result = (is_default and run.result) or await self._reducers.compute_result(
                 selection,
@@ -374,6 +376,13 @@ class RunService:
         raw_ids = await self._reducers.list_record_ids(selection)
         record_ids = msgspec.json.encode(raw_ids.hex(" ", RECORD_ID_SIZE).split())
         return b'%b,"record_ids":%b}' % (result.removesuffix(b"}"), record_ids)
+
+
+def _apply_overrides(run: Run, overrides: Overrides) -> PoolingOptions:
+    """Without an override, nothing is validated: an earlier release may have stored the options."""
+    if all(value is None or (name, value) == ("where", {}) for name, value in overrides.items()):
+        return run.config.get_pooling_options()
+    return resolve_pooling_options([run.config], overrides)
 
 
 def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> bytes:

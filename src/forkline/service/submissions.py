@@ -61,7 +61,7 @@ class Submissions:
 
     Submissions share appends and metadata reads. Shared work lasts until the latest deadline of its
     members, so an old submission cannot fail a fresh one. With `is_restore`, the records are
-    those of a backup: a run that is being restored accepts them, and no quota applies.
+    those of a backup: a run that is being restored accepts them, without a quota or a score policy.
     """
 
     def __init__(
@@ -180,7 +180,7 @@ class Submissions:
             self._writers[run.run_id] = self._appender.create_writer(
                 run.choose_record_stream(self._node_name), self._quota_bytes
             )
-            self._policies[run.run_id] = build_score_policy(run)
+            self._policies[run.run_id] = self._build_policy(run)
         elif run.placement_version > cached.placement_version or (
             is_confirmed and run.run_id in self._unconfirmed_ids
         ):
@@ -213,6 +213,9 @@ class Submissions:
     def _update_moved_urls(self, node: Node, previous: Node | None) -> None:
         for run_id in self.moved_urls if previous is None or node.url != previous.url else ():
             self._set_moved_urls(self.open_runs[run_id])
+
+    def _build_policy(self, run: Run) -> ScorePolicy:
+        return ScorePolicy() if self._is_restore else build_score_policy(run)
 
     def _admit_submission(self, policy: ScorePolicy, submission: Submission) -> bool:
         """Return whether `submission` satisfies `policy`, and otherwise fail it."""
@@ -325,7 +328,7 @@ class Submissions:
         needs_current = bool(writer and writer.is_full) or not all(s.buffers for s in submissions)
         run = await self.find_run(key.run_id, needs_current=needs_current)
         require_stored_roster(run if self._is_restore else require_restored(run))
-        policy = build_score_policy(run)
+        policy = self._build_policy(run)
         submissions[:] = [item for item in submissions if self._admit_submission(policy, item)]
         if run.state == "open":
             for submission in submissions:
