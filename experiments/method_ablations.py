@@ -117,8 +117,8 @@ ABLATIONS: dict[str, tuple[str, str, str, str]] = {
     ),
     "Suspected bias": (
         "weighting",
-        "if z_score > 1 ",
-        "if False ",
+        "_MIN_SLOPE_Z_SCORE = 0.7",
+        "_MIN_SLOPE_Z_SCORE = math.inf",
         "skewed_unequal lognormal_10_workers weak_costs_by_length",
     ),
     "Stray rule": ("branches", "<= other_count", "< 0", "stray_lineage"),

@@ -14,7 +14,14 @@ def assert_near_student_width(result, scores):
     assert result.interval.upper - result.interval.lower < 1.25 * width
 
 
-@pytest.mark.parametrize(("mean", "count"), [(0.07, 1000), (0.2, 400), (0.5, 100)])
+@pytest.mark.parametrize(("mean", "count"), [(0.2, 400), (0.5, 100), (0.5, 30)])
+def test_signed_scores_with_the_moments_of_costs_are_near_student_width(mean, count):
+    scores = (mean + stats.zscore(np.random.default_rng(0).normal(size=count))).tolist()
+
+    assert_near_student_width(forkline.pool([build_record(0, name_scores(scores))]), scores)
+
+
+@pytest.mark.parametrize(("mean", "count"), [(0.07, 1000), (0.1, 400), (0.2, 100), (0.25, 30)])
 def test_mean_of_signed_scores_is_near_student_width(mean, count):
     scores = mean + stats.zscore(np.random.default_rng(0).normal(size=count))
 

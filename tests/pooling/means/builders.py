@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from scipy import stats
 
+import forkline
 from forkline.results import Comparison, Result
 
 Z_95 = float(stats.norm.ppf(0.975))
@@ -35,6 +36,20 @@ def build_record(
 
 def list_ids(prefix: str, count: int) -> list[str]:
     return [f"{prefix}/{index}" for index in range(count)]
+
+
+def summarize_private_scores(
+    index: int, scores: np.ndarray, lineage: Sequence[str], **evidence: list[str]
+) -> RecordDict:
+    """Return the mean of worker `index`, which has tests of its own."""
+    evidence["test_case"] = list_ids(f"w{index}", len(scores))
+    return forkline.Record.from_scores(
+        scores.tolist(), evidence, worker_id=f"w{index}", lineage=lineage
+    ).to_dict()
+
+
+def flatten_evidence(record: RecordDict) -> RecordDict:
+    return record | {"evidence": [item for ids in record["evidence"].values() for item in ids]}
 
 
 def build_tree(

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "54a467aaa943dda108a1c05ddf2dc60daf19644fbed9a706329d026e11a5dfac"
+    "forkline/4": "7b6049580c00f8d2690ad3291ec65c8e4e6a5aac3d28eff064ccc2d6d7cc94b0"
 }
 
 

@@ -39,7 +39,7 @@ def test_result_warns_if_branch_size_predicts_the_score(slope: float) -> None:
     assert forkline.pool(records).warnings == (("informative_branch_size",) if slope else ())
 
 
-@pytest.mark.parametrize("worker_count", [1, 10, 200])
+@pytest.mark.parametrize("worker_count", [1, 2, 10, 200])
 def test_nearly_perfect_scores_allow_for_an_unseen_zero(worker_count: int) -> None:
     perfect, lowered = (
         forkline.pool(
@@ -52,8 +52,9 @@ def test_nearly_perfect_scores_allow_for_an_unseen_zero(worker_count: int) -> No
     )
 
     assert max(perfect, lowered) <= 0.025 ** (1 / 200) + 1e-9
-    if worker_count == 1:  # With more workers, the floor at their derived precisions is wider.
-        assert perfect - 0.005 < lowered <= perfect
+    assert lowered <= perfect
+    if worker_count < 200:  # With one score each, the skewness extends the floor.
+        assert lowered > perfect - 0.005
 
 
 @pytest.mark.parametrize("worker_count", [1, 10, 200])

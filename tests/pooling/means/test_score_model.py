@@ -220,7 +220,7 @@ def test_equal_unbounded_scores_have_a_width_and_a_warning() -> None:
     assert get_half_width(result) > 0
 
 
-def test_one_record_with_another_base_model_is_a_stray() -> None:
+def test_one_record_with_another_base_model_counts_unless_the_kind_is_fixed() -> None:
     records = [
         build_record(f"w{i}", y, evidence={"test_case": list_ids(f"w{i}", 9), "base_model": [name]})
         for i, y in enumerate(np.random.default_rng(0).normal(0.5, 0.1, 200))
@@ -229,4 +229,17 @@ def test_one_record_with_another_base_model_is_a_stray() -> None:
 
     fixed = forkline.pool(records, fixed_kinds=["base_model"])
 
-    assert get_half_width(forkline.pool(records)) == pytest.approx(get_half_width(fixed), rel=0.1)
+    assert get_half_width(fixed) == pytest.approx(Z_95 * 0.1 / 200**0.5, rel=0.1)
+    assert get_half_width(forkline.pool(records)) > 2 * get_half_width(fixed)
+
+
+def test_single_costs_in_a_declared_range_give_the_same_interval_in_any_unit() -> None:
+    def pool_costs(scale: float) -> forkline.Result:
+        bounds, costs = (0, 0.05 * scale), np.random.default_rng(0).uniform(0.02, 0.05, 500) * scale
+        records = (
+            forkline.Record.from_scores([cost], [f"t{i}"], worker_id=f"w{i}", score_range=bounds)
+            for i, cost in enumerate(costs.tolist())
+        )
+        return forkline.pool(records, score_range=bounds)
+
+    assert get_half_width(pool_costs(1)) == pytest.approx(get_half_width(pool_costs(100)) / 100)

@@ -13,11 +13,12 @@ from tests.pooling.means.coverage import (
 )
 
 
-def test_few_lognormal_costs_are_covered() -> None:
+@pytest.mark.parametrize(("sigma", "shape"), [(1.5, (1, 30)), (2, (1, 100)), (2, (20, 5))])
+def test_few_lognormal_costs_are_covered(sigma: float, shape: tuple[int, int]) -> None:
     def draw_result(rng: np.random.Generator) -> forkline.Result:
-        return forkline.pool(summarize_rows(rng.lognormal(0, 1.5, (1, 30))))
+        return forkline.pool(summarize_rows(rng.lognormal(0, sigma, shape)))
 
-    assert measure_mean_coverage(draw_result, np.exp(1.5**2 / 2)) >= MIN_COVERAGE
+    assert measure_mean_coverage(draw_result, np.exp(sigma**2 / 2)) >= MIN_COVERAGE
 
 
 def test_symmetric_scores_with_positive_means_get_no_long_tail() -> None:
@@ -43,5 +44,26 @@ def test_run_without_a_failure_has_the_bound_of_its_branches(
     assert result.interval.lower == pytest.approx(0.025 ** (1 / count), abs=0.01)
 
 
-def test_difference_of_negatively_correlated_shards_is_covered() -> None:
-    assert measure_mean_coverage(lambda rng: draw_opposed_comparison(rng, 20), 0) >= MIN_COVERAGE
+@pytest.mark.parametrize("shard_count", [1, 20])
+def test_difference_of_negatively_correlated_shards_is_covered(shard_count: int) -> None:
+    assert (
+        measure_mean_coverage(lambda rng: draw_opposed_comparison(rng, shard_count), 0)
+        >= MIN_COVERAGE
+    )
+
+
+@pytest.mark.parametrize("ceiling", [0.9, 100])
+def test_rarely_broken_forks_are_covered_at_any_ceiling(ceiling: float) -> None:
+    def draw_result(rng: np.random.Generator) -> forkline.Result:
+        return forkline.pool(summarize_rows(np.full(50, ceiling) * (rng.random((16, 1)) > 0.1)))
+
+    assert measure_mean_coverage(draw_result, 0.9 * ceiling) >= MIN_COVERAGE
+
+
+@pytest.mark.parametrize("counts", [(18, 6, 6), (30, 10, 10), (80, 10, 10)])
+def test_mean_of_grades_has_the_upper_bound_of_their_range(counts: tuple[int, ...]) -> None:
+    records = summarize_rows(np.repeat([0, 0.5, 1], counts)[None])
+
+    expected = forkline.pool(records, score_range=(0, 1)).interval.upper
+
+    assert forkline.pool(records).interval.upper == pytest.approx(expected, rel=0.01)

@@ -8,11 +8,15 @@ evaluated on scalars and rounded to fewer bits.
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy import special
 
 from forkline.compiled.intrinsics import compile_kernel
+from forkline.pooling.index.arrays import Array
 from forkline.pooling.queries import Floats, Integers
 
+SCORE_STEP = 1 / 60  # discrete scores are multiples of this
+_FLOAT32_TOLERANCE = 2**-23
 _QUANTILE_BITS = 32
 # Beyond this, Student's t is within 2e-6 of the normal distribution.
 _MAX_DEGREES_OF_FREEDOM = 1e6
@@ -50,11 +54,32 @@ def compute_mean(weights: Floats, values: Floats) -> float:
     return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
 
 
-def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:
-    """Return up to 32 pseudo-random vectors of -1 and 1, each element a function of its seed."""
-    hashes = seeds.astype(np.uint64) + np.uint64(1)
+def is_multiple(values: Floats, step: float) -> NDArray[np.bool_]:
+    """Allow for the rounding to float32, up to a thousandth of `step`."""
+    tolerances = np.minimum(np.abs(values) * _FLOAT32_TOLERANCE, step / 1000)
+    is_near: NDArray[np.bool_] = np.abs(values - np.rint(values / step) * step) <= tolerances
+    return is_near
+
+
+def find_group_extremes(groups: Integers, values: Floats) -> tuple[Floats, Floats]:
+    """Return the lowest and the highest of the `values` in each element's group."""
+    lowest, highest = np.full(groups.max() + 1, np.inf), np.full(groups.max() + 1, -np.inf)
+    np.minimum.at(lowest, groups, values)
+    np.maximum.at(highest, groups, values)
+    return lowest[groups], highest[groups]
+
+
+def hash_integers(values: Array) -> Array:
+    """Return an unsigned 64-bit hash of each of `values`."""
+    hashes: Array = values.astype(np.uint64) + np.uint64(1)
     for _ in range(3):
         hashes = (hashes ^ (hashes >> np.uint64(29))) * np.uint64(0x9E3779B97F4A7C15)
+    return hashes
+
+
+def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:
+    """Return up to 32 pseudo-random vectors of -1 and 1, each element a function of its seed."""
+    hashes = hash_integers(seeds)
     bits = ((hashes >> np.uint64(63 - index)) & np.uint64(1) for index in range(vector_count))
     return [1 - 2 * bit.astype(np.float64) for bit in bits]
 

@@ -5,15 +5,25 @@ choice of originals, and no margin of a run is smaller than that of any of its r
 """
 
 import math
+from dataclasses import replace
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.means.arithmetic import compute_mean, normalize_weights, sum_ordered
+from forkline.pooling.means.arithmetic import (
+    SCORE_STEP,
+    compute_mean,
+    is_multiple,
+    normalize_weights,
+    sum_ordered,
+)
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import View, build_view
-from forkline.pooling.means.units import Units, build_units, rank_names, select_one_row
+from forkline.pooling.means.flat_lists import group_flat_lists
+from forkline.pooling.means.tie_breaks import TieBreaker
+from forkline.pooling.means.units import Units, build_units, select_one_row
 from forkline.pooling.queries import (
     Floats,
     Integers,
@@ -21,13 +31,11 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
 )
-from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK
+from forkline.records.record_layout import ALL_KINDS_MASK, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
 Mask = NDArray[np.bool_]
 
-_SCORE_STEP = 1 / 60  # discrete scores are multiples of this
 _ROUNDING_STEPS = (1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6)  # of estimates
-_FLOAT32_TOLERANCE = 2**-23
 # Ties are chance if either is reached by the pairs of replicates that differ by one point.
 _NEAR_PAIRS_PER_TIE, _NEAR_PAIR_FRACTION = 1.6, 0.1
 # Evidence sets that hold the average ID more often than this are samples of a pool.
@@ -45,19 +53,26 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
     views, sizes = {ALL_KINDS_MASK: columns.evidence_set_indexes}, columns.view_sizes
     if ((sizes[TEST_CASE_MASK] > 0) & (sizes[TEST_CASE_MASK] < sizes[ALL_KINDS_MASK])).any():
         views[TEST_CASE_MASK] = columns.test_set_indexes
-    searches = yield from gather_rounds(
-        _list_covers(columns, mask, sets, branch_depth) for mask, sets in views.items()
-    )
+    ties = TieBreaker(columns)
+    tasks: list[Rounds[Any]] = [_list_flat_covers(ties, branch_depth)]
+    tasks += [_list_covers(ties, mask, sets, branch_depth) for mask, sets in views.items()]
+    (flat_sets, flat_covers), *searches = yield from gather_rounds(tasks)
     rows, covers = searches[0][0], [cover for _, covers in searches for cover in covers]
     groupings = [_find_clones(columns, sets) for sets in views.values()]
     outcomes, may_be_chance = groupings[0 if groupings[-1][1].any() else -1]
+    if flat_sets is not None:  # Their private IDs may also be tests, so the estimate keeps them.
+        covers += flat_covers
+        groupings.append(_find_clones(columns, flat_sets))
+        is_flat, test_sets = sizes[UNSPECIFIED_KIND_MASK] > 0, columns.test_set_indexes
+        test_sets = np.where(is_flat, flat_sets + len(test_sets), test_sets)
+        columns = replace(columns, test_set_indexes=test_sets)
     clone_counts, nodes = np.bincount(outcomes)[outcomes], columns.node_indexes
     is_cloned = clone_counts > 1
     is_tied = np.any([np.bincount(each)[each] > 1 for each, _ in groupings], axis=0)
 
     readings = [rows]
     if covers or is_tied.any():
-        orders = _list_orders(columns, np.flatnonzero(is_tied), branch_depth)
+        orders = _list_orders(ties, np.flatnonzero(is_tied), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
         # branch. If any replicates differ, all ties stay, because dropping them would bias it.
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
@@ -74,15 +89,32 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
             distinct.setdefault(np.sort(labels[rows]).tobytes(), rows)
         readings = [*distinct.values()]
     clone_counts[may_be_chance] = 1
-    return (yield from gather_rounds(build_units(columns, r, clone_counts) for r in readings))
+    return (yield from gather_rounds(build_units(columns, r, clone_counts, ties) for r in readings))
+
+
+def _list_flat_covers(
+    ties: TieBreaker, branch_depth: int | None
+) -> Rounds[tuple[Integers | None, list[Mask]]]:
+    """Return the sets and covers of flat lists without their possible observations."""
+    if not (grouping := (yield from group_flat_lists(ties.columns))):
+        return None, []
+    sets, omitted_counts = grouping
+    rows, covers = yield from _list_covers(ties, ALL_KINDS_MASK, sets, branch_depth, omitted_counts)
+    return sets, [*covers, np.bincount(rows, minlength=len(sets)) > 0]
 
 
 def _list_covers(
-    columns: RecordColumns, mask: int, sets: Integers, branch_depth: int | None
+    ties: TieBreaker,
+    mask: int,
+    sets: Integers,
+    branch_depth: int | None,
+    omitted_counts: Integers | None = None,
 ) -> Rounds[tuple[Integers, list[Mask]]]:
     """Return the rows that matter, and each choice of records that hold all IDs of `mask`."""
-    rows = np.arange(len(sets))
+    columns, rows = ties.columns, np.arange(len(sets))
     view = build_view(columns, mask, select_one_row(sets, rows))
+    if omitted_counts is not None:
+        view = view.omit_private_ids(omitted_counts[view.rows])
     private_counts, id_count = yield from view.count_owned_ids(np.arange(len(view.rows)), True)
     if (is_original := private_counts > 0).all():
         return rows, []
@@ -94,7 +126,7 @@ def _list_covers(
     if covered_count == id_count:
         covers = [is_original]
     elif not is_pool and (is_partition or is_original.sum() < 3):
-        orders = [sets[order] for order in _list_orders(columns, rows, branch_depth)]
+        orders = [sets[order] for order in _list_orders(ties, rows, branch_depth)]
         covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
         covers += yield from _list_layers(view, orders[-1], is_original)
     return rows, [cover[sets] for cover in covers]
@@ -124,7 +156,7 @@ def _find_clones(columns: RecordColumns, sets: Integers) -> tuple[Integers, Mask
     counts, _, estimates, sets = keys = [key[rows] for key in keys]
     is_first = np.r_[True, np.any([np.diff(key) != 0 for key in keys], axis=0)]
     totals = estimates * counts
-    steps = np.max([step * _is_multiple(estimates, step) for step in _ROUNDING_STEPS], axis=0)
+    steps = np.max([step * is_multiple(estimates, step) for step in _ROUNDING_STEPS], axis=0)
     rounding_step = np.sort(steps)[(len(steps) - 1) // 2]
     is_point_count = np.abs(totals - np.rint(totals)) <= counts * rounding_step / 2
     is_point_count |= are_discrete(estimates, counts)
@@ -153,14 +185,7 @@ def _find_clones(columns: RecordColumns, sets: Integers) -> tuple[Integers, Mask
 
 def are_discrete(estimates: Floats, sample_counts: Array) -> Mask:
     """Return which `estimates` may be means of whole points or of their common fractions."""
-    return _is_multiple(estimates * sample_counts, _SCORE_STEP)
-
-
-def _is_multiple(values: Floats, step: float) -> Mask:
-    """Allow for the rounding to float32, up to a thousandth of `step`."""
-    tolerances = np.minimum(np.abs(values) * _FLOAT32_TOLERANCE, step / 1000)
-    is_multiple: Mask = np.abs(values - np.rint(values / step) * step) <= tolerances
-    return is_multiple
+    return is_multiple(estimates * sample_counts, SCORE_STEP)
 
 
 def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:
@@ -173,28 +198,27 @@ def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:
     return (same_value - same_both) / max(1, all_pairs - same_set)
 
 
-def _list_orders(
-    columns: RecordColumns, rows: Integers, branch_depth: int | None
-) -> list[Integers]:
+def _list_orders(ties: TieBreaker, rows: Integers, branch_depth: int | None) -> list[Integers]:
     """Sort `rows` by branch size, by fork and by sample count, and in reverse."""
+    columns = ties.columns
     nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
     branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
     sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
-    forks = _rank_groups(columns, columns.node_parents[nodes], rows)
-    branch_ranks = _rank_groups(columns, branches, rows)
+    forks = _rank_groups(ties, columns.node_parents[nodes], rows)
+    branch_ranks = _rank_groups(ties, branches, rows)
     keys = columns.estimates[rows], forks, counts, branch_ranks, counts * (sizes == 1), sizes
-    names = rank_names(columns, nodes[rows])
-    orders = [rows[np.lexsort((names, *keys, first_key))] for first_key in (sizes, forks, counts)]
+    last = ties.get_record_hashes(rows), ties.rank_nodes(nodes[rows])
+    orders = [rows[np.lexsort((*last, *keys, first_key))] for first_key in (sizes, forks, counts)]
     return orders + [order[::-1] for order in orders]
 
 
-def _rank_groups(columns: RecordColumns, nodes: Integers, rows: Integers) -> Integers:
-    """Rank `nodes[rows]` by the estimates of their records, and by name only among equals."""
-    values = np.unique(columns.estimates, return_inverse=True)[1]
+def _rank_groups(ties: TieBreaker, nodes: Integers, rows: Integers) -> Integers:
+    """Rank `nodes[rows]` by the estimates of their records."""
+    values = np.unique(ties.columns.estimates, return_inverse=True)[1]
     offsets = 2.0 * values - values.max()
     used, indexes = np.unique(nodes[rows], return_inverse=True)
     sums = [np.bincount(nodes, each)[used] for each in (offsets, None, np.square(offsets))]
-    return np.argsort(np.lexsort((rank_names(columns, used), *sums)))[indexes]
+    return np.argsort(np.lexsort((ties.rank_nodes(used), *sums)))[indexes]
 
 
 def _drop_clones(outcomes: Integers, order: Integers) -> Mask:

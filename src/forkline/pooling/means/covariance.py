@@ -4,7 +4,7 @@ In a view, rows i and j with k_i and k_j IDs, of which they share m, have the co
 m * sqrt(variance_i * variance_j / (k_i * k_j)).
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -31,6 +31,10 @@ class View:
     max_size: int  # bounds the IDs of a row, in all views
     is_disjoint: bool = False  # no two rows share an ID, so products need no query
     omitted_counts: Floats | float = 0.0  # private IDs of each row that `sizes` leaves out
+
+    def omit_private_ids(self, counts: Integers) -> "View":
+        """Return the view without `counts` of each row's private IDs."""
+        return replace(self, sizes=self.sizes - counts, omitted_counts=counts.astype(np.float64))
 
     def multiply_overlaps(
         self, vector: Floats, factors: Floats | float = 1.0, groups: Integers | None = None
@@ -77,8 +81,9 @@ class View:
         ranks[self.rows[order]] = np.arange(len(order))
         [answer] = yield [OwnerQuery(ranks, is_exclusive, self.mask)]
         counts = np.zeros(len(self.rows), np.int64)
-        counts[order] = answer[: len(order)]
-        return counts, int(answer[-1])
+        omitted = (counts + np.asarray(self.omitted_counts, np.int64))[order]
+        counts[order] = answer[: len(order)] - omitted
+        return counts, int(answer[-1] - omitted.sum())
 
 
 def build_view(columns: RecordColumns, mask: int, rows: Integers) -> View:

@@ -30,6 +30,7 @@ from forkline.pooling.means.effects import (
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.merged_attempts import bound_merged_attempts
 from forkline.pooling.means.moments import Design, Moments, compute_moments
+from forkline.pooling.means.retries import bound_retries
 from forkline.pooling.means.score_model import (
     NamedModel,
     ScoreVariances,
@@ -50,7 +51,7 @@ from forkline.pooling.queries import (
     Rounds,
     gather_rounds,
 )
-from forkline.pooling.scores.fork_sizes import SiblingFit, fit_siblings
+from forkline.pooling.scores.fork_sizes import SiblingFit, fit_forked_branches, fit_siblings
 from forkline.records.record_layout import ALL_KINDS_MASK, KIND_MASKS, UNSPECIFIED_KIND_MASK
 from forkline.records.score_policy import get_estimate_range
 from forkline.results import DistinctEvidence
@@ -81,8 +82,9 @@ class Fit:
     variance_slope: float  # relative change of the variance per unit of score
     distinct_evidence: DistinctEvidence
     floor_error: float  # that of the distinct evidence of `units`
-    siblings: SiblingFit | None  # if the weights of sibling forks may predict their scores
-    attempt_shifts: tuple[float, float]  # by which merged attempts may lower and raise the mean
+    forks: SiblingFit | None  # with equal weights from the branches down, if forks are uneven
+    siblings: SiblingFit | None  # the same from the root down, if weights may predict scores
+    attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
     readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
 
 
@@ -156,6 +158,10 @@ def _fit_units(
     if not scale.bounds:
         sample_count = score_variance / agreement.total_variance
         degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
+    forks = siblings = None
+    if options.branch_depth != 0:
+        sizes = discounts * units.sample_counts
+        forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights, sizes)
     return Fit(
         units=units,
         scale=scale,
@@ -175,23 +181,28 @@ def _fit_units(
         variance_slope=estimate_variance_slope(units, score_variances, weights),
         distinct_evidence=distinct_evidence,
         floor_error=distinct_evidence.standard_error,
-        siblings=(
-            None if options.branch_depth == 0 else _fit_predictive_siblings(columns, units, weights)
-        ),
-        attempt_shifts=bound_merged_attempts(columns, units, weights),
+        forks=forks,
+        siblings=siblings,
+        attempt_shifts=(
+            bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights)
+        ).tolist(),
     )
 
 
-def _fit_predictive_siblings(
-    columns: RecordColumns, units: Units, weights: Floats
-) -> SiblingFit | None:
-    """Return the fit with equal weights for sibling forks, if their weights may predict scores."""
+def _fit_equal_weights(
+    columns: RecordColumns, units: Units, branch_nodes: Integers, weights: Floats, sizes: Floats
+) -> tuple[SiblingFit | None, SiblingFit | None]:
+    """Return `Fit.forks` and `Fit.siblings`. `sizes` are the units' discounted sample counts."""
     parents = columns.node_parents
     nodes, groups = np.unique(parents[columns.node_indexes[units.rows]], return_inverse=True)
-    sizes = sum_by_group(groups, weights)
+    fork_weights, sizes = sum_by_group(groups, weights), sum_by_group(groups, sizes)
     residuals = units.estimates - compute_mean(weights, units.estimates)
-    fit = fit_siblings(parents, nodes, sizes, sum_by_group(groups, weights * residuals) / sizes)
-    return fit if fit.is_size_predictive(_SIZE_CONFIDENCE) else None
+    means = sum_by_group(groups, weights * residuals) / fork_weights
+    # Unequal precisions alone do not make forks uneven.
+    if forks := fit_forked_branches(parents, branch_nodes, nodes, sizes, means):
+        forks = replace(forks, shift=forks.shift + compute_mean(sizes, means))
+    siblings = fit_siblings(parents, nodes, fork_weights, means)
+    return forks, siblings if siblings.is_size_predictive(_SIZE_CONFIDENCE) else None
 
 
 def _count_distinct_evidence(columns: RecordColumns, rows: Integers) -> Rounds[DistinctEvidence]:

@@ -13,6 +13,7 @@ from forkline.pooling.means.arithmetic import (
 )
 from forkline.pooling.means.bounded_interval import compute_bounded_interval
 from forkline.pooling.means.fit import Fit
+from forkline.pooling.scores.fork_sizes import SiblingFit
 from forkline.results import Interval
 
 # Covers the rounding of the floating-point operations behind the floor.
@@ -22,8 +23,9 @@ _SHIFT_FACTOR = 1.5
 _MAX_RELATIVE_ERROR = 1.01  # of a mean of non-negative scores, with an allowance for rounding
 _MIN_SKEWNESS_UNIT_COUNT = 30
 _MAX_LIGHT_TAIL_VARIATION = 1.15  # exponential scores have a coefficient of variation of 1
-# Above this count, the limit on the long-tail extension falls from 3 margins to this fraction.
-_SMALL_SAMPLE_COUNT, _LARGE_SAMPLE_EXTENSION = 30, 0.45
+# The limit on the long-tail extension, in margins, falls with this slope to its minimum as the
+# coefficient of variation nears this multiple of the fourth root of the sample count.
+_EXTENSION_LIMIT_SLOPE, _MIN_EXTENSION_LIMIT, _OUTLIER_VARIATION = 7.5, 0.45, 1.6
 
 
 @dataclass(frozen=True)
@@ -77,6 +79,10 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
     below = inner.below + fit.relevance * max(0.0, below - inner.below)
     above = inner.above + fit.relevance * max(0.0, above - inner.above)
+    if forks := fit.forks:  # Selection by score does not bias the mean with equal weights.
+        term = compute_effect_terms(fit, confidence, forks)[0]
+        equal = _compute_margins(fit, confidence, mean + forks.shift, variance, term)
+        below, above = max(below, equal.below - forks.shift), max(above, equal.above + forks.shift)
     if siblings := fit.siblings:  # Cover the mean in which sibling forks have equal weights.
         value = compute_critical_value(confidence, siblings.degrees_of_freedom)
         margin = value * math.sqrt(siblings.variance)
@@ -85,8 +91,13 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
     return Margins(below + fit.attempt_shifts[0], above + fit.attempt_shifts[1])
 
 
-def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, float]]:
-    """Return what all effects add to the squared margin, and the part of each kind effect."""
+def compute_effect_terms(
+    fit: Fit, confidence: float, forks: SiblingFit | None = None
+) -> tuple[float, dict[str, float]]:
+    """Return what all effects add to the squared margin, and the part of each kind effect.
+
+    The spread of `forks` replaces its share of that of the branches.
+    """
     value = compute_critical_value(confidence, fit.degrees_of_freedom)
     if fit.branch_effect is None:
         # Differences between the units of one branch are differences between their samples, which
@@ -103,7 +114,12 @@ def compute_effect_terms(fit: Fit, confidence: float) -> tuple[float, dict[str, 
         branch_value = compute_critical_value(confidence, fit.branch_effect.degrees_of_freedom)
         values = confidence, value, branch_value
         sample_term = max(0.0, fit.sample_effect.compute_term(*values) if fit.sample_effect else 0)
-        fork_term = max(0.0, fit.branch_effect.compute_term(*values) + sample_term)
+        fork_term = fit.branch_effect.compute_term(*values)
+        if forks:
+            fork_value = compute_critical_value(confidence, forks.degrees_of_freedom)
+            fork_term += fork_value * fork_value * forks.variance
+            fork_term -= forks.share * branch_value * branch_value * fit.branch_effect.observed
+        fork_term = max(0.0, fork_term + sample_term)
     kinds = {kind: x.compute_term(values, sample_term) for kind, x in fit.kind_effects.items()}
     return fork_term + sum(kinds.values()), kinds
 
@@ -140,18 +156,23 @@ def _compute_margins(
     extension = reach * (offset + math.sqrt(1 + offset * offset) - 1)
     if effect_term:
         margin = math.sqrt(margin * margin + effect_term)
-    # One very imprecise worker can suggest any bias, so it adds at most one margin.
-    bias = min(margin, max(-margin, fit.suspected_bias))
-    shifts = (math.copysign(extension, fit.variance_slope), bias, 0.0)
+    shifts = (math.copysign(extension, fit.variance_slope), fit.suspected_bias, 0.0)
     below, above = margin - min(shifts), margin + max(shifts)
     if fit.degrees_of_freedom < math.inf and fit.units.estimates.min() >= 0 and mean > 0:
         # Allow for an unseen 0, in the shortest range from 0 that can have this mean and variance.
         highest, count = mean + fit.score_variance / mean, fit.score_variance / variance
         rate, error = mean / highest, math.sqrt(variance) / highest
-        lower, _ = compute_bounded_interval(rate, error * error, count, confidence)
+        # Scores at a ceiling get the lower margin of passes, in which a branch may fail whole.
+        share = min(1.0, 2 * fit.score_variances.ceiling_share)
+        weight = _compute_pseudo_weight(fit, count, 1.0 if fit.score_variances.is_unknown else rate)
+        weight = 1 + share * (weight - 1) if has_branches else 1.0
+        lower, _ = compute_bounded_interval(rate, error * error, count, confidence, weight)
         reach = (rate - lower) * highest
         below = max(below, min(mean, math.sqrt(reach * reach + effect_term)))
-        if not _has_negative_scores(fit, mean, variance):
+        if fit.scale.is_graded:  # Allow for an unseen 1.
+            reach = compute_bounded_interval(mean, variance, count, confidence)[1] - mean
+            above = max(above, math.sqrt(reach * reach + effect_term))
+        elif not _has_negative_scores(fit, mean, variance):
             extension = _compute_tail_margin(fit, value * math.sqrt(variance), mean, count)
             above = max(above, margin + extension)
     return Margins(below, above)
@@ -160,13 +181,14 @@ def _compute_margins(
 def _compute_tail_margin(fit: Fit, margin: float, mean: float, count: float) -> float:
     """Return the long-tail extension of `margin`, for `count` independent scores.
 
-    Signed and graded scores can have the mean and variance of costs. So as `count` grows, the
-    extension starts at a higher coefficient of variation, and has a lower limit.
+    As `count` grows, it starts at a higher coefficient of variation. It falls again at one that
+    non-negative scores reach only with an outlier, and so only if they did not miss their tail.
     """
+    variation = math.sqrt(fit.score_variance) / mean
     min_variation = min(_MAX_LIGHT_TAIL_VARIATION, max(0.5, count / 80))
-    weight = min(1.0, max(0.0, 2 * (math.sqrt(fit.score_variance) / mean - min_variation)))
-    decay = _SMALL_SAMPLE_COUNT / max(_SMALL_SAMPLE_COUNT, count)
-    limit = margin * max(_LARGE_SAMPLE_EXTENSION, 3 * decay * math.sqrt(decay))
+    weight = min(1.0, max(0.0, 2 * (variation - min_variation)))
+    distance = _OUTLIER_VARIATION - variation / math.sqrt(math.sqrt(count))
+    limit = margin * max(_MIN_EXTENSION_LIMIT, _EXTENSION_LIMIT_SLOPE * distance)
     return min(limit, weight * compute_long_tail_extension(margin, mean))
 
 
@@ -179,6 +201,9 @@ def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
     stddev, unit_count = math.sqrt(fit.score_variance), len(fit.units.rows)
     if math.sqrt(variance) > _MAX_RELATIVE_ERROR * mean:
         return True
+    is_signed = np.sqrt(fit.units.variances) > _MAX_RELATIVE_ERROR * fit.units.estimates
+    if is_signed.any() and not fit.score_variances.is_placeholder.any():
+        return True
     if unit_count < _MIN_SKEWNESS_UNIT_COUNT or not stddev:
         return False
     max_skewness = fit.variance_slope * stddev + 3 * math.sqrt(2 / unit_count)
@@ -188,10 +213,10 @@ def _has_negative_scores(fit: Fit, mean: float, variance: float) -> bool:
 def _compute_pseudo_weight(fit: Fit, count: float, rate: float) -> float:
     """Return how many of `count` scores an unseen branch may fail together.
 
-    Without a failure it is all of a branch's. Scattered failures make that less likely.
+    With at most one failure it is all of a branch's. More failures make that less likely.
     """
     branch_size = max(1.0, count * sum_ordered(np.square(fit.leveled.branch_weights)))
-    evidence = 1 + sum_ordered(fit.units.sample_counts) * rate * (1 - rate)
+    evidence = max(1.0, sum_ordered(fit.units.sample_counts) * rate * (1 - rate))
     return 1 + (branch_size - 1) / (evidence * evidence)
 
 

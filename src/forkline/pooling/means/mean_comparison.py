@@ -119,7 +119,9 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
 
 
 def _build_side(union: RecordColumns, columns: RecordColumns, fit: Fit) -> Side:
-    return Side(fit, _find_union_rows(union, columns.record_ids[fit.units.rows]))
+    rows = fit.units.rows
+    order = np.lexsort((fit.design.variances, columns.test_set_hashes[rows]))
+    return Side(fit, _find_union_rows(union, columns.record_ids[rows]), np.argsort(order))
 
 
 def _find_union_rows(union: RecordColumns, record_ids: NDArray[np.uint8]) -> Integers:

@@ -2,7 +2,7 @@
 
 Two models' scores on one test case have an unknown correlation rho. It can be estimated only if
 test cases vary between the workers of a run, and the other run's workers vary with them. The
-covariance uses a lower confidence bound on rho, which is 0 unless the records show its sign.
+covariance uses a lower confidence bound on rho, which is -1 if it cannot be estimated.
 """
 
 import math
@@ -37,6 +37,7 @@ class Side:
 
     fit: Fit
     rows: Integers
+    ranks: Integers  # of the units, by their tests and variances and so independent of names
 
     def center(self, vector: Floats) -> Floats:
         """Remove the run's mean from `vector`, which is in units of standard errors."""
@@ -75,7 +76,7 @@ def _bound_correlation(view: View, a: Side, b: Side, error_rate: float) -> Round
     (own_a, cross_a, degrees_a), (own_b, cross_b, degrees_b) = traces
     own, cross, degrees_of_freedom = own_a + own_b, cross_a + cross_b, min(degrees_a, degrees_b)
     if degrees_of_freedom < _MIN_DEGREES_OF_FREEDOM or cross <= _MIN_COMMON_FRACTION * own:
-        return 0.0
+        return -1.0
     x, y = a.compute_residuals(), b.compute_residuals()
     [x_image] = yield from _multiply_by_correlation(view, a, [x])
     [y_image] = yield from _multiply_by_correlation(view, b, [y])
@@ -97,7 +98,7 @@ def _estimate_traces(view: View, side: Side, other: Side) -> Rounds[tuple[float,
     of a quadratic form in its residuals.
     """
     unit_count = len(side.rows)
-    probes = [side.center(signs) for signs in generate_signs(np.arange(unit_count), _PROBE_COUNT)]
+    probes = [side.center(signs) for signs in generate_signs(side.ranks, _PROBE_COUNT)]
     images = yield from _multiply_by_correlation(view, side, probes)
     own_images = [side.center(image[side.rows]) for image in images]
     second_images = yield from _multiply_by_correlation(view, side, own_images)

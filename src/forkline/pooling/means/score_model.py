@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from forkline.pooling.means.arithmetic import compute_mean, sum_ordered
+from forkline.pooling.means.arithmetic import SCORE_STEP, compute_mean, is_multiple, sum_ordered
 from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, RecordColumns
 from forkline.results import ScoreModel
@@ -18,6 +18,7 @@ _MIN_MATCHING_FRACTION = 0.9
 # The usual guard against a variance of 0, and the sample count from which it is no coincidence.
 _MAX_EPSILON = 1.001e-3
 _MIN_EPSILON_SAMPLE_COUNT = 10
+_MAX_GRADE_SUM_RATIO = 2.5  # to the sum of squares
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class NamedModel:
     model: ScoreModel
     bounds: tuple[float, ...] | None
     is_binomial: bool = False  # every score is at a bound, and the precisions follow from the rates
+    is_graded: bool = False  # the scores are steps from 0 to 1, and so have no long tail
 
     @property
     def width(self) -> float:
@@ -42,6 +44,7 @@ class ScoreVariances:
     observed: Floats  # from the unit alone; may be 0
     is_placeholder: NDArray[np.bool_]  # of each record: its precision measures no spread
     has_spread: bool  # false if all scores are equal, so that no variance is measured
+    ceiling_share: float  # the weight of the units whose scores all equal the highest such score
     is_unknown: bool = False  # the scores are unbounded and equal, so the placeholders are used
 
 
@@ -51,7 +54,22 @@ def select_score_model(columns: RecordColumns, bounds: tuple[float, ...] | None)
         return NamedModel("bounded", bounds, _are_pass_rates(columns, *bounds))
     if _are_pass_rates(columns, 0.0, 1.0):
         return NamedModel("pass_fail", (0.0, 1.0), is_binomial=True)
-    return NamedModel("unbounded", None)
+    return NamedModel("unbounded", None, is_graded=_are_grades(columns))
+
+
+def _are_grades(columns: RecordColumns) -> bool:
+    """Return whether each record's sum and sum of squares are those of grades from 0 to 1."""
+    means, counts = columns.estimates, columns.sample_counts.astype(np.float64)
+    totals = means * counts
+    deviations = counts * (counts - 1) / columns.precisions
+    squares = totals * means + deviations * ~_find_derived_precisions(columns, 0.0)
+    # Grades that are all far below 1 may be costs in whole cents.
+    return bool(
+        (squares <= totals * (1 + _FORMULA_TOLERANCE)).all()
+        and sum_ordered(totals) <= _MAX_GRADE_SUM_RATIO * sum_ordered(squares)
+        and is_multiple(totals, SCORE_STEP).all()
+        and is_multiple(squares, SCORE_STEP * SCORE_STEP).all()
+    )
 
 
 def _are_pass_rates(columns: RecordColumns, lowest: float, highest: float) -> bool:
@@ -93,6 +111,8 @@ def estimate_score_variances(
     is_placeholder = is_placeholder[units.records]
     lacks_spread = np.bincount(units.record_units, ~is_placeholder) == 0
     mean, sample_count = compute_mean(sample_weights, estimates), sum_ordered(sample_weights)
+    is_highest = lacks_spread & (estimates == estimates.max(where=lacks_spread, initial=0.0))
+    ceiling_share = compute_mean(sample_weights, 1.0 * (is_highest & (estimates >= mean)))
     observed = reported
     if scale.bounds and scale.is_binomial:  # The limit then removes only a formula's smoothing.
         lowest, highest = scale.bounds
@@ -111,12 +131,12 @@ def estimate_score_variances(
     if not has_spread:
         if not scale.bounds:
             is_replaced, is_unknown = np.zeros_like(is_placeholder), bool(lacks_spread.all())
-            return ScoreVariances(reported, reported, is_replaced, False, is_unknown)
+            return ScoreVariances(reported, reported, is_replaced, False, ceiling_share, is_unknown)
         pooled = max(1e-100, scale.width * scale.width * 0.5 / (sample_count + 1))
     # Where some workers' scores are all equal, the other workers' variances are selected upward.
     is_pooled = bool(scale.bounds or (lacks_spread & (counts > 1)).any())
     used = np.where(lacks_spread | is_pooled, pooled, reported)
-    return ScoreVariances(used, observed, is_placeholder, has_spread)
+    return ScoreVariances(used, observed, is_placeholder, has_spread, ceiling_share)
 
 
 def _find_derived_precisions(columns: RecordColumns, scale_width: float) -> NDArray[np.bool_]:

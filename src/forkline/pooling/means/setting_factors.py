@@ -17,8 +17,12 @@ from forkline.pooling.means.holder_queries import (
     SetMembersQuery,
 )
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
-from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
-from forkline.pooling.scores.input_sets import classify_holder_sets, has_heterogeneous_sets
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
+from forkline.pooling.scores.input_sets import (
+    classify_holder_sets,
+    find_shard_sets,
+    has_heterogeneous_sets,
+)
 from forkline.pooling.scores.score_queries import SETTING_KINDS, KeyedSums
 from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFIED_KIND_MASK
 
@@ -43,19 +47,30 @@ def find_setting_factors(
     is_listed_by_test = has_tests and 2 * id_counts.sum() > test_counts[rows].sum()
     hashes = np.zeros(len(columns.estimates), np.int64)
     hashes[rows] = (columns.record_ids[rows].view("<i8")[:, 0] | 1) * (id_counts > 0)
-    counts_private_ids = kind & SETTING_KINDS and not (has_samples or is_listed_by_test)
-    query = LargestSetsQuery(kind, hashes, 1 if counts_private_ids else 2)
+    is_setting_kind = kind & SETTING_KINDS and not has_samples
+    query = LargestSetsQuery(kind, hashes, 1 if is_setting_kind and not is_listed_by_test else 2)
     [id_sets] = yield [query]
     keys, ambiguous_keys = id_sets.keys, id_sets.keys[:0]
     if is_listed_by_test and len(keys):
         [test_sets] = yield [LargestSetsQuery(TEST_CASE_MASK, hashes, 2)]
         keys, ambiguous_keys = classify_holder_sets(id_sets, test_sets)
+    has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
+    common_count = id_sets.sums[id_sets.keys >> SET_HASH_BITS == len(rows), 0].sum()
+    sample_id_counts = sample_counts if has_samples else test_counts[rows] * is_listed_by_test
 
-    def arrange_sets(keys: Integers, must_divide: bool) -> Rounds[list[Integers]]:
+    def arrange_sets(keys: Integers, are_shards: bool | None = None) -> Rounds[list[Integers]]:
+        """`are_shards` selects those ambiguous `keys` that are shards, or the others."""
         keys, set_id_counts = _select_sets(id_sets, keys, len(rows))
         if not len(keys):
             return []
         [pairs] = yield [SetMembersQuery(query, keys)]
+        if are_shards is not None:
+            sets, records = np.divmod(pairs, len(hashes))
+            is_shard = np.isin(keys, find_shard_sets(records, keys[sets], test_sets))
+            if not (is_kept := (is_shard & bool(is_setting_kind)) == are_shards).any():
+                return []
+            pairs = ((np.cumsum(is_kept) - 1)[sets] * len(hashes) + records)[is_kept[sets]]
+            set_id_counts = set_id_counts[is_kept]
         units = np.zeros(len(hashes), np.int64)
         units[rows] = np.arange(len(rows))
         sets, members = pairs // len(hashes), units[pairs % len(hashes)]
@@ -69,22 +84,46 @@ def find_setting_factors(
         min_covered, max_size, max_lone_size = 0, len(rows), len(rows) - math.isqrt(len(rows) // 2)
         is_lone = sizes > max_lone_size
         held_counts = np.bincount(pairs % len(hashes), (set_id_counts * ~is_lone)[sets])
-        if must_divide or (has_samples and held_counts.max() >= MIN_SAMPLE_ID_COUNT):
+        if has_test_outputs or (has_samples and held_counts.max() >= MIN_SAMPLE_ID_COUNT):
             min_covered = math.ceil(_MIN_DIVIDED_FRACTION * holder_count)
             max_size = min_covered - 1
         factors = np.empty((_MAX_FACTOR_COUNT, len(rows)), np.int64)
         starts, limits = np.r_[0, np.cumsum(sizes[order])], (min_covered, max_size, max_lone_size)
-        count = arrange_factors(
-            members, starts, limits, np.zeros((2, len(sizes)), np.bool_), factors
-        )
+        flags = np.zeros((2, len(sizes)), np.bool_)
+        count = arrange_factors(members, starts, limits, flags, factors)
+        # Nor is it common if one of those has a setting of its own instead.
+        held_counts = np.bincount(pairs % len(hashes), set_id_counts[sets], len(hashes))[rows]
+        private_counts = id_counts - common_count - held_counts
+        lone_sets = np.flatnonzero(is_lone[order] & ~flags[0] & (are_shards is None))
+        for index in lone_sets[:_MAX_SEED_COUNT]:
+            holders = members[starts[index] : starts[index + 1]]
+            if is_setting_kind:
+                is_replaced = len(holders) < int(holder_count)
+            else:
+                is_replaced = _has_private_setting(holders, private_counts, sample_id_counts)
+            if is_replaced and count < _MAX_FACTOR_COUNT:
+                factors[count] = np.arange(len(rows))
+                factors[count, holders] = holders[0]
+                count += 1
         return [np.unique(labels, return_inverse=True)[1] for labels in factors[:count]]
 
-    has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
-    factors = yield from arrange_sets(keys, must_divide=has_test_outputs)
-    for labels in (yield from arrange_sets(ambiguous_keys, must_divide=has_test_outputs)):
-        if has_heterogeneous_sets(labels, residuals, 1 / columns.precisions[rows]):
-            factors.append(labels)
-    return factors
+    factors, shards, others = yield from gather_rounds(
+        [arrange_sets(keys), *(arrange_sets(ambiguous_keys, each) for each in (True, False))]
+    )
+    variances = 1 / columns.precisions[rows]
+    return factors + shards + [x for x in others if has_heterogeneous_sets(x, residuals, variances)]
+
+
+def _has_private_setting(
+    holders: Integers, private_counts: Floats, sample_counts: Integers
+) -> bool:
+    """Return whether a unit has more private IDs beyond its samples than any of `holders`."""
+    excess_counts = private_counts - sample_counts
+    # A unit that only lacks a shared sample has neither a positive excess nor more private IDs.
+    return bool(
+        excess_counts[holders].max() < excess_counts.max()
+        and (excess_counts.max() > 0 or private_counts[holders].max() < private_counts.max())
+    )
 
 
 def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Integers, Integers]:

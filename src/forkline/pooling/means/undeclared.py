@@ -14,7 +14,8 @@ from forkline.pooling.means.arithmetic import (
     sum_ordered,
 )
 from forkline.pooling.means.moments import Design, Moments
-from forkline.pooling.means.units import Units, rank_names
+from forkline.pooling.means.tie_breaks import TieBreaker
+from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 
 _TEST_LEVEL = 0.001
@@ -79,7 +80,8 @@ def _estimate_squared_trace(
     # Neither a change of units nor a clone under a new name changes these ranks.
     distances = np.abs(units.estimates - moments.mean)
     levels = np.rint(distances / (distances.max() or 1.0) / _RANK_RESOLUTION)
-    ranks = np.argsort(np.lexsort((rank_names(columns, columns.node_indexes[units.rows]), levels)))
+    hashes = TieBreaker(columns).get_record_hashes(units.rows)
+    ranks = np.argsort(np.lexsort((hashes, columns.evidence_set_hashes[units.rows], levels)))
     probes = [np.sqrt(weights) * signs for signs in generate_signs(ranks, _PROBE_COUNT)]
     images = yield from gather_rounds(
         moments.view.multiply_covariances(variances, probe - weights * sum_ordered(probe))

@@ -7,13 +7,14 @@ import numpy as np
 from forkline.pooling.means.arithmetic import sum_by_group
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
+from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK
 
 
 @dataclass(frozen=True)
 class Units:
-    """One row per unit, except in `records`, `record_units` and `record_shares`."""
+    """One row per unit, except in `records` and the later fields."""
 
     rows: Integers  # the record whose evidence and lineage stand for the unit
     estimates: Floats
@@ -24,6 +25,7 @@ class Units:
     records: Integers  # the rows that the units consist of
     record_units: Integers
     record_shares: Floats  # each record's fraction of its unit's weight
+    test_sets: Integers  # for each record of the run; equal if they may have the same tests
 
 
 def list_worker_identities(columns: RecordColumns) -> list[Integers]:
@@ -44,7 +46,9 @@ def list_worker_identities(columns: RecordColumns) -> list[Integers]:
     return [paths] if is_local else [workers, paths]
 
 
-def build_units(columns: RecordColumns, records: Integers, clone_counts: Integers) -> Rounds[Units]:
+def build_units(
+    columns: RecordColumns, records: Integers, clone_counts: Integers, ties: TieBreaker
+) -> Rounds[Units]:
     """Average each worker's `records` as perfectly correlated, whatever their IDs say.
 
     `clone_counts` has an element for each row of `columns`. The record that shares the most IDs
@@ -58,17 +62,22 @@ def build_units(columns: RecordColumns, records: Integers, clone_counts: Integer
     rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1
     repeats, repeaters = records[is_repeated], workers[is_repeated]
     overlaps, sets = np.zeros(len(records)), columns.evidence_set_indexes
-    if (sets[records] != sets[rows][workers]).any():
+    if differs := (sets[records] != sets[rows][workers]).any():
         view, ones = build_view(columns, ALL_KINDS_MASK, records), np.ones(len(records))
         total, own = yield from gather_rounds(
             view.multiply_overlaps(ones, groups=groups) for groups in (None, workers)
         )
         overlaps = np.rint(total) - np.rint(own)
-    branches = find_branch_nodes(columns.node_indexes[records], columns.node_parents)
+    nodes = columns.node_indexes[records]
+    differs |= (nodes != columns.node_indexes[rows][workers]).any()
+    branches = find_branch_nodes(nodes, columns.node_parents)
     branch_sizes = np.bincount(branches)[branches]
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
     keys = columns.estimates[records], -branch_sizes, -sample_counts, -overlaps, workers
-    order = np.lexsort([key[is_repeated] for key in keys])
+    hashes = (
+        [ties.rank_nodes(nodes[is_repeated]), ties.get_record_hashes(repeats)] if differs else []
+    )
+    order = np.lexsort([*hashes, *(key[is_repeated] for key in keys)])
     selected = order[np.diff(repeaters[order], prepend=-1) > 0]
     rows[repeaters[selected]] = repeats[selected]
     offsets = columns.estimates[records] - columns.estimates[rows][workers]
@@ -84,6 +93,7 @@ def build_units(columns: RecordColumns, records: Integers, clone_counts: Integer
         records=records,
         record_units=workers,
         record_shares=shares,
+        test_sets=columns.test_set_indexes,
     )
 
 
@@ -92,10 +102,3 @@ def select_one_row(groups: Integers, rows: Integers) -> Integers:
     selected = np.empty(groups.max() + 1, np.int64)
     selected[groups] = rows
     return selected
-
-
-def rank_names(columns: RecordColumns, nodes: Integers) -> Integers:
-    """Rank tree `nodes` to break ties. Unlike record IDs, names survive a shift or scale."""
-    nodes, indexes = np.unique(nodes, return_inverse=True)
-    ranks: Integers = columns.node_names.rank_nodes(nodes)[indexes]
-    return ranks

@@ -54,9 +54,8 @@ def _list_undiluted_views(columns: RecordColumns, view: View) -> Rounds[list[Vie
     # A few shared IDs are settings, and far more than the samples are not the samples either.
     shared_counts = view.sizes - private_counts
     is_diluted = (shared_counts >= MIN_SAMPLE_ID_COUNT) & (shared_counts <= 2 * sample_counts)
-    omitted = (np.clip(excess_counts, 0, private_counts) * is_diluted).astype(np.float64)
-    undiluted = dataclasses.replace(view, sizes=view.sizes - omitted, omitted_counts=omitted)
-    return [undiluted] if omitted.any() else []
+    omitted = np.clip(excess_counts, 0, private_counts) * is_diluted
+    return [view.omit_private_ids(omitted)] if omitted.any() else []
 
 
 def select_views(

@@ -16,6 +16,8 @@ from forkline.pooling.queries import Floats
 # as much for skewed scores.
 _NOISE_ALLOWANCE = 16.0
 _MAX_Z_SCORE = 2.5
+_MIN_SLOPE_Z_SCORE = 0.7
+_MAX_BIAS_PER_Z_SCORE = 2.0  # in standard errors
 _MAX_PRECISION_RATIO = 4.0  # of the most precise unit to the next, per sample
 
 
@@ -52,7 +54,8 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
     bias = sum_ordered(contrast * residuals)
     bias_variance = sum_ordered(np.square(contrast) * totals / (counts * discounts))
     bias_z_score = bias / math.sqrt(bias_variance) if bias_variance else 0.0
-    rank_products = _standardize_ranks(units.estimates) * _standardize_ranks(score_variances)
+    ranks = _standardize_ranks(score_variances)
+    rank_products = _standardize_ranks(units.estimates) * ranks
     rank_z_score = sum_ordered(rank_products) / len(counts) * math.sqrt(len(counts) - 1)  # Spearman
     z_score = max(abs(bias_z_score), abs(rank_z_score))
     # A long upper tail biases weights by sample variance downward. It skews the t statistics
@@ -62,7 +65,26 @@ def choose_weights(units: Units, variances: Floats, discounts: Floats) -> tuple[
     joint_z_score = abs(bias_z_score + tail_z_score) / math.sqrt(2)
     if max(z_score, abs(tail_z_score), joint_z_score) > _MAX_Z_SCORE:
         return by_count, 0.0
-    return by_precision, bias * (1 - 1 / (z_score * z_score)) if z_score > 1 else 0.0
+    variance = sum_ordered(np.square(by_precision) * totals / (counts * discounts))
+    return by_precision, _estimate_bias(by_precision, by_count, ranks, residuals, variance)
+
+
+def _estimate_bias(
+    weights: Floats, by_count: Floats, ranks: Floats, residuals: Floats, variance: float
+) -> float:
+    """Extrapolate the slope of `residuals` in the `ranks` of the variances to weights `by_count`.
+
+    That has less noise than the difference of the two means. `variance` is that with `weights`.
+    """
+    ranks = ranks - compute_mean(weights, ranks)
+    if not (spread := sum_ordered(weights * np.square(ranks))):
+        return 0.0
+    product, error = sum_ordered(weights * ranks * residuals), math.sqrt(variance)
+    z_score = abs(product) / math.sqrt(spread) / error
+    bias = product / spread * sum_ordered(by_count * ranks)
+    # One very imprecise worker can suggest any bias, but only at a small z score.
+    limit = _MAX_BIAS_PER_Z_SCORE * z_score * error
+    return min(limit, max(-limit, bias)) * min(1.0, max(0.0, 2 * (z_score - _MIN_SLOPE_Z_SCORE)))
 
 
 def _estimate_effect_variance(estimates: Floats, variances: Floats, discounts: Floats) -> float:

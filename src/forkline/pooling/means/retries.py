@@ -1,0 +1,71 @@
+"""Bounds the bias from attempts whose number depends on their scores.
+
+The mean of a group of attempts is biased if a low or a high score causes another attempt. Its
+first attempt is not, but the records do not show which one that is.
+"""
+
+import numpy as np
+
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    compute_mean,
+    find_group_extremes,
+    sum_by_group,
+    sum_ordered,
+)
+from forkline.pooling.means.units import Units
+from forkline.pooling.queries import Floats, Integers, RecordColumns
+
+_CONFIDENCE = 0.999
+
+
+def bound_retries(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
+    """Return how far the mean of the first attempts may be below and above that with `weights`.
+
+    Attempts are the workers on one set of tests, and the records of one worker.
+    """
+    sets = units.test_sets[units.rows]
+    shifts = _bound_groups(sets, sets, weights, units.estimates, np.ones(len(weights)))
+    if len(rows := units.records) > len(units.rows):
+        workers, shares = units.record_units, units.record_shares
+        sizes = shares / find_group_extremes(workers, shares)[1]
+        attempts = weights[workers] * shares, columns.estimates[rows], sizes
+        shifts += _bound_groups(workers, units.test_sets[rows], *attempts)
+    return shifts
+
+
+def _bound_groups(
+    groups: Integers, sets: Integers, weights: Floats, estimates: Floats, sizes: Floats
+) -> Floats:
+    """The arguments have an element for each attempt. `sizes` is below 1 for a partial one."""
+    counts = sum_by_group(groups, sizes)[groups]
+    if np.ptp(counts) < 0.5:
+        return np.zeros(2)
+    residuals = estimates - compute_mean(weights, estimates)
+    group_weights = sum_by_group(groups, weights)[groups]
+    means = sum_by_group(groups, weights * residuals)[groups] / group_weights
+    # Weights by attempt remove the bias of stopping (Wald's identity). They overcorrect it where
+    # the groups with more attempts also have other expected scores.
+    contrasts = counts / compute_mean(weights, counts) - 1
+    shift = sum_ordered(weights * contrasts * means)
+    variance = sum_ordered(weights * group_weights * np.square(contrasts))
+    variance *= compute_mean(weights, np.square(means))
+    # The robust variance is larger if a few groups have all the repeats, or few have none.
+    variance = max(variance, sum_ordered(weights * group_weights * np.square(contrasts * means)))
+    if shift * shift <= variance:
+        return np.zeros(2)
+    shrunk = shift - variance / shift
+    shifts: Floats = np.clip(
+        [-shrunk, shrunk], 0.0, compute_extreme_shifts(groups, weights, estimates)
+    )
+    value = compute_critical_value(_CONFIDENCE)
+    if shift * shift <= value * value * variance:
+        return shifts
+    _, repeats = np.unique(groups * (sets.max() + 1) + sets, return_inverse=True)
+    return np.maximum(shifts, compute_extreme_shifts(repeats, weights, estimates))
+
+
+def compute_extreme_shifts(groups: Integers, weights: Floats, estimates: Floats) -> Floats:
+    """Return how far the mean falls and rises if each group has its lowest or highest estimate."""
+    lowest, highest = find_group_extremes(groups, estimates)
+    return np.array([sum_ordered(weights * x) for x in (estimates - lowest, highest - estimates)])
