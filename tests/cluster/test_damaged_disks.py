@@ -22,6 +22,7 @@ from tests.cluster.helpers import (
     send_request,
     wait_until,
 )
+from tests.cluster.test_restored_files import simulate_reboot
 
 StartCluster = Callable[..., LocalCluster]
 
@@ -90,6 +91,11 @@ def test_restarts_beside_a_stopped_node_and_missing_archives(start_cluster: Star
         assert_pools(client.get_result("open"), records)
 
         cluster.kill_node(0)
+        cluster.restart_node(0)
+        assert_pools(client.get_result("open"), records)
+
+        cluster.kill_node(0)
+        simulate_reboot(cluster.nodes[0])
         cluster.restart_node(0, wait=False)
         wait_for_problem(
             client, "run open waits for node node-2: run `forkline node --name node-2`"

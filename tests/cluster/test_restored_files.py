@@ -17,6 +17,7 @@ RESTORE_COMMANDS = {
     "move": 'mv "$PWD" "$PWD.new" && mv "$PWD.old" "$PWD"',
     "overwrite": 'cp -r "$PWD.old/." .',
     "overwrite_log": 'cp -a "$PWD.old"/log/* log',
+    "replace_log": 'mv log "$PWD.new" && cp -r "$PWD.old/log" .',
     "extract_log": 'tar -C "$PWD.old" -c log | tar -x',
     "overwrite_log_without_times": 'cp "$PWD.old"/log/* log',
 }
@@ -58,6 +59,7 @@ def crash_majority_after_its_checkpoints(cluster):
         ("move", True),
         ("overwrite", True),
         ("overwrite_log", True),
+        ("replace_log", True),
         ("extract_log", True),
     ],
 )

@@ -41,6 +41,7 @@ class LinuxHost:
 
     def identify_process(self) -> ProcessIdentity:
         paths = (self._directory, self._directory / IDENTITY_PATH)
+        log_directory = self._directory / LOG_DIRECTORY
         return ProcessIdentity(
             supervisor_id=self._supervisor_id,
             boot_id=Path("/proc/sys/kernel/random/boot_id").read_text().strip(),
@@ -50,6 +51,7 @@ class LinuxHost:
             pid=os.getpid(),
             start_ticks=int(_read_process_status(os.getpid())[START_TICKS_FIELD]),
             memory_name=self._derive_memory_name(),
+            log_inode=_identify_inode(log_directory) if log_directory.exists() else "",
             restored_at_ns=self._find_restore_time(),
         )
 
@@ -80,8 +82,11 @@ class LinuxHost:
         return CommitMemory(bytearray(content.ljust(COMMIT_MEMORY_BYTES, b"\0")))
 
     def detect_restored_files(self, process: ProcessIdentity) -> None:
-        is_in_place = process.directory_inode == self.identify_process().directory_inode
-        if is_in_place and 0 < process.restored_at_ns < self._restored_at_ns:
+        own = self.identify_process()
+        if process.directory_inode == own.directory_inode and (
+            process.log_inode not in ("", own.log_inode)
+            or 0 < process.restored_at_ns < self._restored_at_ns
+        ):
             path = self._directory / IDENTITY_PATH
             write_file_atomically(path, path.read_bytes())
             LocalDisk(str(self._directory)).sync(".")

@@ -17,6 +17,7 @@ class ProcessIdentity(msgspec.Struct, frozen=True, kw_only=True):
     pid: int = 0
     start_ticks: int = 0  # tells the process from a later one with its `pid`
     memory_name: str = ""  # under which it publishes its `CommitMemory`; empty before 0.4.0
+    log_inode: str = ""  # like `directory_inode`, of the log's directory
     restored_at_ns: int = 0  # the last sign, at its start, that files were put into the directory
 
 
