@@ -1,8 +1,11 @@
 """Sets of batch IDs, kept as ranges.
 
-A batch ID is an origin (128 random bits that name one writer of one stream) and a sequence number.
+A batch ID is an origin (16 bytes that name one writer of one stream) and a sequence number.
 A set maps each origin to ascending bounds [start, end, start, end, ...] of half-open ranges that
 neither overlap nor touch. No origin maps to an empty list, so equal sets compare equal.
+
+A large submission is a transaction: consecutive batches that count only together. Its origin starts
+with `TRANSACTION_PREFIX` and their number, of which the first sequence number is a multiple.
 """
 
 from bisect import bisect_right
@@ -10,6 +13,28 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TypeAlias
 
 BatchSet: TypeAlias = dict[bytes, list[int]]
+
+ORIGIN_SIZE = 16
+TRANSACTION_PREFIX = b"\x89FLTX\x00\x01"  # The last byte is a version. Other origins are random.
+
+
+def build_transaction_origin(writer_origin: bytes, batch_count: int) -> bytes:
+    """Return the origin of all of a writer's transactions that have `batch_count` batches."""
+    return (TRANSACTION_PREFIX + bytes([batch_count]) + writer_origin)[:ORIGIN_SIZE]
+
+
+def omit_unfinished_transactions(batches: BatchSet) -> BatchSet:
+    """Return `batches` without the transactions of which it lacks a batch."""
+    finished: BatchSet = {}
+    for origin, bounds in batches.items():
+        if not origin.startswith(TRANSACTION_PREFIX):
+            finished[origin] = bounds
+            continue
+        batch_count = origin[len(TRANSACTION_PREFIX)]
+        for _, start, end in iterate_ranges({origin: bounds}):
+            if (first := start + -start % batch_count) < (last := end - end % batch_count):
+                finished.setdefault(origin, []).extend((first, last))
+    return finished
 
 
 def add_batch(batches: BatchSet, origin: bytes, sequence: int) -> None:

@@ -291,10 +291,13 @@ class MissingWorkers(msgspec.Struct, frozen=True, kw_only=True):
     unexpected_worker_ids: list[str]  # with a record, but not on the roster
 
 
-class Acknowledgement(msgspec.Struct, gc=False):
+class Acknowledgement(msgspec.Struct, gc=False, omit_defaults=True):
     """The IDs of the submitted records in request order. All are durable on a quorum."""
 
     record_ids: list[str]
+    auto_seal: bool = (
+        False  # only in the reply to `[]`, which a token with the role submit may send
+    )
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

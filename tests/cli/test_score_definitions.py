@@ -10,7 +10,6 @@ from inspect_ai.model import GenerateConfig, get_model
 from inspect_ai.scorer import match, mean, scorer, stderr
 
 from forkline import Client
-from forkline.cli import spool
 from forkline.importers import FileSet
 from forkline.records import Record, record_limits
 from tests.importers.harness_files import write_harness_output
@@ -253,13 +252,6 @@ def test_gate_refuses_a_memory_limit_that_could_end_it_as_failed(run_command, mo
     monkeypatch.setattr("resource.getrlimit", lambda _: (130_000 * 1024,) * 2)
     outcome = run_command("check", write_table("a.csv", score=1), "--at-least=0", exit_code=2)
     assert "ulimit -v" in outcome.stderr
-
-
-def test_parts_of_one_table_are_sent_in_one_request(monkeypatch):
-    monkeypatch.setattr(spool, "MAX_BATCH_BYTES", 10)
-    records = [Record(worker_id, scores={str(i): 1}) for i, worker_id in enumerate("aaab")]
-    with spool.spool_records(record.to_stored() for record in records) as (_, batches):
-        assert [batch.record_count for batch in batches] == [3, 1]
 
 
 def test_gate_refuses_a_part_of_one_table(run_on_cluster, run_id, submit_unchecked, monkeypatch):

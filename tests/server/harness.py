@@ -72,7 +72,6 @@ class ScriptedServices:
         self.append_delay_seconds = self.early_send_count = 0
         self.submit_error = None
         self.score_policy = ScorePolicy()
-        self.accepted_count = 0  # submissions that succeed before `submit_error` applies
         self.result = b"{}"
         self.export_chunks = None  # a list makes the run exist; an exception in it is raised
         self.earlier_exports = []  # lists of chunks, each used once before `export_chunks`
@@ -84,16 +83,19 @@ class ScriptedServices:
     def get_append_delay(self, arrival_time, size):
         return arrival_time + self.append_delay_seconds - asyncio.get_running_loop().time()
 
+    def has_auto_seal(self, run_id):
+        return False
+
     def send_appends(self):
         self.early_send_count += 1
 
-    def submit(self, run_id, buffers, record_count=None, arrival_times=(), request_parts=None):
+    def submit(self, run_id, buffers, record_count=None, arrival_times=()):
         records = [record for buffer in buffers for record in split_records(buffer)]
         assert len(records) == (len(buffers) if record_count is None else record_count)
         self.score_policy.check_records(records)
         self.submissions.append((run_id, records))
         future = asyncio.get_running_loop().create_future()
-        if self.submit_error is not None and len(self.submissions) > self.accepted_count:
+        if self.submit_error is not None:
             future.set_exception(self.submit_error)
         elif self.held_futures is not None:
             self.held_futures.append(future)

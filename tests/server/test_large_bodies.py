@@ -4,7 +4,6 @@ import httpx
 import pytest
 
 from forkline import documents
-from forkline.errors import OverloadedError, UnavailableError
 from forkline.records import Record, canonical
 from forkline.records.formats.partial_format import encode_partial
 from tests.server.harness import compute_record_id, make_record
@@ -20,7 +19,7 @@ def submit_records(url, records, run_id="r1"):
 def test_every_record_is_stored_and_acknowledged_in_request_order(server):
     assert submit_records(server.url, RECORDS).json() == {"record_ids": RECORD_IDS}
     parts = [records for _, records in server.services.submissions]
-    assert len(parts) > 1
+    assert len(parts) == 1
     assert [record[:32].hex() for part in parts for record in part] == RECORD_IDS
 
 
@@ -28,13 +27,6 @@ def test_invalid_last_record_stores_nothing(server):
     response = submit_records(server.url, [*RECORDS, {}])
     assert (response.status_code, response.json()["index"]) == (422, len(RECORDS))
     assert server.services.submissions == []
-
-
-@pytest.mark.parametrize("error", [OverloadedError("queue full"), UnavailableError("no quorum")])
-def test_failure_after_the_first_part_is_an_unknown_outcome(server, error):
-    server.services.submit_error = error
-    server.services.accepted_count = 1
-    assert submit_records(server.url, RECORDS).status_code == 503
 
 
 def test_late_records_of_all_parts_are_reported_once(cluster, run_id):

@@ -2,48 +2,34 @@
 
 import contextlib
 import tempfile
+from array import array
 from collections.abc import Iterable, Iterator
-from itertools import groupby
 
-from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, group_by_size
-from forkline.records import Record, record_limits
-from forkline.records.encoding import deduplicate_records
-from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
+from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, join_stored_records
+from forkline.records import Record
 
 MAX_MEMORY_BYTES = 2**29
-
-
-def _group_records(stored_records: Iterable[bytes]) -> Iterator[list[bytes]]:
-    """Yield the records of each request.
-
-    A worker's large records may be the parts of one table. They share a request, because
-    `auto_seal` takes the first record of a worker for all of them.
-    """
-
-    def get_large_record_worker(stored: bytes) -> str | None:
-        return Record.from_stored(stored).worker_id if len(stored) > MAX_BATCH_BYTES // 4 else None
-
-    for worker_id, records in groupby(stored_records, get_large_record_worker):
-        max_size = record_limits.MAX_BODY_SIZE // 2 if worker_id else MAX_BATCH_BYTES
-        yield from group_by_size(records, max_size)
 
 
 @contextlib.contextmanager
 def spool_records(stored_records: Iterable[bytes]) -> Iterator[tuple[int, Iterator[RequestBatch]]]:
     """Consume `stored_records`, then yield their count and an iterator of batches.
 
-    The batches are encoded Partials: half the size of JSON, and cheaper on both sides.
+    The batches are encoded Partials: half the size of JSON, and cheaper on both sides. A worker's
+    records follow its first one, so that they can share a request.
     """
     with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as file:
-        sizes_and_counts = []
-        for group in _group_records(stored_records):
-            distinct = deduplicate_records(group)
-            sizes_and_counts.append((file.write(encode_partial(distinct)), len(distinct)))
-        file.seek(0)
-        yield (
-            sum(count for _, count in sizes_and_counts),
-            (
-                RequestBatch(file.read(size), count, PARTIAL_MEDIA_TYPE)
-                for size, count in sizes_and_counts
-            ),
-        )
+        offsets, worker_indexes = array("q", [0]), array("q")
+        indexes_by_worker: dict[str, int] = {}
+        for stored in stored_records:
+            worker_id = Record.from_stored(stored).worker_id
+            worker_indexes.append(indexes_by_worker.setdefault(worker_id, len(indexes_by_worker)))
+            offsets.append(offsets[-1] + file.write(stored))
+        indexes_by_worker.clear()
+        order = sorted(range(len(worker_indexes)), key=worker_indexes.__getitem__)
+
+        def read_record(index: int) -> bytes:
+            file.seek(offsets[index])
+            return file.read(offsets[index + 1] - offsets[index])
+
+        yield len(order), join_stored_records(map(read_record, order), MAX_BATCH_BYTES)

@@ -323,7 +323,11 @@ class AsyncClient:
                 self._get_session().nodes.look_up_run(run_id)
             return await self.submit_batch(run_id, batch)
 
-        return BatchWindow(run_id, send, concurrency)
+        async def read_auto_seal() -> bool:
+            request = ApiRequest("POST", build_run_path(run_id, "/records"), b"[]", run_id=run_id)
+            return (await self._fetch_document(request, Acknowledgement)).auto_seal
+
+        return BatchWindow(run_id, send, read_auto_seal, concurrency)
 
     async def get_result(
         self, run_id: str, *, include_record_ids: bool = False, **options: Unpack[PoolingArguments]

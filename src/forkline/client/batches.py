@@ -7,21 +7,30 @@ import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Annotated, Any, TypeAlias
+from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
 from forkline.records import Record
 from forkline.records.encoding import deduplicate_records
-from forkline.records.formats.partial_format import PARTIAL_MEDIA_TYPE, encode_partial
+from forkline.records.formats.partial_format import (
+    PARTIAL_MEDIA_TYPE,
+    encode_partial,
+    split_partial,
+)
 from forkline.records.record_layout import RECORD_ID_SIZE
+from forkline.records.record_limits import MAX_BODY_SIZE, MAX_RECORDS_PER_BODY
 from forkline.records.validation import prefix_error
 from forkline.schema import NDJSON_TYPE
 
+T = TypeVar("T")
 RecordLike: TypeAlias = Record | Mapping[str, Any]
 
 MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
+# Of the request that has all records of one worker. Stored records can be several times their JSON.
+MAX_JOINED_PARTIAL_BYTES = MAX_BODY_SIZE // 2
+MAX_JOINED_JSON_BYTES = MAX_BODY_SIZE // 8
 DEFAULT_CONCURRENCY = 12
 # A batch that takes longer halves the window, so a slow uplink or a busy cluster does not push
 # batches past their deadline.
@@ -69,14 +78,20 @@ class RequestBatch:
     content_type: str = NDJSON_TYPE
     # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
     body_indexes: list[int] | None = None
+    is_continued: bool = False  # it has records of one worker, as has the start of the next batch
 
-    def restore_order(self, record_ids: list[str]) -> list[str]:
-        """Return the IDs of the caller's records, given those of the body's."""
+    def restore_order(self, items: list[T]) -> list[T]:
+        """Return an item for each of the caller's records, given one for each of the body's."""
         indexes = self.body_indexes
-        return record_ids if indexes is None else [record_ids[index] for index in indexes]
+        return items if indexes is None else [items[index] for index in indexes]
+
+
+class _WorkerFields(msgspec.Struct, gc=False):
+    worker_id: str
 
 
 _ENCODER = msgspec.json.Encoder()
+_WORKER_DECODER = msgspec.json.Decoder(_WorkerFields)
 
 
 def encode_json(record: RecordLike) -> bytes:
@@ -118,16 +133,26 @@ def _encode_groups(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
                 return
             yield record.to_stored()
 
-    yield from map(build_partial_batch, group_by_size(iterate_stored(), MAX_BATCH_BYTES))
+    yield from join_stored_records(iterate_stored(), MAX_BATCH_BYTES)
     yield from join_lines(_encode_lines(itertools.chain(first_mapping, items)))
 
 
-def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
+def join_stored_records(stored_records: Iterable[bytes], max_size: int) -> Iterator[RequestBatch]:
+    """Group stored records into batches of about `max_size` bytes."""
+    groups = _group_workers(
+        stored_records, max_size, lambda stored: Record.from_stored(stored).worker_id
+    )
+    return itertools.starmap(build_partial_batch, groups)
+
+
+def build_partial_batch(stored_records: list[bytes], is_continued: bool = False) -> RequestBatch:
     """Return an encoded Partial, which is half the size of JSON, and is sorted and distinct."""
     distinct = deduplicate_records(stored_records)
     indexes_by_id = {stored[:RECORD_ID_SIZE]: index for index, stored in enumerate(distinct)}
     indexes = [indexes_by_id[stored[:RECORD_ID_SIZE]] for stored in stored_records]
-    return RequestBatch(encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes)
+    return RequestBatch(
+        encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes, is_continued
+    )
 
 
 def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
@@ -140,10 +165,52 @@ def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
 
 def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
     """Group JSON records into batches of about `MAX_BATCH_BYTES`."""
-    return (
-        RequestBatch(b"\n".join(group), len(group))
-        for group in group_by_size(lines, MAX_BATCH_BYTES)
+    groups = _group_workers(
+        lines, MAX_BATCH_BYTES, lambda line: _WORKER_DECODER.decode(line).worker_id
     )
+    return (
+        RequestBatch(b"\n".join(group), len(group), is_continued=is_continued)
+        for group, is_continued in groups
+    )
+
+
+def _group_workers(
+    records: Iterable[bytes], max_size: int, get_worker_id: Callable[[bytes], str]
+) -> Iterator[tuple[list[bytes], bool]]:
+    """Yield the records of each batch, and `is_continued`. If possible, a worker has one batch."""
+    group: list[bytes] = []
+    size = 0
+    for record in records:
+        while group and size + len(record) > max_size:
+            worker_id, end = get_worker_id(record), len(group)
+            while end and get_worker_id(group[end - 1]) == worker_id:
+                end -= 1
+            yield (group[:end], False) if end else (group, True)
+            group = group[end:] if end else []
+            size = sum(map(len, group))
+        group.append(record)
+        size += len(record)
+    if group:
+        yield group, False
+
+
+def _fits_one_request(batches: list[RequestBatch]) -> bool:
+    is_json = batches[0].content_type == NDJSON_TYPE
+    max_size = MAX_JOINED_JSON_BYTES if is_json else MAX_JOINED_PARTIAL_BYTES
+    return (
+        sum(len(batch.body) for batch in batches) <= max_size
+        and sum(batch.record_count or 0 for batch in batches) <= MAX_RECORDS_PER_BODY
+    )
+
+
+def _join_batches(batches: list[RequestBatch]) -> RequestBatch:
+    if len(batches) == 1:
+        return batches[0]
+    if batches[0].content_type == NDJSON_TYPE:
+        record_count = sum(batch.record_count or 0 for batch in batches)
+        return RequestBatch(b"\n".join(batch.body for batch in batches), record_count)
+    groups = (batch.restore_order(list(split_partial(batch.body))) for batch in batches)
+    return build_partial_batch(list(itertools.chain.from_iterable(groups)))
 
 
 def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]]:
@@ -185,12 +252,17 @@ def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
 
 
 class BatchWindow:
-    """Sends up to `concurrency` batches at once and collects their replies in order."""
+    """Sends up to `concurrency` batches at once and collects their replies in order.
+
+    `auto_seal` takes a worker's first request for all of its records, so for such a run, continued
+    batches are joined.
+    """
 
     def __init__(
         self,
         run_id: str,
         send: Callable[[RequestBatch, int], Awaitable[list[str]]],
+        read_auto_seal: Callable[[], Awaitable[bool]],
         concurrency: int,
     ) -> None:
         """`send` receives a batch and the index of its first record."""
@@ -198,6 +270,9 @@ class BatchWindow:
             raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency!r}")
         self._run_id = run_id
         self._send = send
+        self._read_auto_seal = read_auto_seal
+        self._has_auto_seal: bool | None = None  # until a batch is continued
+        self._unsent_batches: list[RequestBatch] = []
         self._concurrency = concurrency
         self._window_limit = 1
         self._window: deque[tuple[RequestBatch, asyncio.Task[list[str]]]] = deque()
@@ -207,14 +282,24 @@ class BatchWindow:
 
     async def add(self, batch: RequestBatch) -> int:
         """Start sending `batch` once the window has room. Return the acknowledged record count."""
+        if batch.is_continued and self._has_auto_seal is None:
+            self._has_auto_seal = await self._read_auto_seal()
+        if self._unsent_batches and not _fits_one_request([*self._unsent_batches, batch]):
+            await self._start_request()
+        self._unsent_batches.append(batch)
+        if not (batch.is_continued and self._has_auto_seal):
+            await self._start_request()
+        await asyncio.sleep(0)
+        return len(self._record_ids)
+
+    async def _start_request(self) -> None:
+        batch, self._unsent_batches = _join_batches(self._unsent_batches), []
         while self._window and (
             len(self._window) >= self._window_limit or self._window[0][1].done()
         ):
             await self._collect_oldest()
         self._window.append((batch, asyncio.create_task(self._send_timed(batch, self._sent_count))))
         self._sent_count += batch.record_count or 0
-        await asyncio.sleep(0)
-        return len(self._record_ids)
 
     async def drain(self) -> int:
         """Wait for every batch in flight. Return the acknowledged record count."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from forkline.batch_sets import ORIGIN_SIZE, build_transaction_origin
 from forkline.concurrency import BackgroundTasks
 from forkline.context import NodeContext
 from forkline.errors import ForklineError, UnavailableError
@@ -18,10 +19,11 @@ from forkline.replication.quorum import Quorums
 from forkline.replication.replica_messages import Append, AppendItem, AppendReply, Refusal
 from forkline.storage.segment import Batch, compute_checksum
 
-ORIGIN_SIZE = 16
 # These three count records before coding.
 MAX_REQUEST_BYTES = 4 * 2**20
 MAX_BATCH_BYTES = 2 * 2**20
+# A larger submission is split. Packing one part delays other requests by a few milliseconds.
+PART_BYTES = 2 * 2**20
 # This much is sent without waiting: clients whose connections are all in use would add nothing.
 FULL_BYTES = 2**20
 MAX_REQUESTS_IN_FLIGHT = 4
@@ -34,6 +36,14 @@ SHARING_SECONDS = 1.0
 MIN_DELAY_SECONDS = 0.0015
 
 
+class _Part(NamedTuple):
+    """One batch of a transaction. See `forkline.batch_sets`."""
+
+    buffers: list[bytes]
+    origin: bytes
+    sequence: int
+
+
 class Submission(msgspec.Struct):
     """Stored records of one run that get one answer.
 
@@ -43,13 +53,13 @@ class Submission(msgspec.Struct):
     run_id: str
     buffers: list[bytes]  # each holds one or more records
     record_count: int
-    size: int
+    size: int  # of the buffers that are sent at once
     deadline: float  # event loop time
     future: asyncio.Future[None]
     # The outcome to report once the records are durable. Set for late records.
     durable_error: ForklineError | None = None
-    # It or an earlier part of its request was sent, so a quota can no longer refuse it.
-    may_be_stored: bool = False
+    may_be_stored: bool = False  # It or a part of it was sent, so a quota can no longer refuse it.
+    parts: tuple[_Part, ...] = ()  # of a transaction: those that no majority has stored yet
 
 
 @dataclass(eq=False, slots=True)
@@ -63,6 +73,7 @@ class StreamWriter:
     is_full: bool = False  # a replica holds more than `quota_bytes` of the stream
     failing_since: float = math.inf  # event loop time of the first error after the last reply
     next_sequence: int = 0
+    next_transaction_sequences: dict[bytes, int] = field(default_factory=dict)  # by origin
     submissions: deque[Submission] = field(default_factory=deque)  # not yet sent
     queued_bytes: int = 0
     in_flight_bytes: int = 0
@@ -116,6 +127,7 @@ class Appender:
         on_closed: Callable[[StreamWriter, list[Submission]], None],
         on_unavailable: Callable[[StreamWriter, list[Submission], UnavailableError], None],
         on_outdated: Callable[[Stream], None] = lambda _: None,
+        on_progress: Callable[[Submission], None] = lambda _: None,
     ) -> None:
         self._context = context
         self._quorums = quorums
@@ -124,6 +136,7 @@ class Appender:
         self._on_closed = on_closed
         self._on_unavailable = on_unavailable  # no majority of the stream has answered
         self._on_outdated = on_outdated  # a replica knows a later placement of the stream's run
+        self._on_progress = on_progress  # a part is stored, and the next one follows
         self._loop = asyncio.get_running_loop()
         self._queues: dict[tuple[str, ...], _GroupQueue] = {}
         self._last_pacer = AppendPacer()  # of the last submission
@@ -147,6 +160,13 @@ class Appender:
         self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float] = ()
     ) -> None:
         """`arrival_times` are the first and the last of records that the caller collected."""
+        if submission.size >= PART_BYTES:
+            submission.parts = _plan_transaction(writer, submission)
+        self._enqueue_submission(writer, submission, arrival_times)
+
+    def _enqueue_submission(
+        self, writer: StreamWriter, submission: Submission, arrival_times: Sequence[float]
+    ) -> None:
         queue, self._last_pacer = writer.queue, writer.queue.pacer
         now = self._loop.time()
         if queue.last_origin not in (b"", writer.origin):
@@ -201,8 +221,10 @@ class Appender:
             del queue.ready_writers[writer]
             if writer.is_full:
                 self._return_unsent(writer)
-            submissions, size = [], 0
+            submissions, size = list[Submission](), 0
             while writer.submissions and not writer.is_batch_full(size):
+                if submissions and (submissions[0].parts or writer.submissions[0].parts):
+                    break  # a part has a batch of its own
                 submissions.append(writer.submissions.popleft())
                 size += submissions[-1].size
             writer.queued_bytes -= size
@@ -232,12 +254,16 @@ class Appender:
             buffers += submission.buffers
             record_count += submission.record_count
             submission.may_be_stored = True
-        data, stream, sequence = self._pack_batch(buffers), writer.stream, writer.next_sequence
-        writer.next_sequence += 1
+        origin, sequence = writer.origin, writer.next_sequence
+        if parts := submissions[0].parts:
+            buffers, origin, sequence = parts[0]
+            record_count = len(buffers)
+        data, stream = self._pack_batch(buffers), writer.stream
+        writer.next_sequence += not parts
         writer.in_flight_bytes += len(data)
         writer.coding_ratio = len(data) / max(sum(map(len, buffers)), 1)
         checksum = compute_checksum(data)
-        batch = Batch(stream.stream_id, writer.origin, sequence, record_count, checksum, data)
+        batch = Batch(stream.stream_id, origin, sequence, record_count, checksum, data)
         item = AppendItem(batch, stream.revision, stream.epochs, writer.quota_bytes)
         return _SentBatch(writer, submissions, item)
 
@@ -312,8 +338,36 @@ class Appender:
         if replies and any(stream.stream_id in reply.fenced_stream_ids for reply in replies):
             self._on_closed(writer, sent.submissions)
             return
-        self._on_done(sent.submissions, None)
+        if len((submission := sent.submissions[0]).parts) <= 1:
+            self._on_done(sent.submissions, None)
+        elif submission.future.done():
+            self._on_done([submission], UnavailableError("the request ended before its last part"))
+        else:
+            submission.parts = submission.parts[1:]
+            self._on_progress(submission)
+            self._enqueue_submission(writer, submission, ())
         for reply in replies:
             writer.is_full |= stream.stream_id in reply.full_stream_ids
             if reply.placement_versions.get(stream.stream_id, 0) > stream.placement_version:
                 self._on_outdated(stream)
+
+
+def _plan_transaction(writer: StreamWriter, submission: Submission) -> tuple[_Part, ...]:
+    """Return the parts of `submission`, or none if it is one batch."""
+    if len(submission.buffers) != submission.record_count:
+        return ()  # small requests that were collected in one buffer
+    groups: list[list[bytes]] = []
+    size = PART_BYTES
+    for record in submission.buffers:
+        if size >= PART_BYTES:
+            groups.append([])
+            size = 0
+        groups[-1].append(record)
+        size += len(record)
+    if len(groups) <= 1:
+        return ()
+    # Transactions share origins, because the metadata store keeps every range of a sealed run.
+    origin = build_transaction_origin(writer.origin, len(groups))
+    start = writer.next_transaction_sequences.get(origin, 0)
+    writer.next_transaction_sequences[origin] = start + len(groups)
+    return tuple(_Part(group, origin, sequence) for sequence, group in enumerate(groups, start))

@@ -4,7 +4,12 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
+from forkline.batch_sets import (
+    BatchSet,
+    omit_unfinished_transactions,
+    subtract_batches,
+    unite_batches,
+)
 from forkline.errors import UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum import Epochs, Quorums
@@ -44,7 +49,7 @@ async def select_by_quorum(
 ) -> Selection:
     """Return the union of a majority's batches, once a majority holds that union durably.
 
-    The union has every acknowledged batch. Because it is written back, every later selection
+    The union has every acknowledged record. Because it is written back, every later selection
     contains it. If `stream` is fenced, the listing fences that majority, so no further batch can be
     acknowledged. If `stream` is open, only unfenced replicas count: a fenced one may already have
     given the seal a listing without the union.
@@ -54,7 +59,7 @@ async def select_by_quorum(
     """
     listings = await quorums.gather(stream, ListBatches(stream), Listing, timeout_seconds)
     batch_sets = _get_batch_sets(stream, listings)
-    union = unite_batches(batch_sets.values())
+    union = omit_unfinished_transactions(unite_batches(batch_sets.values()))
     holders = {
         node: listing
         for node, listing in listings.items()
@@ -85,6 +90,7 @@ async def select_before_fence(
     common, *others = (listing.batches for listing in listings.values())
     for batches in others:
         common = subtract_batches(common, subtract_batches(common, batches))
+    common = omit_unfinished_transactions(common)
     return Selection(run.run_id, run.config, stream, common, tuple(listings), get_roster(run))
 
 

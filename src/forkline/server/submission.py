@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from functools import partial
-from itertools import islice
+from itertools import chain, islice
 
 import msgspec
 
@@ -12,7 +12,7 @@ from forkline.records.encoding import split_records
 from forkline.records.ingest import parse_body
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE
-from forkline.replication.appender import Submission
+from forkline.replication.appender import PART_BYTES
 from forkline.schema import Acknowledgement
 from forkline.server.body_parser import BodyParser
 from forkline.server.http.decompression import iterate_decompressed
@@ -21,10 +21,6 @@ from forkline.server.http.http_limits import SMALL_BODY_BYTES
 from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.service.run_service import RunService
-from forkline.settings import MIB
-
-# Packing and sending one part delays the other requests of the process by a few milliseconds.
-PART_BYTES = 2 * MIB
 
 
 class Submitter:
@@ -141,19 +137,11 @@ class Submitter:
         parts, record_ids = await self._parse_in_slices(request.resource_id, body)
         if len(parts) > 1:
             await self._check_parts(request.resource_id, parts)
-        late_ids: dict[str, None] = {}
-        submitted: list[Submission] = []
-        for index, records in enumerate(parts):
-            try:
-                await self._runs.submit(request.resource_id, records, request_parts=submitted)
-            except RunSealedError as error:
-                late_ids.update(dict.fromkeys(error.late_record_ids))
-            except OverloadedError as error:
-                if index == 0:
-                    raise
-                # Status 429 would promise that nothing was stored.
-                raise UnavailableError(f"only some records were stored: {error}") from None
-        return self._build_response(request.resource_id, record_ids, list(late_ids))
+        try:
+            await self._runs.submit(request.resource_id, list(chain.from_iterable(parts)))
+        except RunSealedError as error:
+            return self._build_response(request.resource_id, record_ids, error.late_record_ids)
+        return self._build_response(request.resource_id, record_ids, [])
 
     async def _parse_in_slices(
         self, run_id: str, body: bytes
@@ -197,7 +185,9 @@ class Submitter:
     def _build_response(self, run_id: str, record_ids: list[str], late_ids: list[str]) -> Response:
         if not late_ids:
             self._metrics.count_acknowledged_records(len(record_ids))
-            response = build_acknowledgement(record_ids)
+            response = build_acknowledgement(
+                record_ids, not record_ids and self._runs.has_auto_seal(run_id)
+            )
             response.headers += self.get_run_headers(run_id)
             return response
         self._metrics.count_late_records(len(late_ids))
@@ -209,9 +199,9 @@ class Submitter:
         return build_problem_response(error)
 
 
-def build_acknowledgement(record_ids: list[str]) -> Response:
+def build_acknowledgement(record_ids: list[str], auto_seal: bool = False) -> Response:
     """Return the response to a submission whose records are all in the run."""
-    return Response(msgspec.json.encode(Acknowledgement(record_ids)))
+    return Response(msgspec.json.encode(Acknowledgement(record_ids, auto_seal)))
 
 
 def _get_error(future: "asyncio.Future[None]") -> BaseException | None:

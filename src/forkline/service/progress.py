@@ -4,7 +4,7 @@ import asyncio
 
 import msgspec
 
-from forkline.batch_sets import unite_batches
+from forkline.batch_sets import omit_unfinished_transactions, unite_batches
 from forkline.context import NodeContext
 from forkline.metadata.model import Run, Stream
 from forkline.replication.quorum_reader import unite_parts
@@ -126,7 +126,7 @@ def _select_part(
     if stream.is_final:
         batches = stream.manifest or {}
     elif len(items) >= stream.majority:
-        batches = unite_batches(item.batches for item in items.values())
+        batches = omit_unfinished_transactions(unite_batches(i.batches for i in items.values()))
     else:
         return None
     # The configuration is left out, because the labels of 1,000 runs can be large.

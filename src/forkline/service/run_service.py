@@ -86,6 +86,7 @@ class RunService:
         self._roster_writer = RosterWriter(self._lifecycle)
         self._result_reads = Coalescer(self._read_result)
         self.submit = self._submissions.submit
+        self.has_auto_seal = self._submissions.has_auto_seal
         self.send_appends = self._submissions.send_appends
         self.get_append_delay = self._submissions.get_append_delay
         self.moved_urls: Mapping[str, str] = self._submissions.moved_urls

@@ -27,7 +27,7 @@ from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.records.encoding import split_records
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.score_policy import ScorePolicy
-from forkline.replication.appender import Appender, StreamWriter, Submission
+from forkline.replication.appender import PART_BYTES, Appender, StreamWriter, Submission
 from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.quorum_reader import (
     select_before_fence,
@@ -98,6 +98,7 @@ class Submissions:
             on_closed=self._reroute_submissions,
             on_unavailable=self._handle_unavailable,
             on_outdated=self._refresh_later,
+            on_progress=self._renew_deadline,
         )
         self.send_appends = self._appender.send_now
         self.get_append_delay = self._appender.get_send_delay
@@ -117,15 +118,12 @@ class Submissions:
         buffers: list[bytes],
         record_count: int | None = None,
         arrival_times: Sequence[float] = (),
-        *,
-        request_parts: list[Submission] | None = None,
     ) -> asyncio.Future[None]:
         """Store records. The future resolves once a majority of the run's replicas has them.
 
         `buffers` hold `record_count` stored records, or one each if that is None. The future fails
         with `RunSealedError` once those that missed the seal are stored as late records.
-        `arrival_times` are those of `Appender.append`. `request_parts` collects the parts of one
-        request. Once one of them may be stored, the run's quota does not apply to the others.
+        `arrival_times` are those of `Appender.append`. A read has all of the records or none.
         """
         future: asyncio.Future[None] = self._loop.create_future()
         deadline = self._loop.time() + self._timeout_seconds
@@ -141,14 +139,13 @@ class Submissions:
             future.set_exception(OverloadedError(message))
             return future
         size = sum(map(len, buffers))
+        if size > PART_BYTES:  # The budget for request bodies bounds the parts that wait.
+            size = max(PART_BYTES, *map(len, buffers))
         self._pending_bytes += size
         if size:
             self._pending_run_bytes[run_id] = run_bytes + size
         record_count = len(buffers) if record_count is None else record_count
         submission = Submission(run_id, buffers, record_count, size, deadline, future)
-        if request_parts is not None:
-            submission.may_be_stored = any(part.may_be_stored for part in request_parts)
-            request_parts.append(submission)
         self._deadlines[future] = deadline
         if not self._is_expiry_scheduled:
             self._expire_submissions()
@@ -157,6 +154,10 @@ class Submissions:
         elif self._admit_submission(self._policies[run_id], submission):
             self._appender.append(writer, submission, arrival_times)
         return future
+
+    def has_auto_seal(self, run_id: str) -> bool:
+        """Return whether a run that has just been routed to is open and has `auto_seal`."""
+        return run_id in self.open_runs and self.open_runs[run_id].config.auto_seal
 
     def get_confirmed_run(self, run_id: str) -> Run | None:
         """Return the cached value of an open run, if a read may use it."""
@@ -240,6 +241,11 @@ class Submissions:
                 submission.future.set_exception(outcome)
             else:
                 submission.future.set_result(None)
+
+    def _renew_deadline(self, submission: Submission) -> None:
+        submission.deadline = self._loop.time() + self._timeout_seconds
+        del self._deadlines[submission.future]
+        self._deadlines[submission.future] = submission.deadline
 
     def _expire_submissions(self) -> None:
         """Fail the submissions past their deadlines, and schedule this for the next one."""

@@ -1,0 +1,83 @@
+"""A submission that is stored in several batches is in a read whole, or not at all."""
+
+import asyncio
+
+import pytest
+
+from forkline.batch_sets import build_transaction_origin, omit_unfinished_transactions
+from forkline.replication import appender
+from tests.simulator.reducers import create_record
+from tests.simulator.script import RECORD, RUN_ID, run_script, wait_one_step
+
+RECORDS = [create_record(RUN_ID, number) for number in range(10, 13)]
+
+
+@pytest.fixture
+def start_transaction(monkeypatch):
+    """A function that submits `RECORDS`, one in each batch, and holds the second batch."""
+    monkeypatch.setattr(appender, "PART_BYTES", 1)
+    build_batch = appender.Appender._build_batch
+
+    async def start(script, machine):
+        blockages = []
+
+        def build_and_hold(self, writer, submissions):
+            if len(submissions[0].parts) == 2 and not blockages:
+                blockages.append(script.block("Append", sources=[machine], is_holding=True))
+            return build_batch(self, writer, submissions)
+
+        monkeypatch.setattr(appender.Appender, "_build_batch", build_and_hold)
+        request = script.client.submit(machine, RECORDS)
+        await wait_one_step()
+        return request, blockages[0]
+
+    return start
+
+
+def test_crash_of_the_ingress_leaves_no_part_in_the_run(start_transaction):
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        _, blockage = await start_transaction(script, a)
+        await script.restart(a)
+        script.unblock(blockage)
+        assert await script.client.submit(b, [RECORD]) == "ok"
+        assert await script.client.get_result(b) == "ok"
+        assert await script.client.seal(b) == "ok"
+        assert script.checker.stored.record_count == 2
+
+    run_script(steps)
+
+
+def test_seal_between_two_parts_makes_all_records_late(start_transaction):
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        request, blockage = await start_transaction(script, a)
+        assert await script.client.seal(b) == "ok"
+        script.unblock(blockage)
+        assert await request == "run_sealed"
+        assert script.checker.stored.record_count == 1
+
+    run_script(steps)
+
+
+def test_timeout_between_two_parts_is_an_unknown_outcome_that_a_retry_resolves(start_transaction):
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        request, blockage = await start_transaction(script, a)
+        assert await request == "unavailable"
+        script.unblock(blockage)
+        await asyncio.sleep(1)
+        retries = [script.client.submit(a, records) for records in (RECORDS, [RECORD], RECORDS)]
+        assert await asyncio.gather(*retries) == ["ok"] * 3
+        assert await script.client.seal(b) == "ok"
+        assert script.checker.stored.record_count == 5
+        assert [3, 9] in script.checker.stored.streams[0].manifest.values()
+
+    run_script(steps)
+
+
+def test_only_whole_transactions_are_selected():
+    writer_origin = bytes(16)
+    pairs, triples = (build_transaction_origin(writer_origin, count) for count in (2, 3))
+    batches = {writer_origin: [1, 2], pairs: [1, 3], triples: [0, 4, 5, 11, 12, 14]}
+    assert omit_unfinished_transactions(batches) == {writer_origin: [1, 2], triples: [0, 3, 6, 9]}
