@@ -27,6 +27,6 @@ metadata. The node still counts what it sends, and resets the connection if the 
 ## What remains
 
 A transfer that breaks inside a write can end exactly between two lines, with a probability of about 2
-in the length of a line. The HTTP client still reports the error, but the saved file alone does not
+in the length of a line. The HTTP client still reports the error, and [delimiters](bugs/export-cut-between-lines.md) in the saved file
 show it. For HTTP/1.0 the node sends nothing while it measures, so an export that takes longer than
 the proxy's read timeout (60 s in nginx) to render gets 504 from the proxy.

@@ -10,4 +10,4 @@
 
 **Cost.** Gates on forked runs with omitted tests are much wider: in the example, the check's lower bound is 0.20, where the filled run has 0.78. A result gains up to 39 numbers.
 
-**Test.** `tests/cli/test_gates_on_uneven_forks.py`. `tests/known_issues/test_untraced_gaps.py` shows what is open.
+**Test.** `tests/cli/test_gates_on_uneven_forks.py`. [Pooling the filled runs](fitted-gate-margins.md) closed the remaining cases.

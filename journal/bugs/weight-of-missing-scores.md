@@ -21,9 +21,6 @@ because a worker with private tests outweighs the others. Where the weight is ap
 were fitted on those designs. No bound is short in 300 designs of each of eight kinds, a third of them new. That is not a proof: after later changes to the
 methods, 3 of 1,200 new designs with missing workers or one-sided tests were short, by 0.001, 0.015 and 0.14. None of 400 with nulls was.
 
-**Open.** A missing worker could be the only one of a new top-level fork, which would give any run with a lineage one degree of freedom.
-Allowing for that would block every gate with one missing worker, so it is not done. An omitted attempt at a test that another worker
-holds gives the same records as a design with unequal overlap. A false `--assume-random-order` gives the same first records as a better
-model in random order, so no check at that look can tell them apart. `tests/known_issues/test_untraced_gaps.py` shows these three and the largest shortfall.
+**Later.** [Gates now pool the filled runs](fitted-gate-margins.md), and the fitted factors are gone.
 
 **Test.** `tests/cli/test_gate_fill_property.py`, and the first four tests in `tests/cli/test_gate_readings.py`.

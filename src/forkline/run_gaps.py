@@ -13,6 +13,7 @@ from forkline.records.export_mark import (
     SURPLUS_EXPORT_FIELD,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import LATE_EXPORT_FIELD
 from forkline.results import Result
 from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo, get_method_fields
 
@@ -99,6 +100,10 @@ def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
     surplus = ""
     if run.expected_workers and not (gap or is_late):
         surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))
+        if run.has_late_records:
+            marks[LATE_EXPORT_FIELD] = (
+                f"the export of run {run.run_id!r} omits late records, so gate the run itself"
+            )
     return marks | {OPTIONS_EXPORT_FIELD: text, SURPLUS_EXPORT_FIELD: surplus}
 
 

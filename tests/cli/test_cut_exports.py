@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from forkline.cli import sandbox_submit
 from forkline.records.export_delimiters import DelimiterCounter, ExportDelimiters
 from tests.cli.test_gate_readings import client, create_run
 
@@ -41,3 +42,11 @@ def test_delimiters_are_counted_across_chunks(size):
     text = (start + delimiters.add_end(b"}\n")) * 3 + start + b"}\n"
     chunks = [text[offset : offset + size] for offset in range(0, len(text), size)]
     assert (list(counter.scan_chunks(chunks)), counter.open_export_count) == (chunks, 1)
+
+
+def test_sandbox_command_submits_no_cut_export(cluster, tmp_path, capsys):
+    path = tmp_path / "cut.jsonl"
+    path.write_bytes(ExportDelimiters().add_start(b'{"worker_id":"w","estimate":1}\n'))
+    with pytest.raises(SystemExit):
+        sandbox_submit.main(["run", str(path), "--url", cluster.urls[0]])
+    assert "not its last" in capsys.readouterr().err

@@ -126,6 +126,13 @@ def test_gate_covers_late_records_of_reported_workers(
     create_run_with_late_records(client, run_id, late_score)
     run_on_cluster("check", run_id, "--at-least=0.7", exit_code=exit_code)
     run_on_cluster("check", run_id, "--at-least=0.7", "--allow-incomplete")
+    for name in "export.csv", "export.jsonl":
+        run_on_cluster("runs", "export", run_id, "-o", name)
+        assert "late" in run_on_cluster("check", name, "--at-least=0.7", exit_code=4).stderr
+    run_on_cluster("runs", "submit", f"{run_id}-copy", "export.jsonl", "--create", "--seal")
+    run_on_cluster("runs", "export", f"{run_id}-copy", "-o", "copy.jsonl")
+    for name in f"{run_id}-copy", "copy.jsonl":
+        run_on_cluster("check", name, "--at-least=0.7", exit_code=4)
 
 
 @pytest.mark.parametrize(("late_score", "expected"), [(0, "inconclusive"), (1, "a_higher")])

@@ -1,8 +1,8 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
+from msgspec.structs import replace
+
 import forkline
-from tests.cli.conftest import run_command, run_on_cluster
-from tests.cli.test_filled_runs import client, create_run_with_late_records
 from tests.cli.test_gate_fill_property import gate_records
 from tests.cli.test_gate_rule import (
     BETTER,
@@ -11,9 +11,8 @@ from tests.cli.test_gate_rule import (
     expect_workers,
     gate_result,
 )
-from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
-
-__all__ = ["client", "run_command", "run_on_cluster"]
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.test_early_and_errored_attempts import compute_early_interval
 
 
 @xfail_with_trigger("a test that most workers omit looks like a private test of the others")
@@ -55,10 +54,23 @@ def test_false_declaration_of_random_order_passes_no_worse_model(has_trigger):
     assert_correct(interval.lower < 0.6, interval)
 
 
-@xfail_with_trigger("the export of a run with expected workers does not show its late records")
-def test_gate_on_an_export_allows_for_late_records(client, run_on_cluster, run_id, has_trigger):
-    create_run_with_late_records(client, run_id, 0)
-    run_on_cluster("runs", "export", run_id, "-o", "export.jsonl")
-    with expect_no_error(AssertionError):
-        name = "export.jsonl" if has_trigger else run_id
-        run_on_cluster("check", name, "--at-least=0.7", exit_code=3)
+@xfail_with_trigger("a worker counts as finished with its first record")
+def test_early_gate_waits_for_further_records_of_a_worker(has_trigger):
+    first_records = build_records({test: 1 for test in WORSE if WORSE[test]})
+    result = replace(forkline.pool(first_records), expected_workers=len(first_records))
+    interval = gate_result(result, expected_tests=None if has_trigger else len(WORSE)).interval
+    assert_correct(interval.lower < 0.6, interval)
+
+
+@xfail_with_trigger("a prompt that few workers have can still be unseen after 44 workers")
+def test_sequential_interval_allows_for_a_rare_prompt(has_trigger):
+    records = [item | {"evidence": {"prompt": ["usual"]}} for item in build_records(BETTER, 50)]
+    if not has_trigger:
+        scores = dict.fromkeys(records[0]["scores"], 0)
+        records[0] |= {"scores": scores, "evidence": {"prompt": ["rare"]}}
+        records[1] |= {
+            "scores": dict.fromkeys(records[1]["scores"], 0),
+            "evidence": {"prompt": ["rare"]},
+        }
+    interval = compute_early_interval(records, 200)
+    assert_correct(interval.lower < 0.4, interval)

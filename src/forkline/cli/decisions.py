@@ -18,7 +18,6 @@ from forkline.cli.options import (
 )
 from forkline.cli.text import escape_text, print_diagnostic, print_json
 from forkline.errors import InvalidRequestError
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 
 if TYPE_CHECKING:
     from forkline.cli.gate_rule import Assumptions, Gate, GateInput, GateInterval
@@ -173,7 +172,7 @@ def _build_filled_gate(
     runs = [
         dataclasses.replace(
             _build_gate_input(source, result),
-            gaps=source.gaps or source.survey.list_marks(INCOMPLETE_EXPORT_FIELD),
+            gaps=source.gaps or source.survey.list_marked_gaps(),
             has_uneven_workers=source.survey.has_uneven_workers,
             late_records=source.read_late_records()
             if isinstance(source, RunSource) and not assumptions.allow_incomplete

@@ -13,6 +13,7 @@ from forkline.cli.text import format_count, print_json
 from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
 from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
+from forkline.records.export_delimiters import DelimiterCounter
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE
 
 
@@ -50,6 +51,10 @@ async def _submit_file(arguments: argparse.Namespace) -> None:
             f"{arguments.file} is marked with {INCOMPLETE_EXPORT_FIELD}; submit it with "
             "`forkline runs submit --allow-incomplete`, which marks the run too"
         )
+    delimiters = DelimiterCounter()
+    [body] = delimiters.scan_chunks([body])
+    if delimiters.open_export_count > 0:
+        raise RunIncompleteError(f"{arguments.file} has an export's first record, and not its last")
     batch = RequestBatch(body, record_count=None)
     async with AsyncClient(
         arguments.url,

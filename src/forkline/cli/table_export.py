@@ -23,6 +23,7 @@ from forkline.records.export_mark import (
     SURPLUS_EXPORT_FIELD,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_limits import LATE_EXPORT_FIELD
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 ROWS_PER_BATCH = 2**16
@@ -134,6 +135,8 @@ class _ExportSummary:
         self.counts[bool(record.scores)] += 1
         self.marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
         self.marks.pop(SURPLUS_EXPORT_FIELD, None)  # `list_omissions` has what follows from it
+        if late := self.marks.pop(LATE_EXPORT_FIELD, None):
+            self.marks.setdefault(INCOMPLETE_EXPORT_FIELD, late)
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= any(not text or text != text.strip() for text in texts)
         self.imports.add_record(record.worker_id, record.scores, metadata)

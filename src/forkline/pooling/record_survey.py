@@ -11,6 +11,7 @@ from forkline.records import canonical
 from forkline.records.encoding import rank_metadata
 from forkline.records.export_mark import read_export_marks
 from forkline.records.record_layout import RECORD_ID_SIZE, TEST_CASE_MASK
+from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, LATE_EXPORT_FIELD
 
 _OTHER_MASKS = bytes(mask for mask in range(256) if not mask & TEST_CASE_MASK)
 
@@ -87,6 +88,10 @@ class RecordSurvey:
         """Return the distinct values of the export mark `field`."""
         marks = {mark for row in self._rows.values() for mark in row.marks}
         return sorted(text for name, text in marks if name == field)
+
+    def list_marked_gaps(self) -> list[str]:
+        """Return sentences on what the runs lack from which the records were exported."""
+        return self.list_marks(INCOMPLETE_EXPORT_FIELD) + self.list_marks(LATE_EXPORT_FIELD)
 
     def collect_imports(self, name: str, is_export: bool = False) -> ImportedRecords:
         """Return the descriptions of the imported records. `name` is that of their run."""

@@ -14,7 +14,6 @@ from forkline.pooling.filling.filled_gate import FilledGate
 from forkline.pooling.gate_intervals import Assumptions, GateInput, compute_difference_interval
 from forkline.pooling.record_survey import RecordSurvey
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 from forkline.results import ComparedTestCounts, Comparison, ScoreDifference, Verdict
 from forkline.schema import PoolingOptions
 
@@ -52,7 +51,7 @@ def build_gate_inputs(
     runs, all_scores = [], []
     for side, (name, result) in enumerate((("A", comparison.a), ("B", comparison.b))):
         survey, conflict = surveys[side], None
-        gaps = survey.list_marks(INCOMPLETE_EXPORT_FIELD)
+        gaps = survey.list_marked_gaps()
         try:
             imports = survey.collect_imports(name, is_export=result.run_id is None)
             gaps += imports.list_gaps(result.worker_count, result.expected_workers)

@@ -15,7 +15,13 @@ INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run la
 OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
 # The run's workers beyond the expected ones. Only imported records without a worker ID have it.
 SURPLUS_EXPORT_FIELD = "forkline_surplus_workers"
-EXPORT_FIELDS = (INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD, SURPLUS_EXPORT_FIELD)
+LATE_EXPORT_FIELD = "forkline_late_records"  # a sentence; only gates refuse it
+EXPORT_FIELDS = (
+    INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    SURPLUS_EXPORT_FIELD,
+)
 MAX_MARKED_METADATA_SIZE = 2 * MAX_METADATA_SIZE  # the marks count only toward this limit
 MAX_METADATA_DEPTH = 32
 MAX_METRICS_PER_RECORD = 64

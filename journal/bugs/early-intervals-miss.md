@@ -1,0 +1,21 @@
+# Sequential intervals missed, also in random order
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With an easy shared suite, 10 of 10 intervals missed after 12 of 500 workers. With 85% of the workers on one prompt or cluster,
+64% of runs covered at all looks. A false `--assume-random-order` was never noticed.
+
+**Cause.** The interval was scaled around the provisional mix of shared and private tests, and waited only for a second fork.
+
+**Fix.** It also covers the estimate projected to the final share of private tests, with their sampling error. Runs with prompts, models or one
+cluster wait for 44 workers, after which a group of a tenth is unseen in under 1%. A gate refuses the assumption at four standard errors if position
+predicts score, or if the baseline scores differently on the reported tests.
+
+**Cost.** Such runs stop no earlier than at 44 workers, or three quarters of a small run, unless the kinds are fixed.
+
+**Wrong guess.** A linear trend missed sorted scores, because an export lists each ingress's records in turn. The serial correlation finds them.
+
+**Open.** A rarer group, and first workers that all pass, give the same records as a run without that group and as a better model. No check at that
+look can tell them apart. `tests/known_issues/test_untraced_gaps.py` shows both.
+
+**Test.** `tests/pooling/test_early_and_errored_attempts.py`, and `test_assumed_random_order_is_checked`.

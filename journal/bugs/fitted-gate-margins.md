@@ -1,0 +1,36 @@
+# A gate passed where the filled run did not
+
+**Found by** independent testers (models).
+
+**How it showed.** For omitted tests, a gate's interval was narrower than the filled run's in 9 of 2,369 scored designs, by up to 0.28, and in 37 of
+1,783 of means. Workers that omitted a fifth of their attempts on a shared suite gained 0.15. Missing workers were never in a fork of their own.
+
+**Cause.** The margins were formulas with fitted factors. The methods have tests and switches that no formula follows, and they change.
+
+**Fix.** `pooling/filling/` builds the filled records and pools them with the unchanged method. The command line, the library and the root of a
+reduce call the same `FilledGate`. The formulas remain without their fitted factors, as a first stage that spares most polls the second.
+With the second stage, no bound was short in 2,428 new designs of nine kinds, with both methods.
+
+**What holds by construction** is that the gate covers each placement that it tries. For one missing worker or test in a run of up to 64 workers and
+31,000 scores, these are all placements among the reported workers. Otherwise they are the extremes: the spread of groups is convex in the weight
+that each gets, until a small fork saturates. For the placements between them that is an argument and a measurement, and no proof.
+
+**Cost.** Gates download their runs, and a cluster's comparison scans both. With 5 of 40,000 workers missing, `check` takes 11 s and `compare` 39 s.
+Three omitted tests of 1,000 move a bound by 0.007, where it was under 0.005, because one worker may have failed all three. Unequally large workers
+that each sample most of one suite on purpose need `--allow-incomplete`.
+
+**Wrong guesses.** At first any missing worker could be a new fork. The methods measure the spread of forks with equal weights, so 5 missing workers
+of 40,000 took a lower bound from 0.80 to 0.45. The first search also tried every position with each overlap at both ends, and took 125 s.
+
+**Open**, each with a test in `tests/known_issues/test_untraced_gaps.py`:
+
+- A small unreported fork, or another snapshot. The records are the same whether or not it exists, so a gate must allow for it always or never.
+  Always gives the 0.45 above for every forked run that lacks a worker. A new fork therefore has at least half the workers of its smallest sibling.
+  This is a choice against the strict rule. The scores of such a fork still count as the worst.
+- An attempt that most workers omit. The records equal those of a shared suite with private tests, which is the ordinary design.
+- A further record of a worker that has reported. The records equal those of a finished run. `--expected-tests` says which it is.
+
+A gate also ignores the warning `informative_branch_size` of a filled run. Failures that are put into one fork make it the largest and the worst, so
+the search itself would cause that warning.
+
+**Test.** `tests/cli/test_filled_runs.py`, one of which changes the method, and `tests/cli/test_gate_fill_property.py`.
