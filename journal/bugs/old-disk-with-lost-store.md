@@ -17,6 +17,10 @@ store first, as for an empty disk, and it recovers its open runs even after a cl
 **Wrong guesses.** That withholding the vote suffices. Appends ask no home group: A recovered the stream from B, which was cut off from the
 restored etcd, and then acknowledged a record with C after the seal. A peer's listing now reports the fence.
 
+That a recovery with every node is safe. In one of about 5,400 seeds the restored etcd took a pin, so the disks had two histories, and A's copy counted
+as a vote against B's seal. A disk that is yet to be admitted may now have held any value that its own history allows. If two values
+remain possible, the recovery needs `--allow-missing-nodes`.
+
 **Cost.** With R = 3, one node down and another just rebooted, nothing is served. A recovery with a node down needs that node on an empty
 directory, or marks its open runs with `lost_disks`.
 

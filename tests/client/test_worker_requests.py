@@ -1,6 +1,5 @@
 """The records of one worker share a request, which `auto_seal` cannot split."""
 
-
 import pytest
 
 from forkline import Client, Record

@@ -109,7 +109,7 @@ def test_restarts_beside_a_stopped_node_and_missing_archives(start_cluster: Star
             (node.data_directory / "archives").rename(node.data_directory / "moved")
             shutil.rmtree(node.data_directory / "log")  # it could rebuild the archives
         for index in range(3):
-            cluster.restart_node(index)
+            cluster.restart_node(index, wait=False)  # a damaged disk is ready only with its peers
         wait_for_problem(client, "lacks the archives of")
         assert run_command(cluster, "cluster", "status")[0] == ExitCode.CHECK_FAILED
         node.stop()

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from forkline.metadata.registry import CLUSTER_ID_KEY
 from forkline.metadata.store import Entry
@@ -21,6 +22,7 @@ from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     RUN_ID,
     assert_blocked_until_volumes_return,
+    call_ingress,
     create_run,
     delete_files,
     get_problems,
@@ -35,6 +37,7 @@ from tests.simulator.unchecked_steps import (
     get_outcome,
     get_result,
     get_run,
+    get_stored_run,
     pin_run,
     restart_with_settings,
     simulate,
@@ -292,3 +295,56 @@ def test_empty_disks_found_no_cluster_beside_running_nodes_with_runs(monkeypatch
         assert "has runs that this metadata store lacks" in (await get_problems(founders[0]))[0]
 
     simulate(steps, node_count=9)
+
+
+def test_rebooted_disk_is_no_evidence_against_a_seal_in_a_recovery():
+    """The restored store takes a pin, so the disks hold two histories of the run."""
+
+    async def steps(cluster):
+        first, holder, third = cluster.machines
+        await create_run(third)
+        await submit_records(third, [0])
+        await stop_cleanly([third])
+        image, old_volume = cluster.metadata.take_image(), copy_volume(first, is_block_copy=True)
+        await submit_records(first, [1])
+        document = await seal_run(first)
+        take_offline([first, holder])
+        cluster.replace_store(image._replace(revision=cluster.metadata.revision))
+        first.file_system.mount_volume(old_volume)
+        bring_online([first])
+        await start_machines(cluster.machines)
+        registry = third.ingress.cluster._context.registry
+        run = await call_ingress(third, lambda _: registry.get_run(RUN_ID))
+        assert await call_ingress(
+            third, lambda _: registry.replace_run(replace(run, pin_version=1), run)
+        )
+        await asyncio.sleep(2)
+        bring_online([first, holder])
+        await recover_with_machines(cluster, cluster.machines)
+        assert (await get_run(third)).state == "sealed"
+        assert await seal_run(third) == document
+
+    simulate(steps)
+
+
+def test_rebooted_majority_outvotes_a_second_creation_in_a_recovery():
+    async def steps(cluster):
+        *majority, third = cluster.machines
+        await stop_cleanly([third])
+        image = cluster.metadata.take_image()
+        await create_run(majority[0])
+        run = get_stored_run(cluster)
+        take_offline(majority)
+        cluster.replace_store(image._replace(revision=cluster.metadata.revision))
+        await start_machines([third])
+        other = run.replace_stream(run.primary_stream.stream_id, opened_at=run.created_at + 1)
+        await call_ingress(
+            third, lambda i: i.cluster._context.registry.restore_runs([(other, None)])
+        )
+        await restart_with_settings([third])
+        assert third in list_holders(cluster, f"runs/{RUN_ID}")
+        bring_online(majority)
+        await recover_with_machines(cluster, cluster.machines)
+        assert (await get_run(third)).created_at == run.created_at
+
+    simulate(steps)

@@ -104,7 +104,7 @@ class Handoffs:
         replies = await call_replicas(context.transport, requests, bool, STEP_TIMEOUT_SECONDS)
         if len(replies) < len(peers) and sum(replies.values()) < group.quorum_size:
             silent_names = ", ".join(peer for peer in peers if peer not in replies)
-            raise UnavailableError(f"the new disk does not vote until {silent_names} answers")
+            raise UnavailableError(f"the node does not vote until {silent_names} answers")
 
     async def _follow_layout(self) -> None:
         """Copy the slots of a handoff that has ended without this node."""

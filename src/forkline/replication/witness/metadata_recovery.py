@@ -59,6 +59,7 @@ from forkline.replication.witness.forced_recovery import (
 )
 from forkline.replication.witness.store_scan import rewrite_entries, verify_entries
 from forkline.replication.witness.store_witness import Witness
+from forkline.replication.witness.unverified_disks import list_uncertain_nodes
 from forkline.replication.witness.witness_messages import CopyPage, ListCopies, StaleMetadataError
 from forkline.replication.witness.witness_store import Completeness, WitnessHeader, WitnessStore
 from forkline.rpc.transport import Endpoint, Handlers, call_replicas
@@ -155,6 +156,7 @@ class _Recovery:
         self._serve = serve
         self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
         self._last_forced_number = 0  # the highest of the store and the rebuild's disks
+        self._voted_revisions: dict[str, int] = {}  # of the rebuild's disks that may be old
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
@@ -325,8 +327,10 @@ class _Recovery:
 
     async def _list_copies(self, request: ListCopies) -> CopyPage:
         runs = await self._witness.list_runs(request.after, request.limit)
-        forced_number = self._copies.header.generation.last_forced_number
-        return CopyPage(runs, self._get_completeness(), self._witness.layout, forced_number)
+        header = self._copies.header
+        forced_number = header.generation.last_forced_number
+        revision = None if self._local_checkpoint.is_continuous else header.voted_revision
+        return CopyPage(runs, self._get_completeness(), header.layout, forced_number, revision)
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
@@ -350,6 +354,9 @@ class _Recovery:
         pages = {n: p for n, p in pages.items() if p.last_forced_number == self._last_forced_number}
         missing = names - {n for n, page in pages.items() if page.completeness == "complete"}
         removed = nodes.keys() - names
+        self._voted_revisions = {
+            n: p.voted_revision for n, p in pages.items() if p.voted_revision is not None
+        }
         stored_layout, _ = await self._registry.read_layout()
         self._layouts = _select_layouts([page.layout for page in pages.values()], stored_layout)
         try:
@@ -423,14 +430,16 @@ class _Recovery:
     def _choose_value(
         self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
     ) -> Run:
-        run = choose_run(stored, copies, missing | removed, self._layouts) if copies else stored
+        uncertain = missing | removed | list_uncertain_nodes(copies, self._voted_revisions)
+        run = choose_run(stored, copies, uncertain, self._layouts) if copies else stored
         if run is None and self._context.settings.allow_missing_nodes:
             run, self._is_forced = choose_run(stored, copies, (), self._layouts), True
         if run is None:
             run_id = next(iter(copies.values())).run_id
             raise MissingWitnessError(
                 f"the nodes {', '.join(copies)} disagree about run {run_id!r}; "
-                f"start {', '.join(sorted(missing | removed))} on their disks"
+                f"start {', '.join(sorted(uncertain))} on their latest disks, or add "
+                "--allow-missing-nodes"
             )
         if missing and not self._layouts[0].has_homes:
             # Runs that no responding node has seen may have as few replicas as this one.
@@ -488,6 +497,7 @@ class _Recovery:
             anchor=None,
             second_anchor=None,
             notified_revision=0,
+            voted_revision=0,
         )
         await self._copies.write(header, nodes={})
 

@@ -359,6 +359,7 @@ class Witness:
             anchor=anchor,
             second_anchor=second_anchor,
             completeness=self._compute_completeness(nodes or {}),
+            voted_revision=anchor.revision if anchor and self.may_vote else stored.voted_revision,
         )
         header = replace(header, **fields)
         nodes = None if nodes == self.copies.nodes else nodes

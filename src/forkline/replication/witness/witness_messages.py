@@ -139,3 +139,4 @@ class CopyPage(msgspec.Struct, frozen=True):
     completeness: Completeness
     layout: Layout
     last_forced_number: int  # of the disk's `Generation`
+    voted_revision: int | None  # as in `WitnessHeader`. None: the disk provably has all its votes
