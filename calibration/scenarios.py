@@ -179,7 +179,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "one_large_worker_noisy": lambda: Scenario(
             build_independent(1, 5000) + build_independent(20, 10),
             worker_stddev=0.2,
-            max_width_ratio=2.3,
+            max_width_ratio=3.2,
         ),
         "one_large_worker_weak_noise": lambda: Scenario(
             build_independent(1, 5000) + build_independent(20, 10),
@@ -211,13 +211,13 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             "pass_fail",
             0.5,
             max_bias=0.25,
-            max_width_ratio=4.5,
+            max_width_ratio=5.3,
         ),
         "branches_by_repository": lambda: Scenario(
             split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=6
         ),
         "shards_by_length": lambda: Scenario(
-            build_shards(range(5, 205, 5), 0.1), "gaussian", max_bias=0.25, max_width_ratio=3
+            build_shards(range(5, 205, 5), 0.1), "gaussian", max_bias=0.25, max_width_ratio=5.6
         ),
         "costs_by_length": lambda: Scenario(
             build_shards([20] * 50, 0.1, 5), "gaussian", max_bias=0.25, max_width_ratio=2.5

@@ -13,7 +13,6 @@ from hypothesis import strategies as st
 from forkline.errors import CorruptDataError
 from forkline.pooling.index import evidence_snapshot, holder_lists
 from forkline.pooling.index.arrays import EXPECTED_GROWTH_FACTOR, GrowingArray, MappingPool
-from forkline.pooling.index.fork_tree import NodeNames
 from forkline.pooling.index.kernel_threads import KernelThreads
 from forkline.pooling.index.key_table import KeyTable
 from forkline.pooling.index.record_chunk import iterate_large_chunks
@@ -157,17 +156,6 @@ def test_queries_on_dense_overlap_match_the_definition(
     assert np.array_equal(answer, weights @ overlaps)
     answer = snapshot.answer_query(OverlapQuery(ALL_KINDS_MASK, weights, groups))
     assert np.array_equal(answer, weights @ (overlaps * np.equal.outer(groups, groups)))
-
-
-@strategies.PROPERTY_SETTINGS
-@given(st.lists(st.text("a\0é\U0001f600", max_size=16), min_size=1), st.integers(0, 9))
-def test_node_names_rank_as_strings_do(suffixes, prefix_size):
-    names = ["a" * prefix_size + suffix for suffix in [*suffixes, suffixes[0] + "\0", suffixes[0]]]
-    encoded = [name.encode() for name in names]
-    data, bounds = np.frombuffer(b"".join(encoded), np.uint8), np.cumsum([0, *map(len, encoded)])
-    nodes = np.arange(len(names))
-    ranks = NodeNames(data, bounds, nodes).rank_nodes(nodes)
-    assert ranks.tolist() == list(map(sorted(set(names)).index, names))
 
 
 def test_kernel_threads_return_the_value_of_every_thread_that_has_begun():

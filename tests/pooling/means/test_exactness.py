@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "7b6049580c00f8d2690ad3291ec65c8e4e6a5aac3d28eff064ccc2d6d7cc94b0"
+    "forkline/4": "dffb913dcd51af42c9b7925acb39a145ce57980a19410cec3bbcda77fe46f71b"
 }
 
 

@@ -30,25 +30,6 @@ class NodeNames:
         names = [str(data[start:end], "utf-8") for start, end in spans]
         return np.array(names, np.object_) if np.ndim(nodes) else names[0]
 
-    def rank_nodes(self, nodes: Array) -> Array:
-        """Return the index of each node's name among the sorted, distinct names of `nodes`.
-
-        UTF-8 sorts like its code points. Each pass orders the names by their next 7 bytes, and then
-        by how many remain.
-        """
-        texts, ranks = self.texts[nodes], np.zeros(len(nodes), np.int64)
-        starts, sizes = self.bounds[texts], self.bounds[texts + 1] - self.bounds[texts]
-        for offset in range(0, sizes.max(initial=0), 7):
-            words = np.clip(sizes - offset, 0, 7).astype(np.uint64)
-            for index in range(offset, offset + 7):
-                octets = self.data.take(starts + index, mode="clip") * (index < sizes)
-                words |= octets.astype(np.uint64) << np.uint64(8 * (offset + 7 - index))
-            word_ranks = np.unique(words, return_inverse=True)[1]
-            ranks = np.unique(ranks * len(nodes) + word_ranks, return_inverse=True)[1]
-            if ranks.max() + 1 == len(nodes):
-                break
-        return ranks
-
 
 class ForkTree:
     """Interns each prefix of a path as a node: the pair of its parent and its last component.

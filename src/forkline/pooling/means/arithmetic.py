@@ -54,6 +54,11 @@ def compute_mean(weights: Floats, values: Floats) -> float:
     return center + sum_ordered(weights * (values - center)) / sum_ordered(weights)
 
 
+def are_discrete(estimates: Floats, sample_counts: Array) -> NDArray[np.bool_]:
+    """Return which `estimates` may be means of whole points or of their common fractions."""
+    return is_multiple(estimates * sample_counts, SCORE_STEP)
+
+
 def is_multiple(values: Floats, step: float) -> NDArray[np.bool_]:
     """Allow for the rounding to float32, up to a thousandth of `step`."""
     tolerances = np.minimum(np.abs(values) * _FLOAT32_TOLERANCE, step / 1000)

@@ -13,6 +13,28 @@ _MIN_TRUNK_TO_FORK_RATIO = 30
 _REPLICATE_SAMPLE_COUNT = 30
 
 
+def list_branchings(
+    nodes: Integers, parents: Integers, branch_depth: int | None, sample_counts: Floats
+) -> list[Integers]:
+    """Return the result of `find_branch_nodes`, and each other reading of the branches."""
+    # The forks within a dominant subtree count too, so that a small fork cannot hide them.
+    outer, inner = (
+        find_branch_nodes(nodes, parents, branch_depth, sample_counts, passes_small_forks)
+        for passes_small_forks in (False, True)
+    )
+    branchings = [outer] if (outer == inner).all() else [outer, inner]
+    is_branch = np.bincount(outer, minlength=len(parents)) > 0
+    is_above = np.zeros(len(parents), np.bool_)
+    ancestors = parents[is_branch]
+    while len(ancestors := np.unique(ancestors[ancestors > 0])):
+        is_above[ancestors], ancestors = True, parents[ancestors]
+    # Workers on the trunk inherit each other's effects. Only the first is distinct from the rest.
+    chain = np.flatnonzero(is_branch & is_above)
+    if branch_depth is None and len(chain) > 1:
+        branchings.append(np.where(outer == chain[0], chain[0], chain[1]))
+    return branchings
+
+
 def find_branch_nodes(
     nodes: Integers,
     parents: Integers,

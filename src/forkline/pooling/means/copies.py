@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import (
-    SCORE_STEP,
+    are_discrete,
     compute_mean,
     is_multiple,
     normalize_weights,
@@ -181,11 +181,6 @@ def _find_clones(columns: RecordColumns, sets: Integers) -> tuple[Integers, Mask
             is_first[:] = True
     outcomes[rows] = rows[is_first][np.cumsum(is_first) - 1]
     return outcomes, may_be_chance
-
-
-def are_discrete(estimates: Floats, sample_counts: Array) -> Mask:
-    """Return which `estimates` may be means of whole points or of their common fractions."""
-    return is_multiple(estimates * sample_counts, SCORE_STEP)
 
 
 def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:

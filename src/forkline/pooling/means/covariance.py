@@ -5,10 +5,16 @@ m * sqrt(variance_i * variance_j / (k_i * k_j)).
 """
 
 from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_fixed_point_scale, sum_by_group, sum_ordered
+from forkline.pooling.means.arithmetic import (
+    compute_fixed_point_scale,
+    hash_integers,
+    sum_by_group,
+    sum_ordered,
+)
 from forkline.pooling.queries import (
     Floats,
     Integers,
@@ -16,6 +22,7 @@ from forkline.pooling.queries import (
     OwnerQuery,
     RecordColumns,
     Rounds,
+    gather_rounds,
 )
 from forkline.records.record_layout import ALL_KINDS_MASK
 
@@ -84,6 +91,25 @@ class View:
         omitted = (counts + np.asarray(self.omitted_counts, np.int64))[order]
         counts[order] = answer[: len(order)] - omitted
         return counts, int(answer[-1] - omitted.sum())
+
+    def hash_shared_ids(self) -> Rounds[Integers]:
+        """Return equal keys for rows that differ only in IDs that no other row holds."""
+
+        def sum_weights() -> Rounds[Integers]:
+            [answer] = yield [OverlapQuery(self.mask, weights)]
+            sums: Integers = answer[0, self.rows]
+            return sums
+
+        limit = int(compute_fixed_point_scale(len(self.rows) * self.max_size))
+        weights = np.zeros((1, self.record_count), np.int64)
+        weights[0, self.rows] = hash_integers(self.rows) % np.uint64(limit)
+        tasks: list[Rounds[Any]] = [
+            sum_weights(),
+            self.count_owned_ids(np.arange(len(self.rows)), True),
+        ]
+        sums, (private_counts, _) = yield from gather_rounds(tasks)
+        keys: Integers = sums - private_counts * weights[0, self.rows]
+        return keys
 
 
 def build_view(columns: RecordColumns, mask: int, rows: Integers) -> View:

@@ -1,5 +1,6 @@
 """Runs the steps of the method. A `Fit` does not depend on the confidence level."""
 
+import itertools
 import math
 from dataclasses import dataclass, replace
 from typing import Any
@@ -14,8 +15,8 @@ from forkline.pooling.means.arithmetic import (
 )
 from forkline.pooling.means.branches import (
     compute_sample_relevance,
-    find_branch_nodes,
     is_declared_fork,
+    list_branchings,
 )
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
@@ -40,9 +41,10 @@ from forkline.pooling.means.score_model import (
     select_score_model,
 )
 from forkline.pooling.means.undeclared import Agreement, measure_agreement
-from forkline.pooling.means.units import Units, list_worker_identities
+from forkline.pooling.means.units import Units, find_batches, list_worker_identities
 from forkline.pooling.means.views import FLAT_KIND, GROUPING_KINDS, list_sample_masks, select_views
 from forkline.pooling.means.weighting import choose_weights
+from forkline.pooling.means.worker_sizes import EqualWorkers, fit_equal_workers
 from forkline.pooling.queries import (
     DistinctQuery,
     Floats,
@@ -84,29 +86,42 @@ class Fit:
     floor_error: float  # that of the distinct evidence of `units`
     forks: SiblingFit | None  # with equal weights from the branches down, if forks are uneven
     siblings: SiblingFit | None  # the same from the root down, if weights may predict scores
+    equal_workers: EqualWorkers | None  # if the workers' sample counts may predict their scores
     attempt_shifts: list[float]  # by which the mean may be lower and higher, given its attempts
     readings: tuple["Fit", ...] = ()  # with other originals, workers or branches
 
 
 def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     """Fit the method to at least one record."""
-    tasks, depth = [], options.branch_depth
-    for workers in list_worker_identities(columns):
-        for units in (yield from list_readings(replace(columns, worker_indexes=workers), depth)):
-            tree = columns.node_indexes[units.rows], columns.node_parents
-            # The forks within a dominant subtree count too, so that a small fork cannot hide them.
-            outer, inner = (
-                find_branch_nodes(*tree, depth, units.sample_counts, passes_small_forks)
-                for passes_small_forks in (False, True)
-            )
-            for unit_nodes in [outer] if (outer == inner).all() else [outer, inner]:
-                tasks.append(_fit_units(columns, units, unit_nodes, options))
-    fit, *readings = yield from gather_rounds(tasks)
+    tasks = [_fit_readings(columns, each, options) for each in list_worker_identities(columns)]
+    fits = yield from gather_rounds([*tasks, _fit_batches(columns, options)])
+    fit, *readings = itertools.chain(*fits)
     # A clone that the estimate leaves out may have IDs of its own.
     sets, distinct_evidence = columns.test_set_indexes, fit.distinct_evidence
     if len(rows := np.flatnonzero(np.isin(sets, sets[fit.units.records]))) > len(fit.units.records):
         distinct_evidence = yield from _count_distinct_evidence(columns, rows)
     return replace(fit, readings=tuple(readings), distinct_evidence=distinct_evidence)
+
+
+def _fit_batches(columns: RecordColumns, options: MethodOptions) -> Rounds[list[Fit]]:
+    batches = yield from find_batches(columns)
+    return [] if batches is None else (yield from _fit_readings(columns, batches, options))
+
+
+def _fit_readings(
+    columns: RecordColumns, workers: Integers, options: MethodOptions
+) -> Rounds[list[Fit]]:
+    """Fit each choice of originals and branches, with a unit for each of `workers`."""
+    depth, parents = options.branch_depth, columns.node_parents
+    readings = yield from list_readings(replace(columns, worker_indexes=workers), depth)
+    tasks = [
+        _fit_units(columns, units, nodes, options)
+        for units in readings
+        for nodes in list_branchings(
+            columns.node_indexes[units.rows], parents, depth, units.sample_counts
+        )
+    ]
+    return (yield from gather_rounds(tasks))
 
 
 def _fit_units(
@@ -158,10 +173,11 @@ def _fit_units(
     if not scale.bounds:
         sample_count = score_variance / agreement.total_variance
         degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
-    forks = siblings = None
+    forks = siblings = equal_workers = None
     if options.branch_depth != 0:
         sizes = discounts * units.sample_counts
         forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights, sizes)
+        equal_workers = fit_equal_workers(columns.node_indexes[units.rows], units, weights)
     return Fit(
         units=units,
         scale=scale,
@@ -183,6 +199,7 @@ def _fit_units(
         floor_error=distinct_evidence.standard_error,
         forks=forks,
         siblings=siblings,
+        equal_workers=equal_workers,
         attempt_shifts=(
             bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights)
         ).tolist(),

@@ -6,11 +6,10 @@ If its shared IDs are that many, all of its private IDs may be observations.
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import compute_fixed_point_scale, hash_integers
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.units import select_one_row
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
-from forkline.pooling.queries import Integers, OverlapQuery, RecordColumns, Rounds
+from forkline.pooling.queries import Integers, RecordColumns, Rounds
 from forkline.records.record_layout import ALL_KINDS_MASK, UNSPECIFIED_KIND_MASK
 
 # A few IDs are a setting, not a shard, if more evidence sets than this hold them, or most do.
@@ -31,12 +30,7 @@ def group_flat_lists(columns: RecordColumns) -> Rounds[tuple[Integers, Integers]
     may_be_copy = private_counts <= np.maximum(0, excess_counts[view.rows])
     if not private_counts[may_be_copy].any():
         return None
-    # The sum of the hashes of each shared ID's holders is equal for sets that share the same IDs.
-    limit = int(compute_fixed_point_scale(len(view.rows) * view.max_size))
-    weights = np.zeros((1, len(sets)), np.int64)
-    weights[0, view.rows] = hash_integers(view.rows) % np.uint64(limit)
-    [[sums]] = yield [OverlapQuery(ALL_KINDS_MASK, weights)]
-    keys = sums[view.rows] - private_counts * weights[0, view.rows]
+    keys = yield from view.hash_shared_ids()
     _, groups, sizes = np.unique(keys, return_inverse=True, return_counts=True)
     is_setting = sizes[groups] > min(_MAX_ATTEMPT_COUNT, len(groups) // 2)
     may_be_copy &= ~is_setting | (view.sizes - private_counts >= MIN_SAMPLE_ID_COUNT)

@@ -79,6 +79,11 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
     below = inner.below + fit.relevance * max(0.0, below - inner.below)
     above = inner.above + fit.relevance * max(0.0, above - inner.above)
+    if workers := fit.equal_workers:
+        value = compute_critical_value(confidence)
+        square = value * value * workers.added_variance
+        below = max(below, math.sqrt(below * below + square) - workers.shift)
+        above = max(above, math.sqrt(above * above + square) + workers.shift)
     if forks := fit.forks:  # Selection by score does not bias the mean with equal weights.
         term = compute_effect_terms(fit, confidence, forks)[0]
         equal = _compute_margins(fit, confidence, mean + forks.shift, variance, term)

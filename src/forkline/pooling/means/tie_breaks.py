@@ -53,7 +53,7 @@ class TieBreaker:
             columns.evidence_set_hashes, columns.test_set_hashes, columns.sample_counts, *ranks
         )
         for _ in range(_REFINEMENT_COUNT):
-            node_hashes, worker_hashes = np.zeros((2, len(parents)), np.uint64)
+            node_hashes, worker_hashes = np.zeros((2, max(len(parents), len(nodes))), np.uint64)
             np.add.at(node_hashes, nodes, hashes)
             np.add.at(worker_hashes, workers, hashes)
             for level in levels[::-1]:

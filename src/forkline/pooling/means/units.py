@@ -4,12 +4,16 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import sum_by_group
+from forkline.pooling.means.arithmetic import are_discrete, sum_by_group
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK
+
+# If at most this fraction of a large run's records have other evidence than their worker's first,
+# they are re-executions, which saves a second fit.
+_MAX_SPECULATIVE_FRACTION, _LARGE_RECORD_COUNT = 0.06, 2000
 
 
 @dataclass(frozen=True)
@@ -46,6 +50,34 @@ def list_worker_identities(columns: RecordColumns) -> list[Integers]:
     return [paths] if is_local else [workers, paths]
 
 
+def find_batches(columns: RecordColumns) -> Rounds[Integers | None]:
+    """Return the batch of each record, or None if each path has only one.
+
+    Records of one path with other tests or other shared IDs may be further work, and no
+    re-executions. Equal estimates are a re-execution, unless discrete scores can tie by chance.
+    """
+    paths, sets = columns.node_indexes, columns.evidence_set_indexes
+    rows, repeats = np.arange(len(paths)), np.flatnonzero(np.bincount(paths)[paths] > 1)
+    further_count = len(np.unique((paths * len(rows) + sets)[repeats])) - len(
+        np.unique(paths[repeats])
+    )
+    if further_count <= _MAX_SPECULATIVE_FRACTION * len(rows) * (len(rows) > _LARGE_RECORD_COUNT):
+        return None
+    view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
+    evidence = np.stack([columns.test_set_indexes, (yield from view.hash_shared_ids())[sets]])
+    is_discrete = are_discrete(columns.estimates, columns.sample_counts)
+    # Each record joins the batch of the first one with its evidence, and then with its estimate.
+    batches = rows.copy()
+    for keys in (evidence, np.where(is_discrete, evidence, columns.estimates.view(np.int64))):
+        leaders = repeats[batches[repeats] == repeats]
+        leaders = leaders[np.argsort(columns.estimates[leaders], kind="stable")]
+        table = np.vstack([paths, keys]).T[leaders]
+        _, firsts, groups = np.unique(table, return_index=True, return_inverse=True, axis=0)
+        batches[leaders] = leaders[firsts][groups.ravel()]
+    batches = np.unique(batches[batches], return_inverse=True)[1]
+    return batches if batches.max() >= np.count_nonzero(np.bincount(paths)) else None
+
+
 def build_units(
     columns: RecordColumns, records: Integers, clone_counts: Integers, ties: TieBreaker
 ) -> Rounds[Units]:
@@ -62,22 +94,21 @@ def build_units(
     rows, is_repeated = select_one_row(workers, records), np.bincount(workers)[workers] > 1
     repeats, repeaters = records[is_repeated], workers[is_repeated]
     overlaps, sets = np.zeros(len(records)), columns.evidence_set_indexes
-    if differs := (sets[records] != sets[rows][workers]).any():
+    if (sets[records] != sets[rows][workers]).any():
         view, ones = build_view(columns, ALL_KINDS_MASK, records), np.ones(len(records))
         total, own = yield from gather_rounds(
             view.multiply_overlaps(ones, groups=groups) for groups in (None, workers)
         )
         overlaps = np.rint(total) - np.rint(own)
     nodes = columns.node_indexes[records]
-    differs |= (nodes != columns.node_indexes[rows][workers]).any()
     branches = find_branch_nodes(nodes, columns.node_parents)
     branch_sizes = np.bincount(branches)[branches]
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
     keys = columns.estimates[records], -branch_sizes, -sample_counts, -overlaps, workers
-    hashes = (
-        [ties.rank_nodes(nodes[is_repeated]), ties.get_record_hashes(repeats)] if differs else []
-    )
-    order = np.lexsort([*hashes, *(key[is_repeated] for key in keys)])
+    order = np.lexsort(repeat_keys := [key[is_repeated] for key in keys])
+    if np.all([np.diff(key[order]) == 0 for key in repeat_keys], axis=0).any():
+        last = ties.rank_nodes(nodes[is_repeated]), ties.get_record_hashes(repeats)
+        order = np.lexsort([*last, *repeat_keys])
     selected = order[np.diff(repeaters[order], prepend=-1) > 0]
     rows[repeaters[selected]] = repeats[selected]
     offsets = columns.estimates[records] - columns.estimates[rows][workers]
@@ -98,7 +129,7 @@ def build_units(
 
 
 def select_one_row(groups: Integers, rows: Integers) -> Integers:
-    """Return any one of the `rows` of each group. `groups` are numbered without gaps."""
+    """Return any one of the `rows` of each group. An empty group has an undefined row."""
     selected = np.empty(groups.max() + 1, np.int64)
     selected[groups] = rows
     return selected
