@@ -97,6 +97,9 @@ def test_removing_a_destroyed_node_restores_replication(start_cluster: StartClus
 
     cluster.kill_node(1)
     cluster.kill_node(2)
+    # The home group needs a second node, but only node-3 can supply the records.
+    shutil.rmtree(cluster.nodes[2].data_directory / "archives")
+    cluster.restart_node(2)
     with forkline.Client(cluster.urls) as client:
         assert_pools(client.get_result("open"), list(client.export_records("open")))
 
