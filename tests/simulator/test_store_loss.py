@@ -10,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.metadata.registry import ACTIVE_PREFIX, RUNS_PREFIX
+from forkline.metadata.model import Node, decode_value
+from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, RUNS_PREFIX
 from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX, HISTORIES_PREFIX
 from forkline.replication.witness.store_witness import Witness
 from forkline.schema import RunConfig
@@ -441,5 +442,26 @@ def test_interrupted_start_does_not_make_a_disk_look_rolled_back():
             restart_to_recover(machine)
         await asyncio.sleep(4)
         assert await script.client.get_result(b) == "ok"
+
+    run_script(steps)
+
+
+def test_node_takes_another_epoch_if_the_store_has_given_its_own_to_another_machine():
+    async def steps(script):
+        cluster, original = script.cluster, script.cluster.machines[0]
+        image = cluster.metadata.take_image()
+        outage = block_store(script, [machine.replica_name for machine in cluster.machines[1:]])
+        await script.restart(original)
+        await asyncio.sleep(0.2)
+        newer_image = cluster.metadata.take_image()
+        original.lose_power()
+        cluster.replace_store(image)
+        (successor := cluster.add_machine(original.node_name)).start()
+        await asyncio.sleep(0.2)
+        restore_and_catch_up(script, newer_image)
+        script.unblock(outage)
+        await asyncio.sleep(3)
+        entry = cluster.metadata.entries[NODES_PREFIX + original.node_name]
+        assert decode_value(entry.value, Node).url == successor.host
 
     run_script(steps)

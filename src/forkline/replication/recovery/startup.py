@@ -94,7 +94,7 @@ async def begin_epoch(
     write_count = witness.copies.header.write_count
     await local_checkpoint.begin_epoch(checkpoint, host.commit_memory, write_count)
     host.publish_memory()
-    await witness.adopt_epoch(checkpoint.epoch)
+    await witness.adopt_epoch(checkpoint.epoch, node)
     streams = StreamTable(node.name, checkpoint.epoch, history, store)
     checkpointer = Checkpointer(context, store.log, streams, checkpoint, local_checkpoint)
     return Replica(context, checkpoint.epoch, streams, store, archives), checkpointer

@@ -80,6 +80,7 @@ class Witness:
         self.other_claim: str | None = None  # from `describe_other_claim`
         self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
+        self._start: tuple[object, ...] = ()  # see `_identify_start`
         self._commits = Coalescer(self._commit_group)
         self._audits = Coalescer(self._audit_uncovered)
         self.tokens = TokenChain(context, copies, self.require_stored)
@@ -137,13 +138,13 @@ class Witness:
         with suppress(StorageFullError):
             await self.record_runs(runs)
 
-    async def adopt_epoch(self, epoch: int) -> None:
+    async def adopt_epoch(self, epoch: int, node: Node) -> None:
         """Take note of the epoch that this process has begun. The next check stores it."""
         if epoch <= self.get_stored_epoch():
             with suppress(UnavailableError):
                 await self._refuse_store(f"it has given out epoch {epoch} twice", {})
             raise NodeRestartError("the metadata store was replaced during the start")
-        self._epoch = epoch
+        self._epoch, self._start = epoch, _identify_start(node)
 
     def get_stored_epoch(self) -> int:
         return _get_epoch(self.copies.nodes, self._name)
@@ -417,7 +418,9 @@ class Witness:
             await self._refuse_store(
                 f"it lacks layout {self.layout.version}", {LAYOUT_KEY: revision}
             )
-        if _get_epoch(nodes, self._name) < self._epoch:
+        epoch = _get_epoch(nodes, self._name)
+        is_reused = 0 < epoch == self._epoch and _identify_start(nodes[self._name]) != self._start
+        if epoch < self._epoch or is_reused:
             raise NodeRestartError("the metadata store was replaced during the start")
         if self.refusal:
             logger.info("the metadata store includes this node's disk again")
@@ -493,6 +496,11 @@ class Witness:
 
 def _get_epoch(nodes: Mapping[str, Node], name: str) -> int:
     return nodes[name].epoch if name in nodes else 0
+
+
+def _identify_start(node: Node) -> tuple[object, ...]:
+    """Two histories of the store can give one epoch to different machines."""
+    return node.directory_id, node.addresses
 
 
 def _select_anchors(runs: list[Run]) -> tuple[Run | None, Run | None]:
