@@ -6,12 +6,13 @@ import msgspec
 
 METHOD_VERSION = "forkline/4"  # the method for runs in which some record has only a mean
 SCORE_METHOD_VERSION = "forkline-scores/3"  # the method for runs whose records all have scores
+NO_CLUSTERS = "none"  # as `cluster_by`, declares that no tag marks clusters
 
 ScoreModel = Literal["pass_fail", "bounded", "unbounded"]
 ResultWarning = Literal[
     "unknown_spread",  # unbounded scores are all equal, so the width is not measured
     "shared_private_difference",  # tests that several workers hold score differently from the rest
-    "missing_cluster_tag",  # some tests lack the `cluster_by` tag and count as independent
+    "missing_cluster_tag",  # tests lack the `cluster_by` tag, or an undeclared one adds width
     "missing_metric",  # no record has `metric`, so the result has no statistics
     "ambiguous_metric",  # records have several metrics, and no option says which is the headline
     "possible_worker_effects",  # workers without a lineage widen the interval by a quarter

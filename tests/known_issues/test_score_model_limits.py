@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from calibration.score_designs import Effects, ScoreDesign
-from tests.known_issues.expected_failures import xfail_with_trigger
+from forkline import pool
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
 from tests.pooling.scores.test_carried_scores import draw_carried_scores
@@ -21,29 +21,42 @@ def test_rarely_broken_forks_are_covered(has_trigger):
     assert_coverage(draw_records, 0.9 * pass_rate)
 
 
-@xfail_with_trigger("a tag is a cluster only if cluster_by names it")
-def test_tagged_clusters_are_covered(has_trigger):
-    tags = name_scores([{"repo": str(index % 20)} for index in range(500)])
+@xfail_with_trigger("a tag with few values is a cluster only if cluster_by names it")
+def test_few_tagged_clusters_are_covered(has_trigger):
+    tags = name_scores([{"repo": str(index % 6)} for index in range(500)])
 
     def draw_records(rng):
-        scores = rng.normal(np.resize(rng.normal(0, 0.6, 20), 500))
+        scores = rng.normal(np.resize(rng.normal(0, 0.3, 6), 500))
         return [build_record(0, name_scores(scores.tolist()), tags=tags)]
 
     assert_coverage(draw_records, 0, cluster_by=None if has_trigger else "repo")
 
 
-@xfail_with_trigger("clones of every record in every fork erase the forks")
-def test_uneven_forks_with_clones_are_covered(has_trigger):
-    design = ScoreDesign(Effects(branch=0.5, noise=0.5), (12, 3, 1), own_count=40)
+@xfail_with_trigger("one failure ends the allowance for a fork that fails whole")
+def test_lowering_a_score_does_not_raise_the_lower_bound(has_trigger):
+    def compute_lower_bound(first_score):
+        records = [
+            build_record(n, name_scores([n > 0 or first_score] + [1] * 49, 50 * n), "s", f"f{n}")
+            for n in range(16)
+        ]
+        return pool(records, branch_depth=None if has_trigger else 0).interval.lower
+
+    bounds = compute_lower_bound(0), compute_lower_bound(1)
+    assert_correct(bounds[0] <= bounds[1], bounds)
+
+
+@xfail_with_trigger("among tool outputs, settings must divide nine tenths of the records")
+def test_environments_of_most_workers_among_tool_outputs_are_covered(has_trigger):
+    def draw_record(rng, index, effect):
+        ids = sorted({f"output-{value}" for value in rng.integers(100, size=15)})
+        has_environment = index >= 15 * has_trigger
+        scores = name_scores(rng.normal(effect * has_environment, 1, 20).tolist(), 20 * index)
+        evidence = {"observation": ids + [f"environment-{index % 5}"] * has_environment}
+        return build_record(index, scores, "s", f"f{index // 5}", evidence=evidence)
 
     def draw_records(rng):
-        records = design.draw_records(rng, design.draw_test_effects(rng))
-        clones = [
-            item | {"lineage": ["snapshot", "setup", f"branch{fork}"]}
-            for item in records
-            for fork in range(3)
-        ]
-        return clones if has_trigger else records
+        effects = rng.normal(0, 0.4, 5)
+        return [draw_record(rng, index, effects[index % 5]) for index in range(60)]
 
     assert_coverage(draw_records, 0)
 

@@ -172,7 +172,7 @@ class MethodSelection:
         ),
     ] = None
     cluster_by: Annotated[
-        str | None, typer.Option(metavar="TAG", help="The tag whose tests are correlated.")
+        str | None, typer.Option(metavar="TAG", help="The tag whose tests are correlated, or none.")
     ] = None
     branch_depth: Annotated[
         int | None,
@@ -291,12 +291,15 @@ class ImportSelection:
     ) -> "ImportOptions":
         """Return the options of an import, from the method's options: the caller's and a run's."""
         from forkline.importers import ImportOptions
+        from forkline.results import NO_CLUSTERS
 
         fields = dataclasses.asdict(self)
         fields["score_values"] = self._parse_score_values()
         arguments = (run_arguments or {}) | given_arguments
         fields["is_run_metric"] = "metric" not in given_arguments
         fields |= {name: arguments.get(name) for name in ("metric", "cluster_by", "where")}
+        if fields["cluster_by"] == NO_CLUSTERS:
+            del fields["cluster_by"]
         given = {name: value for name, value in fields.items() if value is not None}
         return ImportOptions(**given, allow_incomplete=allow_incomplete)
 

@@ -26,6 +26,9 @@ def plan_runs(
     correlation: Annotated[
         float, typer.Option(help="Between the two runs' expected scores on a test.")
     ] = 0.5,
+    noise_share: Annotated[
+        float, typer.Option(help="Of the tests' variance, if no repeats show it; 0: deterministic.")
+    ] = 1.0,
     where: Where = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -48,7 +51,9 @@ def plan_runs(
             source.check_complete(allow_incomplete=True)  # A pilot may be partial.
         else:
             explanation = source.client.get_explanation(source.name, **arguments)
-    document = plan(explanation, difference, power=power, correlation=correlation)
+    document = plan(
+        explanation, difference, power=power, correlation=correlation, noise_share=noise_share
+    )
     if as_json:
         print_json(document)
         return

@@ -35,7 +35,10 @@ VERDICTS = {
 WARNINGS: dict[str, str] = {
     "unknown_spread": "all scores are equal, so the width is a guess; pass --score-range",
     "shared_private_difference": "the tests that workers share score differently from the others",
-    "missing_cluster_tag": "some tests lack the tag of --cluster-by, and count as independent",
+    "missing_cluster_tag": (
+        "some tests lack the tag of --cluster-by, and count as independent; without that option, a "
+        "tag with many values widens the interval, unless you pass --cluster-by none"
+    ),
     "missing_metric": "records have no score in this metric",
     "ambiguous_metric": "the records have several metrics; choose one with --metric",
     "possible_worker_effects": (

@@ -29,6 +29,7 @@ from forkline.records.score_policy import get_estimate_range
 from forkline.records.score_summary import select_default_metric
 from forkline.results import (
     METHOD_VERSION,
+    NO_CLUSTERS,
     SCORE_METHOD_VERSION,
     Comparison,
     Explanation,
@@ -257,7 +258,7 @@ def _label_means(
     result: Result, columns: RecordColumns, options: PoolingOptions, metric: str
 ) -> Result:
     warnings = result.warnings
-    if options.cluster_by is not None:
+    if options.cluster_by not in (None, NO_CLUSTERS):
         warnings += ("missing_cluster_tag",)
     if (column := columns.metrics.by_name.get(metric)) and column.has_unequal_repeats:
         warnings += ("unequal_repeats",)

@@ -34,7 +34,12 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def plan(
-    explanation: Explanation, difference: float, *, power: float = 0.8, correlation: float = 0.5
+    explanation: Explanation,
+    difference: float,
+    *,
+    power: float = 0.8,
+    correlation: float = 0.5,
+    noise_share: float = 1.0,
 ) -> Plan:
     """Return the run sizes that would detect `difference`, in one comparison of sealed runs.
 
@@ -45,6 +50,8 @@ def plan(
         difference: The true difference between the two runs' scores, in the units of the metric.
         power: The required probability that the interval of the difference excludes 0.
         correlation: Between the two runs' expected scores on a test, from 0 to 1.
+        noise_share: The part of the tests' variance that is new in each attempt, from 0 for
+            deterministic scores to 1. Repeated pass/fail scores in the past run replace it.
 
     Raises:
         InvalidRequestError: An argument is out of range, or the past run shows no spread.
@@ -54,6 +61,7 @@ def plan(
         ("difference", difference, 0 < abs(difference) < math.inf, "finite and not 0"),
         ("power", power, 0.5 <= power < 1, "at least 0.5 and below 1"),
         ("correlation", correlation, 0 <= correlation <= 1, "from 0 to 1"),
+        ("noise_share", noise_share, 0 <= noise_share <= 1, "from 0 to 1"),
     ):
         if not is_valid:
             raise InvalidRequestError(f"{name} must be {requirement}, got {value!r}", field=name)
@@ -77,7 +85,9 @@ def plan(
     lowest, highest = result.score_range or (0.0, 0.0)
     allowance = 2 * (highest - lowest) / abs(difference)
     sizes = []
-    for repeat_count, variance in _list_test_variances(result, difference, correlation):
+    for repeat_count, variance in _list_test_variances(
+        result, difference, correlation, noise_share
+    ):
         size = variance / budget
         test_count = (math.sqrt(size) + math.sqrt(size + 4 * allowance)) ** 2 / 4
         test_count = _round_up(test_count, max(_MIN_TEST_COUNT, branch_count or 0), difference)
@@ -109,19 +119,21 @@ def _round_up(count: float, minimum: int, difference: float) -> int:
 
 
 def _list_test_variances(
-    result: Result, difference: float, correlation: float
+    result: Result, difference: float, correlation: float, noise_share: float
 ) -> list[tuple[int | None, float]]:
     """Return, by repeat count, the variance of one test's difference over `difference` squared."""
     assert result.distinct_evidence
     test_count = result.distinct_evidence.count
     variance = test_count * _divide_squared(result.distinct_evidence.standard_error, difference)
     design_effect = 1.0
-    if result.cluster_count is not None:
+    if result.cluster_count is not None or "missing_cluster_tag" in result.warnings:
         design_effect = _divide_squared(
             _get_width(result.evidence_interval), _get_width(result.floor_interval)
         )
     if not result.repeated_pass_rates:
-        return [(None, 2 * design_effect * variance * (1 - correlation))]
+        return [
+            (None, 2 * variance * (design_effect - correlation * (design_effect - noise_share)))
+        ]
     # Two attempts at a test disagree with twice the probability p (1 - p), the variance of one.
     rates = result.repeated_pass_rates[0]
     any_rate, all_rate = rates.pass_at_k.estimate, rates.pass_hat_k.estimate

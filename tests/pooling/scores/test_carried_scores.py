@@ -50,3 +50,14 @@ def test_broken_worker_is_not_taken_for_the_first_attempt():
     passes[:, 0], passes[:, :, :5] = False, True
 
     assert "unequal_repeats" not in pool(build_shard_records(passes)).warnings
+
+
+@pytest.mark.parametrize("test_count", [20, 200])
+def test_observation_id_does_not_hide_the_passes_that_a_worker_carries_over(test_count):
+    def draw_records(rng):
+        return [
+            item | {"worker_id": f"w{n // 2}", "evidence": {"observation": [f"o{n}"]}}
+            for n, item in enumerate(draw_carried_scores(rng, (1, 20, 2, test_count)))
+        ]
+
+    assert_coverage(draw_records, 0.5)

@@ -15,7 +15,7 @@ from forkline.records.ingest import encode_mapping
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.score_summary import compute_precision, select_default_metric
 from forkline.records.validation import DERIVED_FIELDS
-from forkline.results import Result
+from forkline.results import NO_CLUSTERS, Result
 from forkline.schema import PoolingOptions
 
 _Fields = dict[str, Any]
@@ -23,7 +23,8 @@ _Fields = dict[str, Any]
 
 def build_unknown_tags(options: PoolingOptions) -> dict[str, str]:
     """Return the tags of tests that no record names: they are in the slice, and are one cluster."""
-    return ({options.cluster_by: "missing cluster"} if options.cluster_by else {}) | options.where
+    tag = None if options.cluster_by == NO_CLUSTERS else options.cluster_by
+    return ({tag: "missing cluster"} if tag else {}) | options.where
 
 
 def _decode_record(stored: bytes) -> _Fields:

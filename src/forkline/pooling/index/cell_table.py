@@ -147,6 +147,11 @@ class SelectedScores:
         positions: Array = self._row_positions[self.log.segments[:, ROW]]
         return positions
 
+    @property
+    def has_tags(self) -> bool:
+        """Whether any record in the log gives tags."""
+        return bool((self.log.segments[:, SUBJECT] == TAGS).any() or len(self.log.other_tags))
+
     @cached_property
     def tags(self) -> TagTable:
         """The tags that the records give."""
@@ -209,6 +214,12 @@ class SelectedScores:
         limits = len(branches.positions), query.min_holder_count, branches.group_count == 1
         kernels.label_holders(self._log_arrays, order, limits, states, labels)
         return segments, labels
+
+    def sum_by_record(self, table: CellTable, values: Array) -> Array:
+        """Return the sum of the integer `values` of each record's keys in `table`."""
+        segments, sums = np.sort(table.order[0]), np.zeros(self._record_count, np.int64)
+        kernels.sum_key_values(self._log_arrays, segments, self.positions[segments], values, sums)
+        return sums
 
     def count_min_holders(self, table: CellTable, has_retries: bool) -> Array:
         """Return this partition's answer to a `MinHoldersQuery` about `table`."""

@@ -484,6 +484,16 @@ def find_repeat_limit(log: Any, segments: Any, min_counts: Any, is_selected: Any
 
 
 @compile_kernel
+def sum_key_values(log: Any, segments: Any, positions: Any, values: Any, sums: Any) -> None:
+    """Set `sums` at `positions` to the sum of `values` over the keys of each of `segments`."""
+    for index in range(len(segments)):
+        segment, total = log[0][segments[index]], 0
+        for i in range(segment[KEY_COUNT]):
+            total += values[get_key(log[1], segment, i)]
+        sums[positions[index]] = total
+
+
+@compile_kernel
 def mark_keys(log: Any, segments: Any, is_marked: Any) -> None:
     """Mark the keys of `segments`."""
     previous = -1

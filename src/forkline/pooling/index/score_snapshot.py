@@ -63,6 +63,8 @@ class ScoreSnapshot:
                     return self._get_totals(query.sample)
                 case queries.MomentsQuery():
                     return self._compute_moments(query)
+                case queries.RecordSharesQuery():
+                    return self._sum_record_shares(query.sample)
                 case queries.AttemptsQuery():
                     return self._count_attempts(query.sample)
                 case queries.AttemptSumsQuery():
@@ -91,7 +93,7 @@ class ScoreSnapshot:
                 case RecordMomentsQuery() if isinstance(self.selection, FilledScores):
                     return self.selection.sum_record_moments(query)
                 case queries.SliceSumsQuery():
-                    return self._sum_slices(query.sample, query.scale)
+                    return self._sum_slices(query)
                 case queries.ChangedTestsQuery():
                     return self._find_changed_tests(query.sample, query.limit)
                 case queries.HolderSetsQuery():
@@ -208,10 +210,13 @@ class ScoreSnapshot:
             self._get_values(sample, subset),
             np.array([[math.inf, -math.inf]] * 2),
         )
-        bins = np.zeros((_EXPONENT_COUNT, 2), np.int64)
+        bins = np.zeros((2, _EXPONENT_COUNT, 2), np.int64)
         test_values, holders = subset.take_rows(values), subset.take_rows(table.holders)
-        counts = kernels.sum_tests(is_selected, test_values, holders, bins, limits[0])
-        exponents, cell_counts = np.flatnonzero(bins[:, 0] | bins[:, 1]), cells.count_by_group()
+        counts = kernels.sum_tests(is_selected, test_values, holders, bins[0], limits[0])
+        if sample.other_grouping:
+            own_means = subset.take_rows(table.means)
+            kernels.sum_tests(is_selected, own_means, holders, bins[1], limits[0].copy())
+        cell_counts = cells.count_by_group()
         kernels.widen_cell_range(cells.get_arguments(), limits[1])
         cluster_sizes = _count_values(_NO_GROUPS)
         if sample.cluster_by is not None:
@@ -223,7 +228,8 @@ class ScoreSnapshot:
         lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
         return queries.Totals(
             *counts,
-            KeyedSums(exponents, bins[exponents]),
+            _list_used_bins(bins[0]),
+            _list_used_bins(bins[1]),
             lowest,
             highest,
             lowest_cell,
@@ -276,6 +282,12 @@ class ScoreSnapshot:
         clusters: Array = numbers.astype(np.int32)[column.codes]
         return clusters
 
+    def _sum_record_shares(self, sample: Sample) -> Array:
+        table = self._get_table(sample)
+        worker_counts = np.maximum(1, table.holders[:, kernels.WORKER_COUNT], dtype=np.int64)
+        shares = self._select_tests(sample) * queries.TEST_SHARE_SCALE // worker_counts
+        return self.selection.sum_by_record(table, shares)
+
     def _sum_attempts(self, query: queries.AttemptSumsQuery) -> KeyedSums:
         attempts, firsts = (
             self.selection.get_table(query.metric, item) for item in (query.attempts, query.firsts)
@@ -324,7 +336,10 @@ class ScoreSnapshot:
         is_pair, pairs = self._cache[key]
         return _count_values(pairs.take(_list_selected(is_pair & self._select_tests(sample))))
 
-    def _sum_slices(self, sample: Sample, scale: float) -> dict[str, dict[str, list[int]]]:
+    def _sum_slices(self, query: queries.SliceSumsQuery) -> dict[str, dict[str, list[int]]]:
+        sample, scale = query.sample, query.scale
+        if not (sample.other_grouping or self.selection.has_tags):
+            return {}
         names, is_selected = self.selection.tags.list_names(), self._select_tests(sample)
         if sample.other_grouping and self._other:
             names |= self._other.tags.list_names()
@@ -336,7 +351,7 @@ class ScoreSnapshot:
             counts = np.bincount(codes)[: len(column.values)]
             sums[name] = {
                 column.values[code]: [int(counts[code]), int(totals[code])]
-                for code in np.flatnonzero(counts)[: queries.MAX_SLICES_PER_TAG + 1].tolist()
+                for code in np.flatnonzero(counts)[: query.max_value_count + 1].tolist()
             }
         return sums
 
@@ -378,6 +393,11 @@ def _list_selected(is_selected: Array) -> Array:
     indexes = np.empty(np.count_nonzero(is_selected) + 1, np.int64)
     kernels.list_selected(is_selected, indexes)
     return indexes[:-1]
+
+
+def _list_used_bins(bins: Array) -> KeyedSums:
+    exponents = np.flatnonzero(bins[:, 0] | bins[:, 1])
+    return KeyedSums(exponents, bins[exponents])
 
 
 def _count_values(values: Array) -> KeyedSums:

@@ -53,16 +53,21 @@ def find_attempt_groups(run: RecordSet, metric: str) -> Rounds[Integers]:
         is_long = run.test_counts[found.highest] >= _MIN_ORDERED_TEST_COUNT
         is_open = (may_merge | found.has_lowest & (is_discrete | is_long))[found.groups]
         attempts[column.positions[found.rows[is_open]]] = found.highest[found.groups[is_open]]
-    # Different workers form groups only if the whole run shows that scores are carried over.
-    keys = columns.test_set_indexes
+    # Other records form groups only if the whole run shows that scores are carried over.
+    evidence_keys, keys = keys, columns.test_set_indexes
     tasks: list[Rounds[Any]] = [
-        _compare_records(run, metric, keys, _MAX_CARRYING_RECORD_COUNT),
         find_carrying_records(run, metric),
+        _compare_records(run, metric, keys, _MAX_CARRYING_RECORD_COUNT),
     ]
-    found, positions = yield from gather_rounds(tasks)
-    if found:
-        is_open = _find_carried_scores(run, found, column.is_pass_fail)[found.groups]
-        attempts[column.positions[found.rows[is_open]]] = found.highest[found.groups[is_open]]
+    worker_keys = columns.node_indexes * len(attempts) + keys
+    if columns.metrics.max_context_size and len(np.unique(worker_keys)) < len(
+        np.unique(evidence_keys)
+    ):
+        tasks.append(_compare_records(run, metric, worker_keys, len(attempts)))
+    positions, *groupings = yield from gather_rounds(tasks)
+    for item in filter(None, groupings):
+        is_open = _find_carried_scores(run, item, column.is_pass_fail)[item.groups]
+        attempts[column.positions[item.rows[is_open]]] = item.highest[item.groups[is_open]]
     if len(positions):
         estimates = np.zeros(len(attempts))
         estimates[column.positions] = column.compute_estimates()

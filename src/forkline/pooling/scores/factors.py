@@ -13,6 +13,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 from forkline.pooling.scores.content_order import rank_by_content
@@ -21,11 +22,12 @@ from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_re
 from forkline.pooling.scores.score_queries import AttemptRule, Grouping
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
-# for each distinct lineage, and adds no term; see `fork_sizes.py`.
+# for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
 FactorKind = Literal["branches", "workers", "fork", "context", "lineages"]
 
 # Workers with this many scores show an effect, however large the one worker beside them is.
 _REPLICATE_SCORE_COUNT = 30
+_MAX_EVEN_WORKER_VARIANCE = 0.001  # of workers' sizes, relative to the mean of their lineage
 
 
 @dataclass(frozen=True)
@@ -111,15 +113,32 @@ def rate_minority(labels: Integers, test_counts: Array) -> float:
     return compute_relevance(float(sizes.max() / sizes.sum()), int(np.count_nonzero(sizes)))
 
 
-def find_lineage_factors(records: RecordSet) -> list[Factor]:
-    """Return the factor of the lineages if sibling forks are uneven, and else none."""
-    parents = records.columns.node_parents
-    lineages = parents[records.columns.node_indexes[records.positions]]
-    sizes = np.bincount(lineages, records.test_counts).astype(np.float64)
+def find_lineage_factors(records: RecordSet, includes_workers: bool) -> list[Factor]:
+    """Return the factor of the lineages if sibling forks are uneven, and else none.
+
+    With `includes_workers`, it has a group for each worker if the workers of a lineage are uneven.
+    """
+    if records.branch_depth == 0:
+        return []
+    parents, workers = records.columns.node_parents, records.columns.node_indexes[records.positions]
+    if includes_workers and _are_workers_uneven(records):
+        return [replace(records.build_factor("lineages", workers), is_flat=True)]
+    sizes = np.bincount(parents[workers], records.test_counts).astype(np.float64)
     nodes = np.flatnonzero(sizes)
     fit = fit_siblings(parents, nodes, sizes[nodes], np.zeros(len(nodes)))
-    is_uneven = fit.correlations and records.branch_depth != 0
-    return [records.build_factor("lineages", lineages)] if is_uneven else []
+    return [records.build_factor("lineages", parents[workers])] if fit.correlations else []
+
+
+def _are_workers_uneven(records: RecordSet) -> bool:
+    """A worker's records on the same tests count once."""
+    columns, positions = records.columns, records.positions
+    workers = columns.node_indexes[positions]
+    pairs = workers * len(columns.estimates) + columns.test_set_indexes[positions]
+    rows = np.unique(pairs, return_index=True)[1]
+    sizes = np.bincount(workers[rows], records.test_counts[rows])
+    lineages, sizes = columns.node_parents[np.flatnonzero(sizes)], sizes[sizes > 0]
+    ratios = sizes * np.bincount(lineages)[lineages] / np.bincount(lineages, sizes)[lineages]
+    return sum_ordered(np.square(ratios - 1)) > _MAX_EVEN_WORKER_VARIANCE * len(ratios)
 
 
 def _find_tree_factors(records: RecordSet) -> list[Factor]:

@@ -106,6 +106,8 @@ class SampleFit:
     shift_below: float = 0.0
     shift_above: float = 0.0
     has_informative_sizes: bool = False  # of forks, at some depth
+    # Of a difference: the fewest tests that the lower and the upper pseudo-score stand for.
+    min_pseudo_weights: tuple[float, float] = (1.0, 1.0)
 
     @property
     def mean(self) -> float:
@@ -156,13 +158,31 @@ def fit_samples(
     samples: Sequence[Sample], factors: Sequence[Factor], confidence: float
 ) -> Rounds[list[SampleFit | None]]:
     """Fit samples of one metric, weighted by `factors[0]`. An empty one gives None."""
-    columns, branches = [], factors[0].grouping
+    columns, branches = list[Any](), factors[0].grouping
     samples = [replace(item, branches=branches) if item.sharing else item for item in samples]
+    has_further_terms = any(factor.kind != "lineages" for factor in factors[1:])
+
+    def weigh_records(sample: Sample) -> Rounds[Integers]:
+        """Return what each record weighs within its branch."""
+        is_subset = sample.where or sample.slice_tags or sample.sharing or sample.other_grouping
+        if has_further_terms or (is_subset and len(factors) > 1):
+            return (yield from sum_record_shares(sample, factors[0]))
+        return factors[0].records.test_counts
+
     for factor in factors:  # one at a time, so that a partition holds few tables
-        tasks = (sum_sample(sample, factor) for sample in samples)
-        columns.append((yield from gather_rounds(tasks, _limit_round_bytes(factor))))
+        sums = (sum_sample(sample, factor) for sample in samples)
+        tasks: list[Rounds[Any]] = [gather_rounds(sums, _limit_round_bytes(factor))]
+        if not columns:
+            tasks.insert(0, gather_rounds(map(weigh_records, samples)))
+        columns += yield from gather_rounds(tasks)
     rows: Iterable[Any] = zip(*columns, strict=True)
-    return [row[0] and _fit_sums(row, factors, confidence) for row in rows]
+    return [row[0] and _fit_sums(row, factors, shares, confidence) for shares, *row in rows]
+
+
+def sum_record_shares(sample: Sample, branches: Factor) -> Rounds[Integers]:
+    """Return the answer to `RecordSharesQuery` for the records of `branches`."""
+    [shares] = yield [queries.RecordSharesQuery(sample.regroup(branches.grouping))]
+    return np.asarray(shares[branches.records.positions])
 
 
 def apply_readings(fit: SampleFit | None, *readings: SampleFit | None) -> SampleFit | None:
@@ -289,7 +309,10 @@ def compute_square(confidence: float, variance: float, degrees_of_freedom: float
 
 
 def _fit_sums(
-    sums: Sequence[SampleSums], factors: Sequence[Factor], confidence: float
+    sums: Sequence[SampleSums],
+    factors: Sequence[Factor],
+    record_shares: Integers,
+    confidence: float,
 ) -> SampleFit:
     fit = _fit_tests(sums[0], confidence).convert_unit(max(item.unit for item in sums))
     if sums[0].query.sample.attempt_count:
@@ -298,9 +321,9 @@ def _fit_sums(
     terms = [_build_term(fit, branches, branches.exposures)]
     if not others:
         return replace(fit, terms=tuple(terms))
-    record_groups, test_counts = factors[0].record_groups, factors[0].records.test_counts
-    record_weights = branches.weights[record_groups] * test_counts
-    record_weights /= np.bincount(record_groups, test_counts)[record_groups]
+    record_groups = factors[0].record_groups
+    record_weights = branches.weights[record_groups] * record_shares
+    record_weights /= np.maximum(1, np.bincount(record_groups, record_shares))[record_groups]
     for effects in others:
         exposures = sum_by_group(effects.factor.record_groups, record_weights)
         if effects.factor.kind != "lineages":
@@ -320,6 +343,12 @@ def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats
     parents, margin = factor.records.columns.node_parents, math.sqrt(fit.total_square) * fit.unit
     columns = factor.labels[groups], weights[groups], lineages.deviations[groups]
     estimates = [(0.0, margin)]  # the shift and the margin of each
+    sibling_fits = [fit_siblings(parents, *columns)]
+    if factor.is_flat:  # The groups are workers, and the other fits are of their lineages.
+        nodes, indexes = np.unique(parents[columns[0]], return_inverse=True)
+        totals = sum_by_group(indexes, columns[1])
+        columns = nodes, totals, sum_by_group(indexes, columns[1] * columns[2]) / totals
+        sibling_fits.append(fit_siblings(parents, *columns))
     if forks := fit_forked_branches(parents, fit.branches.factor.labels, *columns):
         variance = forks.variance * (unit / fit.unit) * (unit / fit.unit)
         square = compute_square(fit.confidence, variance, forks.degrees_of_freedom)
@@ -327,10 +356,10 @@ def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats
         square -= forks.share * max(_compute_squares(fit, fit.branches, fit.branches.exposures))
         square = max(fit.evidence_square, fit.total_square + square)
         estimates.append((forks.shift * unit, math.sqrt(square) * fit.unit))
-    siblings = fit_siblings(parents, *columns)
-    if siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
-        square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
-        estimates.append((siblings.shift * unit, max(margin, math.sqrt(square) * unit)))
+    for siblings in sibling_fits:
+        if siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
+            square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
+            estimates.append((siblings.shift * unit, max(margin, math.sqrt(square) * unit)))
     is_certain = siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE)
     is_certain &= siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, is_weighted=True)
     return replace(
@@ -402,10 +431,9 @@ def estimate_effects(sums: SampleSums, factor: Factor) -> GroupEffects:
 
 def _build_term(fit: SampleFit, effects: GroupEffects, exposures: Floats) -> FactorTerm:
     """Return the square of the groups' spread, less the part that `cluster_square` already has."""
-    factor, sums, group_size = effects.factor, effects.sums, 1.0
+    factor, group_size = effects.factor, 1.0
     relevance = factor.relevance * factor.relevance
-    is_flat_difference = factor.is_flat and sums.query.sample.other_grouping
-    if not is_flat_difference and np.count_nonzero(effects.exposures) > 1:
+    if np.count_nonzero(effects.exposures) > 1:
         weights = effects.weights if factor.kind in ("branches", "workers") else exposures
         group_size = max(1.0, relevance * fit.sums.test_count * sum_ordered(np.square(weights)))
     term = FactorTerm(effects, 0.0, group_size)

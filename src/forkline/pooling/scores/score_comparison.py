@@ -4,6 +4,7 @@ import math
 import sys
 from collections.abc import Sequence
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 
@@ -119,14 +120,20 @@ def _fit_differences(
     mirrored = list(map(_swap_runs, samples))
     sides = a.fit_samples(samples, confidence), b.fit_samples(mirrored, confidence)
     fits_a, fits_b = yield from gather_rounds(map(route_queries, (0, 1), sides))
-    return (yield from gather_rounds(map(_add_terms, fits_a, fits_b)))
+    return (yield from gather_rounds(map(partial(_add_terms, runs), fits_a, fits_b)))
 
 
-def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | None]:
+def _add_terms(
+    runs: tuple[ScoredRun, ScoredRun], a: SampleFit | None, b: SampleFit | None
+) -> Rounds[SampleFit | None]:
     """Where two branches hold the same tests, the effect of each shows in the terms of both."""
     if not (a and b):
         return None
     unit = max(a.unit, b.unit)
+    (low_a, high_a), (low_b, high_b) = (
+        run.get_scale(fit.sums.query.sample.metric).compute_own_pseudo_weights(fit)
+        for run, fit in zip(runs, (a, b), strict=True)
+    )
     cells = max(a, b, key=compute_unseen_step).sums.totals  # each fit has those of its own run
     totals = replace(a.sums.totals, lowest_cell=cells.lowest_cell, highest_cell=cells.highest_cell)
     a = replace(a, sums=replace(a.sums, totals=totals))
@@ -134,6 +141,10 @@ def _add_terms(a: SampleFit | None, b: SampleFit | None) -> Rounds[SampleFit | N
         a.convert_unit(unit),
         shift_below=a.shift_below + b.shift_above,
         shift_above=a.shift_above + b.shift_below,
+        min_pseudo_weights=(max(low_a, high_b), max(high_a, low_b)),
+        # Without `cluster_by`, each run has its own possible clusters.
+        cluster_square=max(fit.convert_unit(unit).cluster_square for fit in (a, b)),
+        mean_cluster_size=max(a.mean_cluster_size, b.mean_cluster_size),
     )
     terms = [*a.terms, *b.convert_unit(unit).terms]
     fine, coarse = terms[0], terms[len(a.terms)]

@@ -18,6 +18,7 @@ from forkline.pooling.scores.sample_fit import GroupEffects, estimate_effects, s
 from forkline.pooling.scores.score_queries import MAX_SLICES_PER_TAG, Sample, SliceSumsQuery
 from forkline.pooling.scores.scored_run import PooledRun, name_fork_cause
 from forkline.results import (
+    NO_CLUSTERS,
     Action,
     Branch,
     Explanation,
@@ -167,17 +168,19 @@ def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommen
     floor_share = shares.sampling * fit.sums.totals.worker_test_count / fit.sums.test_count
     other_share = max(0.0, 1 - floor_share - shares.fork_effects)
     context_square = fit.evidence_square - fit.cluster_square
-    context_share = 0.0 if pooled.result.cluster_count else other_share
+    context_share = 0.0 if pooled.result.cluster_count or fit.mean_cluster_size > 1 else other_share
+    cluster_advice = f"Add tests with new values of the tag {pooled.run.options.cluster_by}."
+    if tags := pooled.run.cluster_tags[pooled.run.metric]:
+        cluster_advice = (
+            f"Add tests with new values of the tag {tags[0]}, which may mark clusters. If the run"
+            f" measures these values and no others, declare cluster_by={NO_CLUSTERS}."
+        )
     if context_square > 0:
         context_share = other_share * context_square / (fit.evidence_square - fit.floor_square)
     is_flat = name_fork_cause(fit) == "worker_disagreement"
     candidates: list[tuple[Action, float, str]] = [
         ("add_test_cases", floor_share, "Score more distinct tests. Each counts only once."),
-        (
-            "add_test_cases",
-            other_share - context_share,
-            f"Add tests with new values of the tag {pooled.run.options.cluster_by}.",
-        ),
+        ("add_test_cases", other_share - context_share, cluster_advice),
         (
             "fix_kinds",
             context_share,

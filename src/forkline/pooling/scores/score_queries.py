@@ -22,6 +22,7 @@ SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 LABEL_HASH_BITS = 36
 MAX_HOLDER_SET_COUNT = 2**16
 FULL_CONTEXT_SHARE = 2**20
+TEST_SHARE_SCALE = 2**40
 # The exponent of the least significant bit of a float64 whose exponent field is 0.
 _EXPONENT_BIAS = 1075
 MANTISSA_SPLIT_BITS = 26
@@ -176,6 +177,8 @@ class Totals:
     max_worker_count: int = field(metadata={"merge": max})
     # The exact sum of the values: the two halves of their signed mantissas, by exponent field.
     mantissa_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
+    # The same of this run's scores, if the values are differences.
+    own_mantissa_sums: KeyedSums = field(metadata={"merge": KeyedSums.merge})
     lowest: float = field(metadata={"merge": min})  # of the values
     highest: float = field(metadata={"merge": max})
     lowest_cell: float = field(metadata={"merge": min})
@@ -183,9 +186,10 @@ class Totals:
     cell_counts: Integers  # of each group
     cluster_sizes: KeyedSums = field(metadata={"merge": KeyedSums.merge})  # by hash of the tag
 
-    def compute_mean(self) -> float:
-        """Return the correctly rounded mean of the values."""
-        rows = zip(self.mantissa_sums.keys.tolist(), self.mantissa_sums.sums.tolist(), strict=True)
+    def compute_mean(self, is_own: bool = False) -> float:
+        """Return the correctly rounded mean of the values, or of `own_mantissa_sums`."""
+        sums = self.own_mantissa_sums if is_own else self.mantissa_sums
+        rows = zip(sums.keys.tolist(), sums.sums.tolist(), strict=True)
         total = sum(((high << MANTISSA_SPLIT_BITS) + low) << shift for shift, (high, low) in rows)
         return float(Fraction(total, self.test_count << _EXPONENT_BIAS))
 
@@ -242,6 +246,17 @@ class MomentsQuery(MergedQuery):
 
     def merge_answers(self, answers: Sequence[ScoreMoments]) -> Any:
         return _merge_fields(answers)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class RecordSharesQuery(MergedQuery):
+    """For each record, the sum of TEST_SHARE_SCALE // workers over its tests in `sample`."""
+
+    sample: Sample
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
 
 
 @register_query_type
@@ -374,11 +389,12 @@ class TagConflictsQuery(MergedQuery):
 class SliceSumsQuery(MergedQuery):
     """For each value of each tag, the test count and the sum of the values times `scale`.
 
-    Of a tag with more than MAX_SLICES_PER_TAG values, only some are listed, but more than that.
+    Of a tag with more than `max_value_count` values, only some are listed, but more than that.
     """
 
     sample: Sample
     scale: float = 0.0
+    max_value_count: int = MAX_SLICES_PER_TAG
 
     def merge_answers(self, answers: Sequence[dict[str, dict[str, list[int]]]]) -> Any:
         sums: dict[str, dict[str, list[int]]] = {}
@@ -389,7 +405,7 @@ class SliceSumsQuery(MergedQuery):
                     merged = sums[tag].setdefault(value, [0, 0])
                     merged[:] = merged[0] + count, merged[1] + total
         rows = sorted(sums.items())[:MAX_SLICED_TAG_COUNT]
-        return {tag: dict(sorted(row.items())[: MAX_SLICES_PER_TAG + 1]) for tag, row in rows}
+        return {tag: dict(sorted(row.items())[: self.max_value_count + 1]) for tag, row in rows}
 
 
 @register_query_type

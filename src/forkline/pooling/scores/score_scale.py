@@ -67,8 +67,30 @@ class ScoreScale:
         if len(terms) == len(fit.terms):
             return False
         terms = tuple(term for term in terms if term.square >= 0)
-        whole, rest = (self.build_intervals(item)[-1] for item in (fit, replace(fit, terms=terms)))
+        return self._is_much_wider(fit, replace(fit, terms=terms, min_pseudo_weights=(1.0, 1.0)))
+
+    def is_widened_by_clusters(self, fit: SampleFit) -> bool:
+        """Return whether clusters make the interval over a quarter wider."""
+        plain_fit = replace(fit, cluster_square=fit.floor_square, mean_cluster_size=1.0)
+        return fit.mean_cluster_size > 1 and self._is_much_wider(fit, plain_fit)
+
+    def _is_much_wider(self, fit: SampleFit, other_fit: SampleFit) -> bool:
+        whole, rest = (self.build_intervals(item)[-1] for item in (fit, other_fit))
         return whole.upper - whole.lower > 1.25 * (rest.upper - rest.lower)
+
+    def compute_own_pseudo_weights(self, fit: SampleFit) -> tuple[float, float]:
+        """Return the weights of an unseen low and high group of one run, in a fit of differences.
+
+        Only that run's own failures, or passes, show that its groups do not fail or pass whole.
+        """
+        totals = fit.sums.totals
+        lowest, highest = self.bounds or (self.unseen_low, totals.highest_cell)
+        if lowest is None or lowest >= highest:
+            return 1.0, 1.0
+        mean = min(1.0, max(0.0, (totals.compute_mean(is_own=True) - lowest) / (highest - lowest)))
+        variance, cluster_size = mean * (1 - mean), fit.mean_cluster_size
+        weight = _compute_pseudo_weight(totals.test_count, variance, cluster_size, fit.terms)
+        return weight if mean > 0.5 else 1.0, weight if mean < 0.5 and self.bounds else 1.0
 
     def build_intervals(self, fit: SampleFit) -> list[Interval]:
         """Return the floor, the evidence interval and the whole interval. Each holds the last."""
@@ -154,10 +176,15 @@ def _compute_bounded_margins(
         math.sqrt(square) * (fit.unit / width) / critical_value if square * critical_value else 0.0
     )
     variance = error * error * degrees_of_freedom / max(2, test_count)
+    if fit.sums.query.sample.other_grouping:  # `min_pseudo_weights` allows for unseen workers
+        terms = [term for term in terms if not term.factor.is_flat]
     pseudo_weight = _compute_pseudo_weight(test_count, mean * (1 - mean), cluster_size, terms)
-    lower, upper = compute_bounded_interval(
-        mean, variance, test_count, fit.confidence, pseudo_weight
-    )
+    weights = [max(pseudo_weight, weight) for weight in fit.min_pseudo_weights]
+    intervals = {
+        weight: compute_bounded_interval(mean, variance, test_count, fit.confidence, weight)
+        for weight in set(weights)
+    }
+    lower, upper = intervals[weights[0]][0], intervals[weights[1]][1]
     return (mean - lower) * width, (upper - mean) * width
 
 

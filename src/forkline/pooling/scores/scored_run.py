@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from itertools import groupby
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -12,11 +13,12 @@ from forkline.errors import InvalidRequestError
 from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.means.arithmetic import compute_critical_value
 from forkline.pooling.means.statistics import build_empty_result
-from forkline.pooling.queries import RecordColumns, Rounds
+from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.copy_readings import find_readings
-from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors
+from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors, rate_minority
+from forkline.pooling.scores.hidden_forks import find_hidden_forks
 from forkline.pooling.scores.retry_detection import list_attempt_rules
 from forkline.pooling.scores.sample_fit import (
     GroupEffects,
@@ -25,11 +27,14 @@ from forkline.pooling.scores.sample_fit import (
     count_unclustered_tests,
     cover_alternatives,
     fit_samples,
+    sum_record_shares,
 )
 from forkline.pooling.scores.score_queries import KeyedSums, Sample
 from forkline.pooling.scores.score_scale import ScoreScale, choose_scale, has_equal_values
+from forkline.pooling.scores.tag_clusters import cover_clusters, find_cluster_tags
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD
 from forkline.results import (
+    NO_CLUSTERS,
     SCORE_METHOD_VERSION,
     Disagreement,
     DistinctEvidence,
@@ -60,6 +65,7 @@ class ScoredRun:
     # Of each metric: the factors of the run, and then of each reading of its copies and retries.
     factors: dict[str, list[list[Factor]]]
     repeat_limits: dict[str, int]  # of each metric; see `Grouping`
+    cluster_tags: dict[str, list[str]]  # of each metric; see `tag_clusters.py`
 
     @property
     def may_have_retries(self) -> bool:
@@ -91,14 +97,33 @@ class ScoredRun:
         self, samples: Sequence[Sample], confidence: float | None = None
     ) -> Rounds[list[SampleFit | None]]:
         """Fit variants of one `build_sample`, by default at the confidence of the options."""
-        readings, fits_by_rule = self.factors[samples[0].metric if samples else self.metric], []
-        confidence = confidence or self.options.confidence
-        for _, rows in groupby(readings, lambda factors: id(factors[0].records.attempt_rule)):
+        metric, count = samples[0].metric if samples else self.metric, len(samples)
+        confidence, fits_by_rule = confidence or self.options.confidence, []
+        tags = self.cluster_tags[metric]
+        samples = [*samples, *(replace(item, cluster_by=tag) for tag in tags for item in samples)]
+        for _, rows in groupby(self.factors[metric], lambda row: id(row[0].records.attempt_rule)):
             fits = []
             for factors in rows:
-                fits.append((yield from fit_samples(samples, factors, confidence)))
+                row = yield from fit_samples(samples, factors, confidence)
+                fits.append((yield from gather_rounds(map(_cover_own_factors, row))))
             fits_by_rule.append(list(map(apply_readings, *fits)))
-        return list(map(cover_alternatives, *fits_by_rule))
+        row = list(map(cover_alternatives, *fits_by_rule))
+        return [cover_clusters(*row[index::count]) for index in range(count)]
+
+
+def _cover_own_factors(fit: SampleFit | None) -> Rounds[SampleFit | None]:
+    """If a sample lies mostly in one branch of the run, also fit its records as a run."""
+    if not fit or (cell_counts := fit.sums.totals.cell_counts).all():
+        return fit
+    branches, sample, largest = fit.branches.factor, fit.sums.query.sample, np.argmax(cell_counts)
+    has_one_record = np.count_nonzero(branches.record_groups == largest) == 1
+    if has_one_record or rate_minority(np.arange(len(cell_counts)), cell_counts) == 1:
+        return fit
+    shares = yield from sum_record_shares(sample, branches)
+    records = replace(branches.records, positions=branches.records.positions[shares > 0])
+    factors = yield from _list_factors(records, sample.metric, is_smallest=True)
+    [own_fit] = yield from fit_samples([sample], factors, fit.confidence)
+    return cover_alternatives(fit, own_fit)
 
 
 @dataclass(frozen=True)
@@ -120,10 +145,15 @@ def pool_scores(
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
     """
     records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
-    run, summaries = ScoredRun(columns, options, metric, {}, {}), {}
+    run, summaries = ScoredRun(columns, options, metric, {}, {}, {}), {}
     for name in run.list_metrics():
         scale = run.get_scale(name)
-        run.factors[name] = yield from _find_factors(records, name, options.cluster_by)
+        sample = Sample(name, records.tree_factors[0].grouping, options.where, options.cluster_by)
+        tasks: list[Rounds[Any]] = [
+            _find_factors(records, name, options.cluster_by),
+            find_cluster_tags(sample, columns.metrics.by_name[name]),
+        ]
+        run.factors[name], run.cluster_tags[name] = yield from gather_rounds(tasks)
         if options.where:
             [sample] = yield from run.limit_repeats([run.build_sample(name)])
             run.repeat_limits[name] = sample.grouping.repeat_limit
@@ -187,10 +217,21 @@ def _find_factors(
     rows = []
     for rule in (yield from list_attempt_rules(run, metric, totals)):
         whole = replace(run, attempt_rule=rule) if rule else run
-        for item in (yield from find_readings(whole, metric)) if totals.shared_count else [whole]:
-            context_factors = yield from find_context_factors(item, metric)
-            rows.append(item.tree_factors + context_factors + find_lineage_factors(item))
+        readings = (yield from find_readings(whole, metric)) if totals.shared_count else [whole]
+        min_count = min(len(item.positions) for item in readings)
+        for item, forks in zip(readings, find_hidden_forks(whole, readings, metric), strict=True):
+            branches, *others = yield from _list_factors(
+                item, metric, len(item.positions) == min_count
+            )
+            rows.append([branches, *forks, *others])
     return rows
+
+
+def _list_factors(records: RecordSet, metric: str, is_smallest: bool) -> Rounds[list[Factor]]:
+    """Worker sizes count only in the smallest reading, without partial copies or retries."""
+    context_factors = yield from find_context_factors(records, metric)
+    includes_workers = is_smallest and not records.tree_factors[0].grouping.has_retries
+    return records.tree_factors + context_factors + find_lineage_factors(records, includes_workers)
 
 
 def _compute_floor_error(fit: SampleFit, floor: Interval) -> float:
@@ -243,11 +284,15 @@ def _compute_disagreement(branches: GroupEffects) -> Disagreement:
 def _list_warnings(
     run: ScoredRun, fit: SampleFit, worker_interval: Interval | None
 ) -> tuple[ResultWarning, ...]:
-    has_clusters = run.options.cluster_by is not None
+    lacks_cluster_tag = (
+        run.options.cluster_by != NO_CLUSTERS and count_unclustered_tests(fit.sums.totals) > 0
+    )
+    if run.options.cluster_by is None:
+        lacks_cluster_tag = run.get_scale(run.metric).is_widened_by_clusters(fit)
     conditions: dict[ResultWarning, bool] = {
         "unknown_spread": run.get_scale(run.metric).bounds is None and has_equal_values(fit),
         "shared_private_difference": _do_shared_tests_differ(fit),
-        "missing_cluster_tag": has_clusters and count_unclustered_tests(fit.sums.totals) > 0,
+        "missing_cluster_tag": lacks_cluster_tag,
         "possible_worker_effects": worker_interval is not None,
         "informative_branch_size": has_informative_branch_size(fit),
         "unequal_repeats": run.columns.metrics.by_name[run.metric].has_unequal_repeats

@@ -9,7 +9,8 @@ const WARNINGS = new Map(
     unknown_spread: "All scores are equal, so the width is not measured. Declare a score_range.",
     shared_private_difference:
       "Tests that several workers hold score differently from the rest. The estimate counts each distinct test once.",
-    missing_cluster_tag: "Some tests lack the tag of cluster_by, and count as independent.",
+    missing_cluster_tag:
+      "Some tests lack the tag of cluster_by, and count as independent. Without that option, a tag with many values widens the interval, unless you declare cluster_by=none.",
     missing_metric: "Records have no score in this metric.",
     ambiguous_metric:
       "The records have several metrics, and no option says which one the estimate is of. Choose a metric.",

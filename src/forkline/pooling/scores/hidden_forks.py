@@ -1,0 +1,37 @@
+"""Reconstructs the forks of a run in which each fork holds a clone of every record.
+
+Such records no longer show which fork each worker ran in, so the interval allows for
+forks that separate the workers by their means.
+"""
+
+import numpy as np
+
+from forkline.pooling.scores.factors import Factor, RecordSet
+
+
+def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) -> list[list[Factor]]:
+    """Return, for each of `readings`, the factor that groups its records by their means, or none.
+
+    There is one only if no reading without copies spans two branches of `run`.
+    """
+    branches, factors = run.tree_factors[0], [list[Factor]() for _ in readings]
+    reduced = [
+        (n, item) for n, item in enumerate(readings) if len(item.positions) < len(run.positions)
+    ]
+    if run.branch_depth is not None or branches.is_flat or len(branches.labels) < 2:
+        return factors
+    if any(np.ptp(branches.record_groups[item.positions]) for _, item in reduced):
+        return factors
+    column, fork_count = run.columns.metrics.by_name[metric], len(branches.labels)
+    for index, records in reduced:
+        _, rows, column_rows = np.intersect1d(
+            records.positions, column.positions, return_indices=True
+        )
+        means = column.compute_estimates()[column_rows]
+        if len(np.unique(means)) > 1:
+            labels = np.zeros_like(records.positions)
+            labels[rows] = 1 + np.minimum(
+                fork_count - 1, (means - means.min()) / np.ptp(means) * fork_count
+            )
+            factors[index].append(records.build_factor("fork", labels))
+    return factors
