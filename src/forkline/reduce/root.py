@@ -188,9 +188,7 @@ class Root:
         async with self._queues.admit(
             "comparison", "small" if is_small else "unindexed", stream_id
         ):
-            return await decide_verdicts(
-                comparison, request, self._read_buffers, self._cache.budget_bytes
-            )
+            return await decide_verdicts(comparison, request, self._read_buffers, self._cache)
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)

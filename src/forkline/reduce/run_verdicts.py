@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import replace
 from functools import partial
@@ -11,14 +12,17 @@ from forkline.errors import RunIncompleteError
 from forkline.pooling.record_survey import RecordSurvey
 from forkline.pooling.verdicts import apply_default_gate, build_gate_inputs
 from forkline.records.encoding import split_records
-from forkline.reduce.index_cache import MIN_INDEX_LIMIT_BYTES
+from forkline.records.record_layout import KEY_SIZE
+from forkline.reduce.index_cache import MIN_INDEX_LIMIT_BYTES, IndexCache
 from forkline.reduce.reducer_messages import CompareSelections
 from forkline.reduce.scheduling import pause_for_urgent_work
 from forkline.replication.reducers import Selection
 from forkline.results import Comparison
 
-# The indexes of the filled runs take the rest of the budget.
-_MAX_LOADED_BUDGET_FRACTION = 0.5
+# A gate that fills in runs holds their records, and indexes them again.
+_BYTES_PER_STORED_BYTE, _BYTES_PER_DISTINCT_ID = 2, 200
+# Of the indexes' budget. The gate also has as much as that budget outside it.
+_MAX_BORROWED_FRACTION = 0.5
 
 
 class _RecordsNotLoadedError(Exception):
@@ -31,15 +35,21 @@ def _iterate_records(buffers: Iterator[memoryview]) -> Iterator[bytes]:
         yield from split_records(buffer)
 
 
-def _load_records(buffers: Iterator[memoryview]) -> list[bytes]:
-    return list(_iterate_records(buffers))
+def _load_records(max_bytes: float, buffers: Iterator[memoryview]) -> list[bytes]:
+    """Return the records up to the first that exceeds `max_bytes`."""
+    records = []
+    for stored in _iterate_records(buffers):
+        records.append(stored)
+        if (max_bytes := max_bytes - len(stored)) < 0:
+            break
+    return records
 
 
 async def decide_verdicts(
     comparison: Comparison,
     request: CompareSelections,
     read_buffers: Callable[[Selection, Callable[[Iterator[memoryview]], Any]], Awaitable[Any]],
-    budget_bytes: int,
+    cache: IndexCache,
 ) -> Comparison:
     """Return `comparison` with the verdicts of a gate. Most runs are only streamed, and once."""
     selections, options = (request.a, request.b), request.options
@@ -49,8 +59,16 @@ async def decide_verdicts(
     ]
     metrics = [item.config.get_pooling_options().metric for item in selections]
     runs = await asyncio.to_thread(build_gate_inputs, comparison, options, surveys, metrics)
+    budget_bytes = max(cache.budget_bytes, MIN_INDEX_LIMIT_BYTES)
+    max_bytes = (1 + _MAX_BORROWED_FRACTION) * budget_bytes
+    size = _BYTES_PER_STORED_BYTE * sum(survey.size_bytes for survey in surveys)
+    for evidence in filter(None, (run.result.distinct_evidence for run in runs)):
+        size += _BYTES_PER_DISTINCT_ID * evidence.count
+    late_factor = _BYTES_PER_STORED_BYTE + _BYTES_PER_DISTINCT_ID // KEY_SIZE
     for late in request.late:
-        late_records = await read_buffers(late, _load_records)
+        load = partial(_load_records, (max_bytes - size) / late_factor)
+        late_records = await read_buffers(late, load)
+        size += late_factor * sum(map(len, late_records))
         for side, selection in enumerate(selections):
             if late.run_id == selection.run_id:
                 all_late = [*runs[side].late_records, *late_records]
@@ -58,15 +76,16 @@ async def decide_verdicts(
     decide = partial(apply_default_gate, comparison, options, runs, pause=pause_for_urgent_work)
 
     def request_records(side: int) -> NoReturn:
-        size = sum(survey.size_bytes for survey in surveys)
-        if size > _MAX_LOADED_BUDGET_FRACTION * max(budget_bytes, MIN_INDEX_LIMIT_BYTES):
+        if size > max_bytes:
             raise RunIncompleteError(
-                f"the runs may lack scores, and filling in their {size:,} bytes exceeds the node's "
-                "memory budget; use `forkline compare`"
+                f"the runs may lack scores, and filling them in takes about {size:,} bytes, which "
+                "exceeds the node's memory budget; use `forkline compare`"
             )
         raise _RecordsNotLoadedError
 
     with contextlib.suppress(_RecordsNotLoadedError):
         return await asyncio.to_thread(decide, request_records)
-    records = [await read_buffers(item, _load_records) for item in selections]
-    return await asyncio.to_thread(decide, records.__getitem__)
+    with cache.borrow_memory(max(0, size - budget_bytes)):
+        load = partial(_load_records, math.inf)
+        records = [await read_buffers(item, load) for item in selections]
+        return await asyncio.to_thread(decide, records.__getitem__)
