@@ -18,6 +18,7 @@ daemon off; master_process off; pid nginx.pid; error_log error.log;
 events {{}}
 http {{
     access_log off;
+    proxy_http_version 1.0;
     client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi;
     uwsgi_temp_path uwsgi; scgi_temp_path scgi;
     proxy_max_temp_file_size 0;  # or nginx could store the whole export before the node is killed

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import signal
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,8 @@ from msgspec.structs import replace
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.encoding import decode_record, deduplicate_records, encode_record
 from forkline.records.ingest import parse_body
+from forkline.reduce.archive_builder import ArchiveBuilder, iterate_pages
+from forkline.settings import MIB
 from tests.reduce.harness import ROOT_NODE, STREAM, ReduceCluster, generate_records
 
 
@@ -77,6 +80,38 @@ def test_export_resumes_on_another_replica_without_gaps_or_copies(tmp_path, reco
             assert sorted(parse_body(b"".join(pages))) == deduplicate_records(records)
 
     asyncio.run(run())
+
+
+def generate_wide_records(record_count, test_count):
+    """Return records that render to 6.5 kB a test, from a few stored bytes."""
+    metrics = {str(index).ljust(400, "m"): 1 for index in range(16)}
+    scores = {f"test-{index}": metrics for index in range(test_count)}
+    return [encode_record({"worker_id": str(i), "scores": scores}) for i in range(record_count)]
+
+
+@pytest.mark.parametrize(("record_count", "test_count"), [(40, 100), (2, 2000)])
+def test_export_page_has_a_bounded_rendered_size(record_count, test_count):
+    buffer = memoryview(b"".join(generate_wide_records(record_count, test_count)))
+    files = SimpleNamespace(archive_path=None, iterate_buffers=lambda: [buffer])
+    assert max(len(page.ndjson) for page in iterate_pages([files], b"")) <= 8 * MIB
+
+
+def test_export_resumes_after_a_failure_within_a_record(tmp_path, monkeypatch):
+    records, read_export = generate_wide_records(3, 400), ArchiveBuilder.read_export
+
+    async def fail_in_second_record(archiver, request):
+        if request.page_index == 3:
+            raise UnavailableError("the export has expired")
+        return await read_export(archiver, request)
+
+    monkeypatch.setattr(ArchiveBuilder, "read_export", fail_in_second_record)
+    cluster = ReduceCluster(tmp_path, records)
+
+    async def export_records():
+        async with cluster.start() as client:
+            return [page async for page in client.export_records(cluster.select())]
+
+    assert sorted(parse_body(b"".join(asyncio.run(export_records())))) == sorted(records)
 
 
 def test_export_fails_if_every_copy_is_corrupt(tmp_path, records):

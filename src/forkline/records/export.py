@@ -1,5 +1,7 @@
 """Rendering of stored records as NDJSON that can be submitted again."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from forkline.compiled.intrinsics import Bytes, view_bytes
@@ -31,7 +33,12 @@ def render_ndjson(buffer: Buffer) -> bytes:
     Raises:
         CorruptDataError: A record is structurally invalid.
     """
-    data, parts, offset = view_bytes(buffer), [], 0
+    return b"".join(iterate_ndjson(buffer))
+
+
+def iterate_ndjson(buffer: Buffer) -> Iterator[bytes]:
+    """Yield the lines of `render_ndjson` in parts, of at most 1 MiB and one further line."""
+    data, offset = view_bytes(buffer), 0
     if not is_record_buffer(data):
         raise CorruptDataError("a record buffer holds a malformed stored record")
     while offset < len(data):
@@ -40,5 +47,4 @@ def render_ndjson(buffer: Buffer) -> bytes:
             stored = next(split_records(data.data[offset:]))
             lines = msgspec.json.encode(canonical.decode_fields(stored)) + b"\n"
             offset += len(stored)
-        parts.append(canonical.escape_line_breaks(lines))
-    return b"".join(parts)
+        yield canonical.escape_line_breaks(lines)

@@ -13,7 +13,7 @@ from pathlib import Path
 from forkline.errors import CorruptDataError, StorageFullError, UnavailableError
 from forkline.records.canonical import join_sections, split_sections
 from forkline.records.encoding import Buffer, get_metadata, iterate_record_views, rank_metadata
-from forkline.records.export import render_ndjson
+from forkline.records.export import iterate_ndjson
 from forkline.records.formats import archive
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.record_layout import RECORD_ID_SIZE
@@ -32,6 +32,8 @@ MAX_OPEN_EXPORTS = 32
 EXPORT_EXPIRY_SECONDS = 30
 # Of stored records. A page is copied about ten times on its way, so it should stay in the cache.
 EXPORT_PAGE_BYTES = 2**19
+# A record stores a metric's name once, and its JSON repeats it for each test.
+MAX_RENDERED_PAGE_BYTES = 2**21
 
 
 @dataclass
@@ -160,10 +162,20 @@ def iterate_pages(parts: list[StreamFiles], exported_ids: bytes) -> Iterator[Exp
             record_ids += record_id
             size += len(stored)
         if size >= EXPORT_PAGE_BYTES:
-            yield ExportPage(render_ndjson(b"".join(records)), bytes(record_ids))
+            yield from _render_pages(b"".join(records), bytes(record_ids))
             records, record_ids, size = [], bytearray(), 0
     if records:
-        yield ExportPage(render_ndjson(b"".join(records)), bytes(record_ids))
+        yield from _render_pages(b"".join(records), bytes(record_ids))
+
+
+def _render_pages(buffer: bytes, record_ids: bytes) -> Iterator[ExportPage]:
+    for lines in iterate_ndjson(buffer):
+        *starts, last_start = range(0, len(lines), MAX_RENDERED_PAGE_BYTES)
+        for start in starts:
+            yield ExportPage(lines[start : start + MAX_RENDERED_PAGE_BYTES], b"")
+        ids_size = lines.count(b"\n") * RECORD_ID_SIZE
+        yield ExportPage(lines[last_start:], record_ids[:ids_size])
+        record_ids = record_ids[ids_size:]
 
 
 def _iterate_records(parts: list[StreamFiles]) -> Iterator[tuple[bytes, memoryview]]:

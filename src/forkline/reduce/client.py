@@ -128,8 +128,8 @@ class ReducerClient:
         exported_ids = bytearray()
         while True:
             try:
-                async for page in self._export_remaining(selection, exported_ids):
-                    yield page
+                async for parts in self._export_remaining(selection, exported_ids):
+                    yield _take_joined(parts)
                 return
             except UnavailableError:
                 if refresh is None or (current := await refresh(selection)) == selection:
@@ -138,7 +138,7 @@ class ReducerClient:
 
     async def _export_remaining(
         self, selection: Selection, exported_ids: bytearray
-    ) -> AsyncIterator[bytes]:
+    ) -> AsyncIterator[list[bytes]]:
         """Replicas store records in different orders, so a failover resumes by record ID."""
         local_node = self._context.settings.name
         nodes = sorted(selection.stream.replicas, key=lambda name: name != local_node)
@@ -149,6 +149,7 @@ class ReducerClient:
             endpoint, export_id = await self._dispatcher.call_any(
                 selection.stream, endpoints, request, bytes
             )
+            parts: list[bytes] = []
             try:
                 for page_index in itertools.count():
                     read = ReadExport(export_id, page_index)
@@ -157,9 +158,12 @@ class ReducerClient:
                     )
                     if page is None:
                         return
-                    exported_ids += page.record_ids
-                    failure_count = 0
-                    yield page.ndjson
+                    parts.append(page.ndjson)
+                    if page.record_ids:
+                        exported_ids += page.record_ids
+                        failure_count = 0
+                        yield parts
+                        parts = []
             except ForklineError:
                 failure_count += 1
                 if failure_count > len(endpoints):
@@ -180,3 +184,10 @@ class ReducerClient:
     async def _call_local_archiver(self, request: PeerRequest) -> str:
         endpoint = Endpoint(self._context.settings.name, ARCHIVER_ROLE)
         return await self._context.transport.call(endpoint, request, str, ARCHIVE_TIMEOUT_SECONDS)
+
+
+def _take_joined(parts: list[bytes]) -> bytes:
+    """Return the concatenation of `parts`, and free them."""
+    joined = b"".join(parts)
+    parts.clear()
+    return joined

@@ -231,5 +231,7 @@ class ReadExport(PeerRequest, frozen=True):
 
 
 class ExportPage(msgspec.Struct, frozen=True):
+    """A page without `record_ids` continues in the next, which has the IDs of both."""
+
     ndjson: bytes
     record_ids: bytes

@@ -10,9 +10,7 @@ import msgspec
 from msgspec import Meta
 
 from forkline.concurrency import limit_duration
-from forkline.errors import ForklineError, OverloadedError, RunSealedError, UnavailableError
-from forkline.records.export_delimiters import ExportDelimiters
-from forkline.records.export_mark import add_export_marks
+from forkline.errors import ForklineError, OverloadedError, RunSealedError
 from forkline.records.ingest import parse_body
 from forkline.replication.reducers import Selection
 from forkline.run_gaps import build_export_marks
@@ -27,6 +25,7 @@ from forkline.schema import (
     RunRestoration,
     UnixTime,
 )
+from forkline.server.export_stream import iterate_export_chunks, measure_export
 from forkline.server.http.http_context import HttpRequest
 from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
 from forkline.server.http.responses import (
@@ -44,7 +43,6 @@ from forkline.service.run_service import RunService
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
 _SCRAPE_STATUS_TIMEOUT_SECONDS = 5.0
-_RECORD_END = b"}\n"
 # Clients before 0.3.0 cannot ask for `raw`, and their backups and amendments would store the marks.
 _UNMARKED_EXPORT_USER_AGENT = b"forkline"
 
@@ -326,10 +324,8 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
     selections = await backend.runs.select_export(request.resource_id, is_late)
     size = None
     if request.head.is_http_10:
-        # Without chunks, only its declared size tells a whole body from a broken one.
-        size = sum(
-            [len(chunk) async for chunk in _iterate_export(backend, selections, marks, None)]
-        )
+        # Without chunks, a declared size is the surest way to tell a whole body from a broken one.
+        size = await measure_export(_iterate_export(backend, selections, marks, None))
     stream = _iterate_export(backend, selections, marks, size)
     # Reading the first chunk now lets an early failure have its own status.
     first_chunk = await anext(stream)
@@ -339,28 +335,13 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
 async def _iterate_export(
     backend: Backend, selections: list[Selection], marks: dict[str, str], expected_size: int | None
 ) -> AsyncGenerator[bytes, None]:
-    """Yield chunks of which only the last ends a record.
-
-    An export that stops between two chunks is therefore invalid JSON, even if a proxy or a script
-    discards the transfer's error.
-    """
     if backend.export_count >= MAX_CONCURRENT_EXPORTS:
         raise OverloadedError(f"the process serves its limit of {MAX_CONCURRENT_EXPORTS} exports")
     backend.export_count += 1
-    size, withheld, delimiters = 0, b"", ExportDelimiters()
+    chunks = iterate_export_chunks(backend.runs.export_records(selections), marks, expected_size)
     try:
-        async with aclosing(backend.runs.export_records(selections)) as pages:
-            async for stored_page in pages:
-                page = add_export_marks(stored_page, marks)
-                page = delimiters.add_start(page) if marks else page  # A raw export has no marks.
-                size += len(page)
-                if expected_size is not None and size > expected_size:
-                    break
-                yield b"".join((withheld, memoryview(page)[: -len(_RECORD_END)]))
-                withheld = page[-len(_RECORD_END) :]
+        async with aclosing(chunks):
+            async for chunk in chunks:
+                yield chunk
     finally:
         backend.export_count -= 1
-    last_chunk = delimiters.add_end(withheld)
-    if expected_size not in (None, size + len(last_chunk) - len(withheld)):
-        raise UnavailableError(f"the export differs from its declared size of {expected_size}")
-    yield last_chunk

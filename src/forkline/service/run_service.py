@@ -1,5 +1,6 @@
 """The run operations of the HTTP API, each with a deadline."""
 
+import contextlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import asynccontextmanager
@@ -235,8 +236,10 @@ class RunService:
         Every call yields the same lines, unless a stream is archived meanwhile with more records.
         """
         for selection in selections:
-            async for page in self._reducers.export_records(selection, self._refresh_selection):
-                yield page
+            pages = self._reducers.export_records(selection, self._refresh_selection)
+            with contextlib.suppress(StopAsyncIteration):
+                while True:  # a loop variable would keep the page while a slow client reads it
+                    yield await anext(pages)
 
     async def _refresh_selection(self, selection: Selection) -> Selection:
         """Replace the parts that have become final. Their archives may have moved too."""
