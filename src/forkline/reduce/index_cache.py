@@ -19,7 +19,7 @@ from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.reduce.memory_admission import AdmissionRequiredError, MemoryAdmission
 from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, limit_partition_count
 from forkline.reduce.reducer_messages import Reduction
-from forkline.reduce.reservations import Reservations, Snapshot, combine_snapshots
+from forkline.reduce.reservations import PartitionSnapshot, Reservations, combine_snapshots
 from forkline.reduce.stream_index import StreamIndex
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Progress, Selection
@@ -155,7 +155,9 @@ class IndexCache:
         return self._use_sources(sources, reduction.record_count, read_index)
 
     @contextlib.asynccontextmanager
-    async def use_snapshot(self, reduction: Reduction, partition: int) -> AsyncIterator[Snapshot]:
+    async def use_snapshot(
+        self, reduction: Reduction, partition: int
+    ) -> AsyncIterator[PartitionSnapshot]:
         """Yield what answers one round, and reserve it for the next."""
         reservation = self.reservations.renew_reservation(reduction)
         keys = [key for key, _ in _list_keys(reduction, partition)]
@@ -168,7 +170,7 @@ class IndexCache:
             reduction, partition, lambda index, order: (order.digest, index.take_snapshot(order))
         ) as parts:
             digests, snapshots = zip(*parts, strict=True)
-            snapshot = Snapshot(" ".join(digests), combine_snapshots(snapshots))
+            snapshot = PartitionSnapshot(" ".join(digests), combine_snapshots(snapshots))
             yield reservation.snapshots.setdefault(partition, snapshot)
 
     async def read_parts(

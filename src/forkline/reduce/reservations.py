@@ -13,7 +13,7 @@ from forkline.reduce.reducer_messages import Reduction
 RESERVATION_EXPIRY_SECONDS = 120
 
 
-class Snapshot(NamedTuple):
+class PartitionSnapshot(NamedTuple):
     digest: str
     source: Any  # it answers queries, and keeps the arrays of its indexes in memory
 
@@ -23,7 +23,7 @@ class Reservation:
     """What one reduce has used in this reducer, by partition."""
 
     index_keys: dict[int, Sequence[Hashable]] = field(default_factory=dict)
-    snapshots: dict[int, Snapshot] = field(default_factory=dict)
+    snapshots: dict[int, PartitionSnapshot] = field(default_factory=dict)
     used_at: float = 0.0
 
 
