@@ -9,7 +9,7 @@
 
 **Fix.** `pooling/filling/` builds the filled records and pools them with the unchanged method. The command line, the library and the root of a
 reduce call the same `FilledGate`. The formulas remain without their fitted factors, as a first stage that spares most polls the second.
-With the second stage, no bound was short in 2,428 new designs of nine kinds, with both methods.
+With the second stage, no bound was short in 3,578 new designs of nine kinds, with both methods.
 
 **What holds by construction** is that the gate covers each placement that it tries. For one missing worker or test in a run of up to 64 workers and
 31,000 scores, these are all placements among the reported workers. Otherwise they are the extremes: the spread of groups is convex in the weight
