@@ -219,15 +219,20 @@ class Root:
         )
 
     async def _read_worker_ids(self, selection: Selection) -> set[str]:
-        if _is_archived(selection):
-            return await self._read_buffers(
-                selection, lambda buffers: {path[-1] for _, path in iterate_paths(buffers)}
-            )
-        return await self._read_index(selection, _get_worker_ids)
+        if not _is_archived(selection):
+            with contextlib.suppress(LimitExceededError):
+                return await self._read_index(selection, _get_worker_ids)
+        return await self._read_stored_worker_ids(selection)
+
+    async def _read_stored_worker_ids(self, selection: Selection) -> set[str]:
+        return await self._read_buffers(
+            selection, lambda buffers: {path[-1] for _, path in iterate_paths(buffers)}
+        )
 
     async def _read_record_ids(self, selection: Selection) -> bytes:
         if not _is_archived(selection):
-            return await self._read_index(selection, lambda _, order: order.record_ids.tobytes())
+            with contextlib.suppress(LimitExceededError):
+                return await self._read_index(selection, lambda _, rows: rows.record_ids.tobytes())
         return await self._read_stored_ids(selection)
 
     async def _read_stored_ids(self, selection: Selection) -> bytes:
@@ -311,8 +316,18 @@ class Root:
         return await self._get_result(selection, selection.config.get_pooling_options(), "seal")
 
     async def _get_counts(self, selection: Selection) -> RecordCounts:
-        count = functools.partial(self._read_index, selection, _count_records)
+        count = functools.partial(self._compute_counts, selection)
         return await self._counts.get(selection.compute_key(), count)
+
+    async def _compute_counts(self, selection: Selection) -> RecordCounts:
+        """A stream that exceeds the memory budget must still close, to be exported or moved."""
+        with contextlib.suppress(LimitExceededError):
+            return await self._read_index(selection, _count_records)
+        record_ids, worker_ids = await asyncio.gather(
+            self._read_stored_ids(selection), self._read_stored_worker_ids(selection)
+        )
+        record_count = len(record_ids) // RECORD_ID_SIZE
+        return RecordCounts(record_count, len(worker_ids), hash_sorted_ids(record_ids))
 
     async def _get_result(
         self, selection: Selection, options: PoolingOptions, purpose: Purpose

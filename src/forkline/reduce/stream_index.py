@@ -178,6 +178,7 @@ class StreamIndex:
         return self.index.sort_records(np.concatenate(part_rows))
 
     def _add_chunk(self, final_copy_count: int, chunk: RecordChunk) -> Array:
+        self._require_capacity()  # another part of the addition may have filled the index
         pause_for_urgent_work()
         factor = final_copy_count / max(1, self.copy_count)
         max_factor = self._max_size_bytes / max(1, self.size_bytes)

@@ -3,10 +3,9 @@
 import asyncio
 import functools
 import os
-import tempfile
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import ExitStack
-from typing import IO, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,6 +13,7 @@ from forkline.batch_sets import BatchSet, subtract_batches
 from forkline.context import NodeContext
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.records.formats.roster_format import decode_roster
+from forkline.reduce.copy_files import CopyFile, CopyFiles
 from forkline.reduce.dispatch import Dispatcher
 from forkline.reduce.local_storage import (
     MAX_LOCATED_BATCHES,
@@ -47,6 +47,7 @@ class StreamReader:
         self._context = context
         self._storage = storage
         self._dispatcher = dispatcher
+        self._copies = CopyFiles(context.settings)
 
     async def count_records(self, selection: Selection) -> int:
         """Return about how many records the selected streams have."""
@@ -145,19 +146,19 @@ class StreamReader:
         self, source: Endpoint, request: ReadStreamPart, part: StreamPart, stack: ExitStack
     ) -> StreamFiles:
         """Store `part`, the reply to `request`, and the later parts in files of `stack`."""
-        files: list[IO[bytes]] = []
+        files: list[CopyFile] = []
         extent_table = bytearray()
         while True:
             is_archive = part.extent_table is None
             # The source may install its archive between two parts.
             is_new_file = request.archive_offset == 0 if is_archive else _is_full(files)
             if is_new_file:
-                files.append(stack.enter_context(self._create_file()))
-            offset = files[-1].tell()
-            await asyncio.to_thread(_append_data, files[-1], part.data)
+                files.append(stack.enter_context(self._copies.create_file()))
+            offset = files[-1].size_bytes
+            await asyncio.to_thread(self._copies.append_data, files[-1], part.data)
             if part.extent_table is None:
                 if len(part.data) < PART_BYTES:
-                    return StreamFiles(_get_path(files[-1]), b"", {})
+                    return StreamFiles(files[-1].get_path(), b"", {})
                 request = replace(request, archive_offset=offset + len(part.data))
             else:
                 for _, _, size, record_count, checksum in EXTENT.iter_unpack(part.extent_table):
@@ -168,15 +169,12 @@ class StreamReader:
                 batches = request.selection.batches
                 copied = next(split_batches(batches, len(part.extent_table) // EXTENT.size))
                 if not (remaining := subtract_batches(batches, copied)):
-                    paths = dict(enumerate(map(_get_path, files)))
+                    paths = dict(enumerate(map(CopyFile.get_path, files)))
                     return StreamFiles(None, bytes(extent_table), paths)
                 request = ReadStreamPart(replace(request.selection, batches=remaining), 0)
             part = await self._dispatcher.call_while_responsive(
                 source, request, StreamPart, MAX_SOURCE_SILENCE_SECONDS
             )
-
-    def _create_file(self) -> IO[bytes]:
-        return tempfile.TemporaryFile(dir=self._context.settings.data_directory or None)
 
 
 def _read_part(archive_offset: int, files: StreamFiles) -> StreamPart:
@@ -199,14 +197,5 @@ def _verify_files(files: StreamFiles) -> StreamFiles:
     return files
 
 
-def _is_full(files: list[IO[bytes]]) -> bool:
-    return not files or files[-1].tell() >= MAX_FILE_BYTES
-
-
-def _append_data(file: IO[bytes], data: bytes) -> None:
-    file.write(data)
-    file.flush()
-
-
-def _get_path(file: IO[bytes]) -> str:
-    return f"/dev/fd/{file.fileno()}"
+def _is_full(files: list[CopyFile]) -> bool:
+    return not files or files[-1].size_bytes >= MAX_FILE_BYTES
