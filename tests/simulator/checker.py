@@ -109,11 +109,35 @@ class RunChecker:
         if not self.is_result_published:
             self.sealed_result, self.sealed_records = None, frozenset()
 
-    def abandon_lost_facts(self) -> None:
-        """Excuse the facts that the store lacks after a recovery with `--allow-missing-nodes`.
+    def abandon_lost_facts(self, kept_copies: list[Run]) -> None:
+        """Excuse the facts that only the disks knew which `--allow-missing-nodes` has given up.
 
-        As long as the store has the same creation, a result must still say if it lacks records.
+        `kept_copies` are the run's values on the other disks. As long as the store has the same
+        creation, the run must report each kind of loss, and retention must spare it.
         """
+        known, result = self.known, self.sealed_result
+        copies = [copy for copy in kept_copies if copy.created_at == self.created_at]
+        self._forget_missing_facts()
+        run, kept = self.stored, self.known
+        for copy in copies:
+            lost_facts = {
+                "creation": self.created_at is None,
+                "seal": known.is_sealed > kept.is_sealed and result and copy.result == result,
+                "deletion": known.is_deleted > kept.is_deleted and copy.is_deleted,
+                "pin": known.is_pinned > kept.is_pinned and copy.is_pinned,
+                "late stream": (known.late_records - kept.late_records).intersection(
+                    self._list_kept_late_records(copy)
+                ),
+            }
+            for name, is_lost in lost_facts.items():
+                require(not is_lost, f"the recovery has lost a {name} that a remaining disk had")
+        if kept.implies_creation() and not (run.is_deleted or self.forked_names):
+            is_kept = kept.is_pinned == known.is_pinned
+            require(is_kept or run.may_lack_pin, "retention can delete a run whose pin was lost")
+            is_kept = kept.late_records == known.late_records
+            require(is_kept or run.lost_disks, "late records are lost without a notification")
+
+    def _forget_missing_facts(self) -> None:
         run, known = self.stored, self.known
         is_forgotten = run is None or self.created_at not in (None, run.created_at)
         if is_forgotten or not (run.is_deleted or run.result == (self.sealed_result or run.result)):
@@ -295,7 +319,7 @@ class RunChecker:
 
     def check_accepted_losses(self, run: Run) -> None:
         for stream in run.streams:
-            losses = {(stream.stream_id, *item) for item in stream.accepted_losses.items()}
+            losses = {(stream.stream_id, *item) for item in stream.losses.items()}
             require(self.may_have_loss or not losses, "a loss that no operator accepted")
             self.has_loss_notice |= bool(losses)
             # A forced recovery also reports a minority, which loses records only after a fork.

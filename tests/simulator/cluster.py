@@ -17,7 +17,7 @@ from forkline.errors import ConfigurationError, CorruptDataError, SupersededErro
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
 from forkline.metadata.model import Node, NodeRestartError, decode_value
-from forkline.metadata.registry import LAYOUT_KEY, NODES_PREFIX, Registry
+from forkline.metadata.registry import LAYOUT_KEY, Registry
 from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
@@ -68,6 +68,7 @@ class ClusterOptions:
     has_short_delays: bool = True
     run_quota_bytes: int = 2**30
     balance_above_rate: float = 1000.0
+    has_unchecked_removals: bool = False  # a removal can take a stream's majority, as in 0.2.0
 
 
 @dataclass
@@ -181,18 +182,7 @@ class Cluster:
 
     def _observe_writes(self, writes: Writes, replaced: Mapping[str, Entry]) -> None:
         self.old_disks.observe_writes(writes, replaced)
-        stream_counts = {k: len(c.stored.streams) for k, c in self.checker.runs.items() if c.stored}
         self.checker.check_metadata_writes(writes)
-        for run_id, checker in self.checker.runs.items():
-            for stream in (
-                checker.stored.streams[stream_counts.get(run_id, 0) :] if checker.stored else ()
-            ):
-                if any(self._has_later_epoch(*item) for item in stream.epochs.items()):
-                    self.record_event("opened_in_old_epoch", stream.stream_id)
-
-    def _has_later_epoch(self, node_name: str, epoch: int) -> bool:
-        entry = self.metadata.entries.get(NODES_PREFIX + node_name)
-        return entry is not None and decode_value(entry.value, Node).epoch > epoch
 
     def _record_message(self, source: str, target: str, kind: str, body: bytes) -> None:
         self._add_to_trace(f"  {source} > {target} {kind}", body)

@@ -1,16 +1,15 @@
 """The operator of a lost store whose nodes are down or damaged, and the return of their disks."""
 
 import asyncio
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from forkline.metadata.model import format_stream_id, get_run_id
-from forkline.metadata.registry import GENERATION_KEY, decode_generation
 from tests.simulator import progress
 from tests.simulator.checker import require_subset
 from tests.simulator.cluster import Cluster, Machine
-from tests.simulator.damage import list_log_entries
 from tests.simulator.disk import Volume
+from tests.simulator.old_disks import read_witnessed_run
 from tests.simulator.store_faults import (
     bring_online,
     is_store_accepted,
@@ -48,28 +47,6 @@ class MissingNodesOperator:
             await self._workload.send_requests(rng.choice((0, 0, 0.3)))
         await self.recover_store()
 
-    async def delete_runs_with_unlisted_streams(self) -> None:
-        """Only a tombstone frees the batches of a stream that a forced recovery has given up."""
-        if not self._cluster.event_counts["allow_missing_nodes"]:
-            return
-        generation = decode_generation(self._cluster.metadata.get_entry(GENERATION_KEY))
-        current_suffix = format_stream_id("", 0, generation).partition(".")[2]
-        for machine in list(self._cluster.nodes.values()):
-            files = machine.file_system.files.items()
-            stream_ids = {entry.stream_id for item in files for entry in list_log_entries(*item)}
-            stream_ids = {key for key in stream_ids if key.partition(".")[2] != current_suffix}
-            stream_ids -= {
-                stream.stream_id
-                for client in self._workload.clients
-                for stream in client.checker.stored.streams
-            }
-            for client in self._workload.clients:
-                if client.run_id in map(get_run_id, stream_ids):
-                    self._cluster.record_event("given_up_batches", client.run_id)
-                    await client.delete_run(machine)
-                    machine.kill_replica()  # no notification reaches a node outside the new run
-                    machine.start()
-
     def check_only_copies(self) -> None:
         """Giving up nodes permits no deletion. Accepting a run's loss gives up its logs."""
         contents = [
@@ -91,12 +68,14 @@ class MissingNodesOperator:
         if await recover_store(cluster, self.damaged_names):
             return False
         cluster.record_event("allow_missing_nodes")
-        missing_count = len(list_missing_names(cluster, self.damaged_names))
-        may_lack_majority = missing_count > cluster.options.replication_factor // 2
+        missing_names = list_missing_names(cluster, self.damaged_names)
+        may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
         self._note_copies()
         cluster.start_task(self._replace_diverged_disks())
         is_undecidable = cluster.event_counts["undecidable_recovery"] > 0
-        await force_recovery(cluster, may_lose_facts=may_lack_majority or is_undecidable)
+        await force_recovery(
+            cluster, missing_names, may_lose_facts=may_lack_majority or is_undecidable
+        )
         return True
 
     def _note_copies(self) -> None:
@@ -149,19 +128,26 @@ class MissingNodesOperator:
             machine.file_system.mount_volume(volume)
 
 
-async def force_recovery(cluster: Cluster, *, may_lose_facts: bool) -> None:
+async def force_recovery(
+    cluster: Cluster, missing_names: Collection[str] = (), *, may_lose_facts: bool
+) -> None:
     """Recover from the online machines, with `--allow-missing-nodes` for that one recovery."""
     for checker in cluster.checker.runs.values():
         checker.may_have_loss = True
     machines = cluster.list_online_machines()
+    kept_machines = [machine for machine in machines if machine.node_name not in missing_names]
+    kept_copies = {
+        run_id: [copy for m in kept_machines if (copy := read_witnessed_run(m, run_id))]
+        for run_id in cluster.checker.runs
+    }
     for machine in machines:
         machine.settings = replace(machine.settings, allow_missing_nodes=True)
         restart_to_recover(machine)
     await progress.wait_until_resolved(
         lambda: None if is_store_accepted(cluster) else "no recovery with allow_missing_nodes"
     )
-    for checker in cluster.checker.runs.values() if may_lose_facts else ():
-        checker.abandon_lost_facts()
+    for run_id, copies in kept_copies.items() if may_lose_facts else ():
+        cluster.checker.runs[run_id].abandon_lost_facts(copies)
     for machine in machines:
         machine.settings = replace(machine.settings, allow_missing_nodes=False)
         machine.start()

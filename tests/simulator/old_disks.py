@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
-from forkline.metadata.model import Node, NotificationCursor, decode_value
+from forkline.metadata.model import Node, NotificationCursor, Run, decode_value
 from forkline.metadata.registry import (
     CURSORS_PREFIX,
     GENERATION_KEY,
@@ -18,9 +18,11 @@ from forkline.replication.recovery import local_checkpoint
 from forkline.replication.recovery.checkpoints import CHECKPOINTS_PREFIX
 from forkline.replication.recovery.disk_history import Checkpoint
 from forkline.replication.witness.witness_store import (
+    COPIES_PREFIX,
     HEADER_KEY,
     NODES_KEY,
     WITNESS_FILE_NAME,
+    RunCopy,
     WitnessHeader,
 )
 from forkline.storage.identity import IDENTITY_PATH, Identity
@@ -171,6 +173,11 @@ def read_witnessed_epoch(machine: "Machine", node_name: str) -> int:
     value = _read_table(machine).get(NODES_KEY)
     nodes = msgspec.msgpack.decode(value, type=dict[str, Node]) if value else {}
     return nodes[node_name].epoch if node_name in nodes else 0
+
+
+def read_witnessed_run(machine: "Machine", run_id: str) -> Run | None:
+    value = _read_table(machine).get(COPIES_PREFIX + run_id)
+    return msgspec.msgpack.decode(value, type=RunCopy).run if value else None
 
 
 def _read_slot(volume: Volume) -> local_checkpoint.CheckpointSlot | None:

@@ -508,12 +508,12 @@ def trust_old_disk() -> Iterator[None]:
 
 @register_bug
 def mark_only_missing_majority() -> Patch:
-    def mark_lost_disks(original, run, missing_names):
+    def mark_missing_disks(original, run, missing, *arguments):
         stream = run.primary_stream
-        is_majority = len(missing_names.intersection(stream.replicas)) >= stream.majority
-        return original(run, missing_names) if is_majority else run
+        is_majority = len(missing.epochs.keys() & stream.replicas) >= stream.majority
+        return original(run, missing, *arguments) if is_majority else run
 
-    return wrap_method(metadata_recovery, "mark_lost_disks", mark_lost_disks)
+    return wrap_method(metadata_recovery, "mark_missing_disks", mark_missing_disks)
 
 
 @register_bug
@@ -610,9 +610,9 @@ def confirm_on_replicas_only() -> Patch:
 
 @register_bug
 def discard_returning_seal() -> Patch:
-    async def reconcile_copy(original, recovery, own, stored, *, is_given_up):
+    async def reconcile_copy(original, recovery, own, stored, disk, *, is_given_up):
         return await original(
-            recovery, replace(own, is_unconfirmed=True), stored, is_given_up=False
+            recovery, replace(own, is_unconfirmed=True), stored, disk, is_given_up=False
         )
 
     return wrap_method(metadata_recovery._Recovery, "_reconcile_copy", reconcile_copy)
@@ -623,7 +623,7 @@ def discard_returning_seal() -> Patch:
 def hide_given_up_disks() -> Iterator[None]:
     with (
         discard_returning_seal(),
-        mock.patch.object(metadata_recovery, "mark_lost_disks", lambda run, _: run),
+        mock.patch.object(metadata_recovery, "mark_missing_disks", lambda run, *_: run),
     ):
         yield
 
@@ -716,5 +716,5 @@ def auto_seal_by_one_stream() -> Patch:
 
 @register_bug
 def report_primary_losses_only() -> Patch:
-    lost_disks = property(lambda selection: sorted(selection.stream.accepted_losses))
+    lost_disks = property(lambda selection: sorted(selection.stream.losses))
     return mock.patch.object(Selection, "lost_disks", lost_disks)

@@ -77,32 +77,25 @@ async def retire_node(cluster: Cluster, machine: Machine) -> None:
 async def complete_membership_changes(cluster: Cluster, removed_names: list[str]) -> None:
     """Remove the destroyed nodes that no run needs, and end drains if too few would be left."""
     replication_factor = cluster.options.replication_factor
+    unknown_names = set()  # a removal has got 404
     for _ in range(MAX_ATTEMPT_COUNT + len(removed_names)):
         members = [name for name in list_nodes(cluster, "member") if name in cluster.nodes]
         draining = [name for name in list_nodes(cluster, "draining") if name in cluster.nodes]
-        registered = list_nodes(cluster, "member") + list_nodes(cluster, "draining")
-        unremoved = [n for n in removed_names if n in registered and n not in cluster.nodes]
+        settled = {*cluster.nodes, *list_nodes(cluster, "removed"), *unknown_names}
+        unremoved = [name for name in removed_names if name not in settled]
         if len(members) < replication_factor and not draining:  # a new node is still starting
             await asyncio.sleep(0.5)
         elif len(members) < replication_factor:
             await run_operation(cluster, ClusterService.set_draining, draining[0], False)
         elif unremoved:
             outcome = await run_operation(cluster, ClusterService.remove_node, unremoved[0])
-            if outcome == "conflict" and unremoved[0] in list_needed_nodes(cluster):
+            if outcome == "not_found":
+                unknown_names.add(unremoved[0])
+            elif outcome == "conflict" and unremoved[0] in list_needed_nodes(cluster):
                 revive_node(cluster, unremoved[0])
         else:
             return
     require(False, f"no progress: cannot remove {unremoved}")
-
-
-async def remove_late_nodes(cluster: Cluster, removed_names: list[str]) -> None:
-    """Until cancelled, remove each destroyed node whose delayed first commit has registered it."""
-    names = [name for name in removed_names if NODES_PREFIX + name not in cluster.metadata.entries]
-    while names:
-        await asyncio.sleep(0.3)
-        if late_names := [name for name in names if name in list_nodes(cluster, "member")]:
-            await complete_membership_changes(cluster, late_names)
-            names = [name for name in names if name not in late_names]
 
 
 def list_needed_nodes(cluster: Cluster) -> list[str]:
@@ -158,8 +151,7 @@ async def give_up_lost_data(
     cluster: Cluster, clients: list[RunClient], lost_names: Collection[str] = ()
 ) -> None:
     """Act as the operator until cancelled, but only where damage to a majority is still there."""
-    # Otherwise no refusal is excused. A stream that names an old epoch is damaged from its start.
-    events = ("damaged_majority", "opened_in_old_epoch", "replaced_missing_disk")
+    events = ("damaged_majority", "replaced_missing_disk")  # otherwise no refusal is excused
     while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
     # docs/operations.md requires this before a loss is accepted.
@@ -178,7 +170,7 @@ async def give_up_lost_data(
             elif any(not s.is_final and has_lost_majority(cluster, s, lost_names) for s in streams):
                 await check_status(cluster, client)
                 await client.accept_loss(machine)
-        if names := list_needed_nodes(cluster):  # a removal has overtaken the opening of a stream
+        if cluster.options.has_unchecked_removals and (names := list_needed_nodes(cluster)):
             await asyncio.gather(*(check_status(cluster, client) for client in clients))
             revive_node(cluster, names[0])
 

@@ -112,6 +112,7 @@ def run_seed(
     }
     if rng.random() < UNCHECKED_REMOVAL_PROBABILITY:
         constants[cluster_service, "_require_remaining_majorities"] = lambda *_: None
+        options = replace(options, has_unchecked_removals=True)
     try:
         with _patch_constants(constants):
             scenario = functools.partial(_run_random_scenario, fault_name, is_only_fault)
@@ -177,11 +178,9 @@ async def _run_random_scenario(
     await operator.recover_cluster()
     operator.check_only_copies()
     await progress.complete_membership_changes(cluster, faults.removed_names)
-    cluster.start_task(progress.remove_late_nodes(cluster, faults.removed_names))
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))
-    await operator.delete_runs_with_unlisted_streams()
     await progress.scrub_flipped_disks(cluster)
     await progress.read_cluster(cluster, clients)
     if cluster.rng.random() < RETIREMENT_PROBABILITY:

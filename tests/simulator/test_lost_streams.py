@@ -258,3 +258,20 @@ def test_status_names_an_unfinished_roster_that_delays_a_drain():
         await progress.wait_for_status(cluster)
 
     run_script(steps, 4)
+
+
+def test_repeated_acceptance_names_a_run_that_was_archived_since():
+    async def steps(script):
+        client, (*lost_machines, machine) = script.client, script.list_replicas()
+        await empty_disks(lost_machines)
+        assert await accept_all_losses(script, machine) == [client.run_id]
+        await asyncio.sleep(SETTLING_SECONDS)
+        assert await client.submit(machine, [RECORD]) == "ok"
+        assert await client.seal(machine, allow_incomplete=True) == "ok"
+        await asyncio.sleep(SETTLING_SECONDS)
+        assert not client.checker.stored.is_active
+        assert await accept_all_losses(script, machine) == [client.run_id]
+        assert await client.delete_run(machine) == "ok"
+        assert await accept_all_losses(script, machine) == []
+
+    run_script(steps)

@@ -143,7 +143,7 @@ async def recover_from_third_node(cluster):
     assert cluster.metadata.is_in_order()
 
 
-async def assert_blocked_until_volumes_return(cluster, volumes, lost_disks=()):
+async def assert_blocked_until_volumes_return(cluster, volumes):
     first, second, third = cluster.machines
     with pytest.raises(UnavailableError, match="disks of nodes n0, n1 are empty, old or damaged"):
         await seal_run(third)
@@ -152,7 +152,7 @@ async def assert_blocked_until_volumes_return(cluster, volumes, lost_disks=()):
         machine.file_system.mount_volume(volume)
     await start_machines(cluster.machines)
     document = await seal_run(third)
-    assert (len(document.records), document.lost_disks) == (10, list(lost_disks))
+    assert (len(document.records), document.lost_disks) == (10, [])
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])
@@ -345,7 +345,7 @@ def test_recovery_detects_disks_from_an_earlier_epoch(is_forced):
         if is_forced:
             first.settings = replace(first.settings, allow_missing_nodes=True)
             await start_machines(cluster.machines)
-            await assert_blocked_until_volumes_return(cluster, volumes, ["n0", "n1"])
+            await assert_blocked_until_volumes_return(cluster, volumes)
             return
         for machine, volume in zip((first, second), volumes, strict=True):
             machine.lose_power()

@@ -269,7 +269,9 @@ def test_old_seal_or_deletion_does_not_end_a_continued_run(is_deleted, joins_rec
     run_steps(steps)
 
 
-def test_disk_keeps_the_archive_of_a_run_that_expired_without_its_pin():
+def test_disk_keeps_the_archive_of_a_run_that_expired_without_its_pin(monkeypatch):
+    monkeypatch.setattr(Run, "may_lack_pin", False)  # as after a recovery by 0.3.0
+
     async def steps(cluster):
         first, _, third = cluster.machines
         await archive_run(cluster)
@@ -296,6 +298,6 @@ def test_open_run_that_one_returning_disk_restores_lists_the_other_disks_as_lost
         await submit_records(first, [0])
         await recover_from_third_node(cluster)
         await start_machines([first])
-        assert second.node_name in get_stored_run(cluster).primary_stream.accepted_losses
+        assert second.node_name in get_stored_run(cluster).lost_disks
 
     run_steps(steps)

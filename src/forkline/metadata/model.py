@@ -14,6 +14,7 @@ from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 2  # version 1 has no checksum
 HEADER_SIZE = 9
+EPOCHS_PER_FORCED_RECOVERY = 100_000
 
 T = TypeVar("T")
 StreamKind = Literal["records", "roster", "late_records"]
@@ -41,6 +42,18 @@ class Generation(msgspec.Struct, frozen=True, kw_only=True):
     # The `number` of the last recovery that needed `allow_missing_nodes`. A disk of an earlier
     # generation can hold confirmed values that the store lacks.
     last_forced_number: int = 0
+    previous_forced_number: int = 0  # `last_forced_number` before that recovery
+    complete_names: tuple[str, ...] = ()  # the nodes whose complete disks took part in it
+    base_epoch: int = 0  # see `forgotten_epoch`; 0 if it preceded 0.4.0
+
+    @property
+    def forgotten_epoch(self) -> int:
+        """The epoch above which every node starts since the last forced recovery.
+
+        That can forget epochs which the runs of a missing disk name, and an empty disk must not
+        count as the one that ran such an epoch.
+        """
+        return self.base_epoch or self.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
 
 
 class ShutdownMarker(msgspec.Struct, frozen=True):
@@ -90,6 +103,15 @@ class ClusterRequests(msgspec.Struct, frozen=True):
     request_logs: RequestLogs
 
 
+class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Disks that a recovery has given up. See `forkline.replication.witness.missing_disks`."""
+
+    generation_number: int  # above the `last_forced_number` of those disks, and of no later one
+    epochs: dict[str, int]  # by node name: its last epoch that the recovery knew
+    current_names: tuple[str, ...] = ()  # the replicas that have proved their disks current since
+    batches: BatchSet = {}  # on the disks that the stream has waited for
+
+
 class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A grow-only set of batches on a fixed group of replicas.
 
@@ -109,6 +131,7 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     incorrect_digest: str | None = None
     # The nodes whose earlier disks an operator gave up, with their epochs at that time.
     accepted_losses: dict[str, int] = {}
+    missing_disks: MissingDisks | None = None  # closing the stream moves them to `accepted_losses`
     # The same in all record streams of a run. It increases whenever one is added, rerouted or
     # moved, so a replica's reply shows that a cached run is outdated.
     placement_version: int = 0
@@ -130,6 +153,12 @@ class Stream(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     @property
     def majority(self) -> int:
         return len(self.replicas) // 2 + 1
+
+    @property
+    def losses(self) -> dict[str, int]:
+        """`accepted_losses` with the missing disks. Their epoch 0 excuses no damaged disk."""
+        names = self.missing_disks.epochs if self.missing_disks else ()
+        return dict.fromkeys(names, 0) | self.accepted_losses
 
 
 class Run(msgspec.Struct, frozen=True, kw_only=True):
@@ -169,6 +198,9 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False
     request_logs: RequestLogs = {}
+    missing_witnesses: MissingDisks | None = None  # a majority of its home group
+    may_lack_late_streams: bool = False  # those disks were given up after its seal
+    uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
 
     def __post_init__(self) -> None:
         """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""
@@ -186,6 +218,18 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def is_pinned(self) -> bool:
         return self.pin_version % 2 == 1
+
+    @property
+    def may_lack_pin(self) -> bool:
+        """Whether its last pin or unpin may be known to `missing_witnesses` alone."""
+        return self.missing_witnesses is not None and self.pin_version <= self.uncertain_pin_version
+
+    @property
+    def lost_disks(self) -> list[str]:
+        """The nodes whose given-up disks may have further records or late records."""
+        witnesses = self.missing_witnesses
+        names = set(witnesses.epochs if witnesses and self.may_lack_late_streams else ())
+        return sorted(names.union(*(stream.losses for stream in self.streams)))
 
     @property
     def revision(self) -> int:
@@ -310,6 +354,12 @@ def format_stream_id(run_id: str, index: int, generation: Generation) -> str:
     """Run IDs contain no '#'. Only a forced recovery frees one, and disks may keep its batches."""
     forced_number = generation.last_forced_number
     return f"{run_id}#{index}.{forced_number}" if forced_number else f"{run_id}#{index}"
+
+
+def precedes_forced_recovery(stream_id: str, generation: Generation) -> bool:
+    """Whether `generation` cannot have opened the stream, and never will."""
+    forced_number = stream_id.partition("#")[2].partition(".")[2]
+    return int(forced_number or 0) != generation.last_forced_number
 
 
 def get_run_id(stream_id: str) -> str:

@@ -13,6 +13,7 @@ Keys, under one prefix:
     checkpoints/NAME      and disks/NAME: see `forkline.replication.recovery.checkpoints`
     runs/RUN_ID           every run, including the tombstones of deleted ones
     active/RUN_ID         a copy of each run that still lives in the logs; empty for a large one
+    losses/RUN_ID         empty; a run with an accepted loss that has been archived in this store
     notifications/NAME/RUN_ID   the run's version, until its replica or home NAME has applied it
     cursors/NAME          see `forkline.replication.metadata_poller`
     tokens/NAME/...       see `forkline.replication.witness.token_chain`
@@ -45,6 +46,7 @@ from forkline.metadata.model import (
     NotificationCursor,
     RequestLogs,
     Run,
+    Stream,
     encode_value,
 )
 from forkline.metadata.store import Entry, KeyValueStore
@@ -57,6 +59,7 @@ MEMBERSHIP_KEY = "forkline/membership"
 NODES_PREFIX = "forkline/nodes/"
 RUNS_PREFIX = "forkline/runs/"
 ACTIVE_PREFIX = "forkline/active/"
+LOSSES_PREFIX = "forkline/losses/"
 NOTIFICATIONS_PREFIX = "forkline/notices/"
 CURSORS_PREFIX = "forkline/cursors/"
 EARLIER_REVISION_COUNT = 6  # more than the commits from a creation to the archive
@@ -109,6 +112,7 @@ class Registry:
         # The last values read, with the entries that change with them.
         self._nodes: tuple[Entry | None, list[Node]] = None, []
         self._layout: tuple[Entry | None, Layout] = None, Layout()
+        self._node_entries: dict[str, tuple[Node | None, int]] = {}  # as of some earlier read
 
     def adopt_generation(self, cluster: Entry | None, generation: Entry | None) -> None:
         """Commit only while the store holds these entries of `CLUSTER_ID_KEY` and `GENERATION_KEY`.
@@ -175,6 +179,9 @@ class Registry:
         if last_node is None or last_node != known_entry:
             entries, _ = await self.store.list_prefix(NODES_PREFIX)
             nodes = [_decode_node(entry) for entry in entries]
+            self._node_entries = {
+                n.name: (n, entry.revision) for n, entry in zip(nodes, entries, strict=True)
+            }
             # The two reads can see different histories of the store.
             is_consistent = (
                 last_node and max((e.revision for e in entries), default=0) == last_node.revision
@@ -231,6 +238,14 @@ class Registry:
             expected = {entry.key: entry.revision for entry in entries if entry.key == key}
             expected[MEMBERSHIP_KEY] = revision
             if await self.commit(expected, _build_node_writes(node) | _build_log_writes(logs)):
+                return
+
+    async def exclude_registration(self, name: str) -> None:
+        """Unless the node is registered, fail a first commit of it that is still on its way."""
+        while not (await self.read_node(name))[0]:
+            logs, revision = await self.read_cluster_requests()
+            expected = {MEMBERSHIP_KEY: revision, NODES_PREFIX + name: 0}
+            if await self.commit(expected, _build_log_writes(logs)):
                 return
 
     @_mark_stale_on_damage
@@ -313,6 +328,10 @@ class Registry:
         """Store `run` if the store still holds `previous`, which may be a tombstone."""
         return await self._commit_run(run, previous, read_conditions)
 
+    async def merge_run(self, run: Run, previous: Run) -> Run | None:
+        """Like `replace_run`, but the further streams of `run` were opened in another history."""
+        return await self._commit_value(run, previous, None, {})
+
     async def restore_runs(self, changes: Sequence[tuple[Run, Run | None]]) -> bool:
         """Store each (run, previous value) in one transaction, and return whether it succeeded.
 
@@ -376,6 +395,15 @@ class Registry:
             problem = f"{keys[1]!r} has revision {revision}, expected {expected_revision}"
             raise DamagedEntryError(damaged_entry, problem)
 
+    async def list_runs_with_losses(self) -> list[Run]:
+        """Return the runs that have been archived in this store after an accepted loss."""
+        runs: list[Run] = []
+        async for keys in self.store.iterate_keys(LOSSES_PREFIX):
+            for start in range(0, len(keys), PAGE_SIZE):
+                page = keys[start : start + PAGE_SIZE]
+                runs += await self.find_runs(key.removeprefix(LOSSES_PREFIX) for key in page)
+        return runs
+
     async def count_active_runs(self) -> int:
         return await self.store.count_prefix(ACTIVE_PREFIX)
 
@@ -436,16 +464,48 @@ class Registry:
     async def _commit_run(
         self, run: Run, previous: Run | None, read_conditions: ConditionReader | None = None
     ) -> Run | None:
+        """Store `run`. Its new streams get the epochs that their nodes have at the commit.
+
+        Raises:
+            UnavailableError: one of those nodes has been removed.
+        """
+        new_streams = run.streams[len(previous.streams) if previous else 0 :]
+        names = sorted({name for stream in new_streams for name in stream.replicas})
+        entries = {name: self._node_entries.get(name, (None, 0)) for name in names}
+        while True:
+            nodes = {name: node for name, (node, _) in entries.items() if node}
+            removed_names = [name for name in nodes if nodes[name].membership == "removed"]
+            if not removed_names:
+                revisions = {NODES_PREFIX + name: entries[name][1] for name in names}
+                value = _update_epochs(run, new_streams, nodes)
+                if stored := await self._commit_value(value, previous, read_conditions, revisions):
+                    return stored
+            current = {name: await self.read_node(name) for name in names}
+            if current == entries and removed_names:
+                raise UnavailableError(f"node {removed_names[0]!r} has just been removed")
+            if current == entries:
+                return None
+            entries = current
+
+    async def _commit_value(
+        self,
+        run: Run,
+        previous: Run | None,
+        read_conditions: ConditionReader | None,
+        conditions: Mapping[str, int],
+    ) -> Run | None:
         run = replace(run, has_checksum=True)
         if previous is None:
             run = replace(run, version=1)
         else:
             revisions = (previous.revision, *previous.earlier_revisions)[:EARLIER_REVISION_COUNT]
             run = replace(run, version=previous.version + 1, earlier_revisions=revisions)
-        expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0}
+        expected = {RUNS_PREFIX + run.run_id: previous.revision if previous else 0, **conditions}
         if read_conditions:
             expected.update(await read_conditions())
         writes = _build_writes(run) | self._build_notifications(run, previous)
+        if not run.is_active and any(any(s.accepted_losses.values()) for s in run.streams):
+            writes[LOSSES_PREFIX + run.run_id] = None if run.is_deleted else b""
         revision = await self.commit(expected, writes)
         return _set_revision(run, revision) if revision else None
 
@@ -500,6 +560,13 @@ def set_membership_version(node: Node, previous: Node | None) -> Node:
         return node
     has_changed = node.membership != previous.membership
     return replace(node, membership_version=previous.membership_version + has_changed)
+
+
+def _update_epochs(run: Run, streams: Iterable[Stream], nodes: Mapping[str, Node]) -> Run:
+    for stream in streams:
+        epochs = {n: max(e, nodes[n].epoch) if n in nodes else e for n, e in stream.epochs.items()}
+        run = run.replace_stream(stream.stream_id, epochs=epochs)
+    return run
 
 
 def _build_node_writes(node: Node) -> dict[str, bytes]:

@@ -31,7 +31,7 @@ from forkline.replication.replica_messages import (
     ReportCorruption,
     ScrubArchive,
 )
-from forkline.replication.salvage import salvage_batches
+from forkline.replication.salvage import require_unlisted, salvage_batches, salvage_unlisted_stream
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.rpc.transport import Endpoint, call_replicas
 from forkline.storage.log import CONGESTION_WINDOW_SECONDS
@@ -160,6 +160,18 @@ class ArchiveManager:
                 await self._salvage_batches(run, stream)
                 self._drop_batches(stream)
                 await self._move_stream(run, stream)
+
+    async def free_unlisted_streams(self, stream_ids: list[str]) -> None:
+        """Save and drop the batches of one run's streams that a forced recovery has lost.
+
+        Raises:
+            ForklineError: work remains; call again later.
+        """
+        for stream_id in stream_ids:
+            if stream_id in self._replica.store.streams:
+                await require_unlisted(self._replica, self._runs, stream_id)
+                async with self._build_slots:
+                    await salvage_unlisted_stream(self._replica, self._reducers, stream_id)
 
     async def inspect_copy(self, request: InspectCopy) -> CopyState:
         stream_id, archives = request.stream.stream_id, self._archives

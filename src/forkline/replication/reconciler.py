@@ -12,7 +12,7 @@ from typing import Literal, NoReturn
 from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
-from forkline.errors import ForklineError, UnavailableError
+from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.archive_placement import get_membership
@@ -336,6 +336,7 @@ class Reconciler:
 
     async def _repair_forever(self) -> NoReturn:
         while True:
+            self._replica.store.log.record_caught_up(not self._repairer.list_recovering_streams())
             await self._repairer.repair_changes()
             self._replica.require_current_epoch()
             is_recovering = self._repairer.list_recovering_streams()
@@ -429,11 +430,24 @@ class Reconciler:
                 errors.append(error)
         if errors:
             raise errors[0]
+        await self._free_unlisted_streams(run.run_id, {s.stream_id for s in run.streams})
+
+    async def _free_unlisted_streams(self, run_id: str, listed_ids: set[str]) -> None:
+        stream_ids = self._inactive_stream_ids.get(run_id, ())
+        await self._archiver.free_unlisted_streams([i for i in stream_ids if i not in listed_ids])
 
     async def _reconcile_run(self, run_id: str) -> None:
         run = None
         try:
-            run = await self._read_pending_run(run_id)
+            try:
+                run = await self._read_pending_run(run_id)
+            except RunNotFoundError:
+                if self._pending_versions[run_id]:
+                    raise
+                await self._free_unlisted_streams(run_id, set())
+                if not self._pending_versions[run_id]:  # else the run has been stored meanwhile
+                    del self._pending_versions[run_id]
+                return
             await self._reconcile_streams(run)
             if not self._witness.needs_copy(run):  # its last archive has left this disk
                 await self._witness.observe_runs([run])

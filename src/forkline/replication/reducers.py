@@ -42,7 +42,7 @@ class Selection(msgspec.Struct, frozen=True):
 
     @property
     def lost_disks(self) -> list[str]:
-        return sorted({name for part in self.parts for name in part.stream.accepted_losses})
+        return sorted({name for part in self.parts for name in part.stream.losses})
 
     def compute_key(self) -> Hashable:
         """Return a cache key. Selections with equal keys have the same records."""

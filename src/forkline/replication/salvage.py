@@ -1,15 +1,20 @@
-"""Saving the log's records of a stream that was closed without this disk, before they are freed."""
+"""Saving the log's records of a stream that its run has gone on without, before they are freed."""
 
 import functools
 import logging
+from contextlib import suppress
 from pathlib import PurePosixPath
 
+import msgspec
 from msgspec.structs import replace
 
-from forkline.errors import ForklineError
-from forkline.metadata.model import Run, Stream
+from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
+from forkline.metadata.model import Run, Stream, get_run_id, precedes_forced_recovery
+from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.replication.reducers import Reducers, Selection
 from forkline.replication.replica import REPAIR_RESERVE_FRACTION, Replica
+from forkline.replication.witness.confirmation import ConfirmedRuns
+from forkline.schema import RunConfig
 
 SALVAGE_DIRECTORY = "salvaged"
 
@@ -52,3 +57,30 @@ async def salvage_batches(
         run.run_id,
         disk.get_absolute_path(path),
     )
+
+
+async def require_unlisted(replica: Replica, runs: ConfirmedRuns, stream_id: str) -> None:
+    """Raise unless a forced recovery has lost the stream, and no node is left to return with it."""
+    context, generation = replica.context, replica.context.registry.generation
+    if not precedes_forced_recovery(stream_id, generation):
+        raise UnavailableError(f"the metadata store lacks the stream {stream_id!r}")
+    for node in (await context.directory.refresh()).values():
+        if node.membership != "removed" and node.epoch <= generation.forgotten_epoch:
+            raise UnavailableError(f"node {node.name!r} may return with the stream {stream_id!r}")
+    with suppress(RunNotFoundError):
+        run = await runs.read_run(get_run_id(stream_id))
+        if any(stream.stream_id == stream_id for stream in run.streams):
+            raise UnavailableError(f"a disk has returned with the stream {stream_id!r}")
+
+
+async def salvage_unlisted_stream(replica: Replica, reducers: Reducers, stream_id: str) -> None:
+    """Move the batches of a stream that no run lists from the log to an archive."""
+    stream = Stream(stream_id=stream_id, replicas=(replica.name,), epochs={}, opened_at=0)
+    run = Run(run_id=get_run_id(stream_id), config=RunConfig(), created_at=0, streams=(stream,))
+    description = ArchiveDescription(
+        run_id=run.run_id, content="records", config=run.config, created_at=0, sealed_at=None
+    )
+    await salvage_batches(replica, reducers, run, stream, msgspec.json.encode(description))
+    if stream_id in replica.streams.states:
+        raise UnavailableError(f"a disk has returned with the stream {stream_id!r}")
+    replica.store.drop_stream(stream_id)

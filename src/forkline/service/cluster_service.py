@@ -214,9 +214,13 @@ class ClusterService:
         async def check_and_commit() -> None:
             if guard.has_taken_effect:
                 return
+            if membership == "removed":
+                await self._context.registry.exclude_registration(name)
             await self._get_node(name)
             if membership == "removed":
                 await self._require_stopped(name)
+                # Without the node, a quorum could accept a store that has lost its votes.
+                await self._audit.require_majority(name)
             await self._set_membership(name, membership, guard)
 
         await guard.run_attempt(check_and_commit)
@@ -230,6 +234,8 @@ class ClusterService:
         self, name: str, membership: Membership, guard: ClusterRequestGuard
     ) -> None:
         registry = self._context.registry
+        # No stream opens on a removed node, so the list has all that share one with this node.
+        removed_names = {n.name for n in await registry.list_nodes() if n.membership == "removed"}
         active_runs = (await registry.list_active_runs())[0] if membership == "removed" else []
 
         def change_membership(nodes: dict[str, Node]) -> Node:
@@ -244,6 +250,10 @@ class ClusterService:
                     f"without node {name!r}, {len(others)} nodes would be left for replication "
                     f"factor {replication_factor}; add a node first"
                 )
+            if membership == "removed" and any(
+                n.membership == "removed" and n.name not in removed_names for n in nodes.values()
+            ):
+                raise UnavailableError(f"another node was removed during the removal of {name!r}")
             _require_remaining_majorities(name, active_runs, nodes)
             node = replace(nodes[name], membership=membership)
             has_joined = (nodes[name].membership, membership) == ("draining", "member")

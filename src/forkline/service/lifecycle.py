@@ -91,7 +91,8 @@ def _close_part(run: Run, part: Selection, counts: RecordCounts) -> Run:
         manifest=part.batches,
         record_count=counts.record_count if is_counted else 0,
         record_set_digest=counts.record_set_digest,
-        accepted_losses=part.stream.accepted_losses,
+        accepted_losses=part.stream.losses,
+        missing_disks=None,
     )
 
 

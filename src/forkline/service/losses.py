@@ -61,7 +61,7 @@ def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
     blockers = find_removed_quorum(run, context.directory.list_removed_names())
     for stream_id, blocker in blockers.items():
         raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
-    if not any(stream.accepted_losses for stream in run.streams):
+    if not any(stream.losses for stream in run.streams):
         raise ConflictError(
             f"no replica reports a damaged majority for run {run.run_id!r}, so no loss was "
             "accepted; `forkline cluster status` shows what the run waits for"
@@ -71,9 +71,10 @@ def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
 async def _list_accepted_runs(context: NodeContext, nodes: dict[str, Node]) -> set[str]:
     """Return the runs that any attempt has continued since one of their nodes last started."""
     epochs = {(name, node.epoch) for name, node in nodes.items() if node.epoch}
+    active_runs, _ = await context.registry.list_active_runs()
     return {
         run.run_id
-        for run in (await context.registry.list_active_runs())[0]
+        for run in (*active_runs, *await context.registry.list_runs_with_losses())
         if any(epochs.intersection(stream.accepted_losses.items()) for stream in run.streams)
     }
 

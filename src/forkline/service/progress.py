@@ -83,7 +83,7 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         is_restoring=run.is_restoring,
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=bool(run.late_streams),
-        lost_disks=sorted({name for stream in run.streams for name in stream.accepted_losses}),
+        lost_disks=run.lost_disks,
     )
 
 

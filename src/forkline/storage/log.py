@@ -124,6 +124,11 @@ class Log:
             ):
                 self.disk.remove(f"{LOG_DIRECTORY}/{name}")
 
+    def record_caught_up(self, is_caught_up: bool) -> None:
+        """See `CommitMemory.is_caught_up`."""
+        if self._commit_memory:
+            self._commit_memory.set_caught_up(is_caught_up)
+
     def begin_epoch(self, memory: CommitMemory, absent: Iterable[SegmentPosition]) -> None:
         """Record each later commit in `memory`. `absent` segments keep their numbers."""
         self._commit_memory = memory

@@ -12,7 +12,8 @@ from xxhash import xxh3_64_intdigest
 from forkline.storage.segment import TableEntry
 
 _FIELD = struct.Struct("<Q")
-_OWNER_OFFSET, _EPOCH_OFFSET, _WITNESS_OFFSET, _ADMISSION_OFFSET, _SLOTS_OFFSET = range(0, 40, 8)
+_OWNER_OFFSET, _EPOCH_OFFSET, _WITNESS_OFFSET, _ADMISSION_OFFSET = range(0, 32, 8)
+_CAUGHT_UP_OFFSET, _SLOTS_OFFSET = 32, 64
 _SLOT = struct.Struct("<QI8sIII")  # epoch, then the fields of a `SegmentPosition`
 COMMIT_MEMORY_BYTES = 4096
 # Only segments since the last checkpoint on the disk need a slot.
@@ -89,6 +90,13 @@ class CommitMemory:
 
     def set_admitted(self, is_admitted: bool) -> None:
         self._set_field(_ADMISSION_OFFSET, is_admitted)
+
+    def is_caught_up(self) -> bool:
+        """Whether the node has no stream left to recover from its peers."""
+        return bool(self._get_field(_CAUGHT_UP_OFFSET))
+
+    def set_caught_up(self, is_caught_up: bool) -> None:
+        self._set_field(_CAUGHT_UP_OFFSET, is_caught_up)
 
     def record_position(self, position: SegmentPosition) -> None:
         slot = _SLOT.pack(self.get_epoch(), *msgspec.structs.astuple(position))

@@ -5,6 +5,7 @@ import errno
 import functools
 import logging
 import struct
+from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from forkline.replication.recovery.hosts import (
     has_ended_before_upgrade,
 )
 from forkline.storage.disk import Disk
-from forkline.storage.positions import CommitMemory
+from forkline.storage.positions import CommitMemory, ReplayedSegment, find_lost_entries
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 BLOCK_BYTES = 4096
@@ -56,6 +57,7 @@ class LocalCheckpoint:
         self.is_behind_memory = False  # the machine remembers an epoch that the disk has missed
         # The machine has every write of the disk's last process, which its peers had admitted.
         self.is_continuous = False
+        self.is_caught_up = False  # as in that process's `CommitMemory`
         self.witness_write_count: int | None = None  # as in `CheckpointSlot`
         self._memory: CommitMemory | None = None  # from the beginning of the epoch
         self._write_lock = asyncio.Lock()
@@ -80,6 +82,7 @@ class LocalCheckpoint:
         if memory and not self.is_behind_memory:
             # After a move, the peers must learn of an epoch that the original's memory will lack.
             self.is_continuous = memory.is_admitted() and len(names) == 1
+            self.is_caught_up = memory.is_caught_up()
             self.witness_write_count = max(
                 slot.witness_write_count or 0, memory.get_witness_write_count()
             )
@@ -140,6 +143,16 @@ class LocalCheckpoint:
         return slot is not None and not (
             min(slot.checkpoint.epoch, last_epoch) <= epoch <= slot.claimed_epoch
         )
+
+    def has_reached_epoch(self, epoch: int) -> bool:
+        """Whether the disk may have run `epoch` or a later one."""
+        return self._slot is None or epoch <= self._slot.claimed_epoch
+
+    def is_log_intact(self, segments_by_salt: Mapping[bytes, ReplayedSegment]) -> bool:
+        """Whether the log is no running node's copy, and has every batch of the last checkpoint."""
+        positions = self._slot.checkpoint.positions if self._slot else []
+        lost_entries = find_lost_entries(positions, segments_by_salt)
+        return lost_entries == [] and not (self.original or self.lost_batches)
 
     def is_old_disk(self, last_epoch: int) -> bool:
         """Whether the disk is a running node's copy, or missed `last_epoch` or a later one."""

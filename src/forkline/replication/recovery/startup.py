@@ -10,7 +10,7 @@ from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import SupersededError, UnavailableError
 from forkline.metadata.model import Node, NodeRestartError
-from forkline.metadata.registry import set_membership_version
+from forkline.metadata.registry import MEMBERSHIP_KEY, set_membership_version
 from forkline.replication.recovery.checkpoints import (
     CHECKPOINTS_PREFIX,
     HISTORIES_PREFIX,
@@ -43,9 +43,6 @@ from forkline.storage.segment import TableEntry
 
 SUPERSEDED_MARKER_PATH = "superseded.marker"  # empty
 PROBE_TIMEOUT_SECONDS = 1.0
-# A recovery without some disks can forget epochs that those disks' runs name. Later epochs start
-# above them, or an empty disk would count as the one that ran such an epoch.
-EPOCHS_PER_FORCED_RECOVERY = 100_000
 # A node that has never started, or has run only 0.1.0, has cast no vote that its disk could lack.
 FIRST_WITNESS_PROTOCOL_VERSION = 2
 UNKNOWN_DIRECTORY_ID = "unknown"  # no disk reaches a checkpoint with it
@@ -84,6 +81,7 @@ async def begin_epoch(
     while (committed := await retry_until_available(start.try_commit)) is None:
         pass
     checkpoint, history = committed
+    host.commit_memory.set_caught_up(False)
     host.commit_memory.set_epoch(checkpoint.epoch)
     store.log.begin_epoch(
         host.commit_memory, [p for disk in history.list_absent_disks() for p in disk.positions]
@@ -153,8 +151,7 @@ class _Start:
         witness.is_continuous = self._local_checkpoint.is_continuous or has_ended_before_upgrade(
             self._host, last.process
         )
-        forgotten_epoch = registry.generation.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
-        epoch = max(last.epoch, forgotten_epoch) + 1
+        epoch = max(last.epoch, registry.generation.forgotten_epoch) + 1
         history = advance_history(history, last, epoch, self._classify_disk)
         trust, _ = self._classify_disk(last)
         # The verdict on an epoch that the disk has not claimed can hide that on an earlier one.
@@ -187,6 +184,8 @@ class _Start:
             CHECKPOINTS_PREFIX + name: checkpoint_revision,
             HISTORIES_PREFIX + name: history_revision,  # the store can be replaced between reads
         }
+        if not node_revision:  # see `Registry.exclude_registration`
+            _, conditions[MEMBERSHIP_KEY] = await registry.read_cluster_requests()
         writes = encode_writes(name, checkpoint, history)
         if not await registry.commit_node(node, node_revision, conditions, writes):
             return None

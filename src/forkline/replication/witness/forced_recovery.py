@@ -1,36 +1,37 @@
 """Runs that a recovery of the store rebuilt without a majority of their disks. No I/O."""
 
-from collections.abc import Set
+import random
+from collections.abc import Collection
 from itertools import zip_longest
 
 from msgspec.structs import replace
 
 from forkline.metadata.history import has_facts, list_facts_with_result
-from forkline.metadata.model import Run, Stream
+from forkline.metadata.model import EPOCHS_PER_FORCED_RECOVERY, Generation, Run, Stream
+from forkline.replication.witness.missing_disks import is_blocked
+
+MAX_CLOCK_NUMBER = 2**32 - 2**16  # an edit version has 32 bits for the number of its generation
 
 
-def mark_lost_disks(run: Run, missing_names: Set[str]) -> Run:
-    """Make each unfinished stream with a replica in `missing_names` report those nodes.
+def force_generation(
+    generation: Generation, complete_names: Collection[str], unix_time: float, rng: random.Random
+) -> Generation:
+    """Return `generation` as that of a recovery which has given up disks.
 
-    A majority may have closed the stream and freed its batches. A minority may have the only copy
-    of a batch, since the checkpoints that would prove another replica's disk current are lost.
+    Those may have had recoveries that no other disk knows of. The clock and `rng` keep the stream
+    IDs, edit versions and epochs of the two histories apart.
     """
-    marked = run
-    for stream in () if run.is_deleted else run.streams:
-        lost_names = [name for name in stream.replicas if name in missing_names]
-        if lost_names and not stream.is_final:
-            # Epoch 0 precedes every disk, so a damaged one still waits for `accept-loss`.
-            losses = dict.fromkeys(lost_names, 0) | stream.accepted_losses
-            marked = marked.replace_stream(stream.stream_id, accepted_losses=losses)
-    return run if marked == run else replace(marked, version=run.version + 1)
-
-
-def mark_other_disks(run: Run, node_name: str) -> Run:
-    """Like `mark_lost_disks`, for record streams that reach the store through one node's disk."""
-    marked = mark_lost_disks(run, {name for s in run.streams for name in s.replicas} - {node_name})
-    pairs = zip(marked.streams, run.streams, strict=True)
-    streams = tuple(new if new.kind == "records" else old for new, old in pairs)
-    return replace(marked, streams=streams)
+    number = max(generation.number, min(int(unix_time), MAX_CLOCK_NUMBER))
+    epoch_count = EPOCHS_PER_FORCED_RECOVERY
+    base_epoch = (generation.forgotten_epoch // epoch_count + 1) * epoch_count
+    return replace(
+        generation,
+        number=number,
+        last_forced_number=number,
+        previous_forced_number=generation.last_forced_number,
+        complete_names=tuple(sorted(complete_names)),
+        base_epoch=base_epoch + rng.randrange(epoch_count // 2),
+    )
 
 
 def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | None:
@@ -39,8 +40,7 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
     Returns None if the two contradict each other: the ID was created again, or a stream that `own`
     shows closed was closed differently, or was continued on other disks, or one of them was
     sealed without a record stream of the other, or `own` is the tombstone of a run that was
-    continued or pinned. `was_replaced` tells whether the disk's node has been removed or has run on
-    another disk since.
+    continued or pinned. `was_replaced` tells whether the run can have gone on without the disk.
     """
     if own.is_deleted and (
         (stored.is_pinned and stored.pin_version > own.pin_version)
@@ -73,6 +73,10 @@ def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | 
         pin_version=max(stored.pin_version, own.pin_version if own.is_pinned else 0),
         edited_labels=None if base.is_deleted else labelled.edited_labels,
         label_version=labelled.label_version,
+        missing_witnesses=stored.missing_witnesses,
+        may_lack_late_streams=stored.may_lack_late_streams
+        or bool(stored.missing_witnesses and own.result),
+        uncertain_pin_version=stored.uncertain_pin_version,
     )
     if own.placement_version or stored.placement_version:  # equal ones can be other placements
         merged = merged.advance_placement()
@@ -90,7 +94,7 @@ def _is_continued(own: Stream, stored: Stream, was_replaced: bool) -> bool:
     if any(epoch > own.accepted_losses.get(name, 0) for name, epoch in losses.items()):
         return True
     # Without a majority among the lost disks, a stream goes on once they are replaced.
-    return was_replaced and not stored.is_final and len(losses) < stored.majority
+    return was_replaced and not stored.is_final and not is_blocked(stored)
 
 
 def _merge_streams(own: Stream, stored: Stream, was_replaced: bool) -> Stream | None:

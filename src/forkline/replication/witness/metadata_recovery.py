@@ -8,7 +8,8 @@
    and every majority of every home group has a complete disk. It then makes the generation current.
 4. Each node, also one that returns later, replaces those of its copies that the store contradicts.
    If step 3 went on without the node, such a copy may be confirmed. The node then adds it to the
-   store, or refuses to start if the run has taken another course since.
+   store, or refuses to start if the run has taken another course since. An intact disk also
+   removes the marks that step 3 has left on the runs for it.
 
 Every step can be repeated, and is a compare-and-swap on the generation.
 """
@@ -26,12 +27,13 @@ from msgspec.structs import replace
 
 from forkline.concurrency import retry_until_available
 from forkline.context import NodeContext
-from forkline.errors import ConfigurationError, StorageFullError, UnavailableError
+from forkline.errors import ConfigurationError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.damage import DamagedEntryError, correct_damaged_copies, decode_entry
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.history import choose_run, includes_run, list_facts
 from forkline.metadata.model import (
     Generation,
+    MissingDisks,
     Node,
     NodeRestartError,
     Run,
@@ -52,10 +54,12 @@ from forkline.metadata.registry import (
 from forkline.metadata.store import Entry
 from forkline.replication.recovery.blockers import advise_start
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
-from forkline.replication.witness.forced_recovery import (
-    mark_lost_disks,
+from forkline.replication.witness.forced_recovery import force_generation, merge_returning_copy
+from forkline.replication.witness.missing_disks import (
+    JoiningDisk,
+    mark_missing_disks,
     mark_other_disks,
-    merge_returning_copy,
+    unmark_disk,
 )
 from forkline.replication.witness.store_scan import rewrite_entries, verify_entries
 from forkline.replication.witness.store_witness import Witness
@@ -155,7 +159,7 @@ class _Recovery:
         self._archives = archives
         self._serve = serve
         self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
-        self._last_forced_number = 0  # the highest of the store and the rebuild's disks
+        self._last_forced = Generation()  # of the store's and the rebuild's disks' generations
         self._voted_revisions: dict[str, int] = {}  # of the rebuild's disks that may be old
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
@@ -237,11 +241,12 @@ class _Recovery:
             stale_registry = Registry(store)
             stale_registry.adopt_generation(cluster, entry)
             await rewrite_entries(stale_registry, entry.revision)
-        generation = Generation(
+        generation = replace(
+            _select_last_forced(found, header.generation),
             number=max(found.number, header.generation.number) + 1,
             generation_id=self._context.rng.randbytes(8),
             state="recovering",
-            last_forced_number=max(found.last_forced_number, header.generation.last_forced_number),
+            reason="",
         )
         logger.warning("beginning recovery %d of the metadata store", generation.number)
         await store.commit(
@@ -328,9 +333,15 @@ class _Recovery:
     async def _list_copies(self, request: ListCopies) -> CopyPage:
         runs = await self._witness.list_runs(request.after, request.limit)
         header = self._copies.header
-        forced_number = header.generation.last_forced_number
         revision = None if self._local_checkpoint.is_continuous else header.voted_revision
-        return CopyPage(runs, self._get_completeness(), header.layout, forced_number, revision)
+        return CopyPage(
+            runs,
+            self._get_completeness(),
+            header.layout,
+            header.generation,
+            revision,
+            self._context.settings.allow_missing_nodes,
+        )
 
     async def _rebuild_if_first(self, *, may_omit_nodes: bool) -> None:
         context, settings = self._context, self._context.settings
@@ -348,10 +359,12 @@ class _Recovery:
         have_all_joined = not (silent_names or unknown_count)
         if not (have_all_joined or may_omit_nodes):
             return
-        numbers = [page.last_forced_number for page in pages.values()]
-        self._last_forced_number = max([self._registry.generation.last_forced_number, *numbers])
+        is_permitted = any(page.allows_missing_nodes for page in pages.values())
+        generations = (page.generation for page in pages.values())
+        self._last_forced = _select_last_forced(self._registry.generation, *generations)
+        number = self._last_forced.last_forced_number
         # A disk that an earlier recovery gave up has another history. It joins in step 4.
-        pages = {n: p for n, p in pages.items() if p.last_forced_number == self._last_forced_number}
+        pages = {n: p for n, p in pages.items() if p.generation.last_forced_number == number}
         missing = names - {n for n, page in pages.items() if page.completeness == "complete"}
         removed = nodes.keys() - names
         self._voted_revisions = {
@@ -374,8 +387,7 @@ class _Recovery:
             if is_first:
                 await self._rebuild_store(sorted(pages), missing, removed)
         except MissingWitnessError as error:
-            # The node that began the recovery may have `allow_missing_nodes`.
-            if is_first and have_all_joined and settings.recover_metadata:
+            if is_first and have_all_joined and settings.recover_metadata and not is_permitted:
                 raise ConfigurationError(str(error)) from None
             raise
 
@@ -398,7 +410,7 @@ class _Recovery:
         }
         sources[STORE_SOURCE] = self._registry.iterate_runs()
         epochs: Counter[str] = Counter()
-        replica_names: set[str] = set()
+        node_names = {name for group in self._layouts[0].list_groups() for name in group.names}
         changes: list[tuple[Run, Run | None]] = []
         size = 0
         async for copies in _join_runs(sources):
@@ -406,7 +418,7 @@ class _Recovery:
             run = self._choose_value(stored, correct_damaged_copies(copies), missing, removed)
             for stream in run.streams:
                 epochs |= Counter(stream.epochs)
-                replica_names.update(stream.replicas)
+                node_names.update(stream.replicas)
             if run is not stored:
                 run_size = len(encode_value(run)) * (1 + run.is_active)
                 if len(changes) == MAX_TRANSACTION_RUNS or size + run_size > MAX_TRANSACTION_BYTES:
@@ -418,14 +430,24 @@ class _Recovery:
         for node in await self._registry.list_nodes():
             if epochs[node.name] > node.epoch:  # a missing node's start that only a run recorded
                 await self._registry.merge_node(replace(node, epoch=epochs[node.name]))
-        await self._register_unknown_nodes(replica_names)
-        generation = self._registry.generation
-        forced_number = generation.number if self._is_forced else self._last_forced_number
-        generation = replace(generation, state="current", last_forced_number=forced_number)
+        await self._register_unknown_nodes(node_names)
+        generation = self._build_current_generation(set(names) - missing)
         layout = encode_value(self._layouts[0]) if self._layouts[0].version else None
         writes = {GENERATION_KEY: encode_value(generation), LAYOUT_KEY: layout}
         await self._registry.commit({}, writes)
         logger.warning("recovered the metadata store from the disks of %s", ", ".join(names))
+
+    def _build_current_generation(self, complete_names: set[str]) -> Generation:
+        context, recovering = self._context, self._registry.generation
+        generation = replace(
+            self._last_forced,
+            number=recovering.number,
+            generation_id=recovering.generation_id,
+            state="current",
+        )
+        if not self._is_forced:
+            return generation
+        return force_generation(generation, complete_names, context.get_unix_time(), context.rng)
 
     def _choose_value(
         self, stored: Run | None, copies: dict[str, Run], missing: set[str], removed: set[str]
@@ -446,8 +468,11 @@ class _Recovery:
             replicas = run.primary_stream.replicas
             missing_count = len(missing) + len(removed.intersection(replicas))
             self._require_few_missing(missing_count, len(replicas), missing)
-        if missing and self._is_forced:
-            run = mark_lost_disks(run, missing | removed)
+        if self._is_forced:
+            nodes = self._context.directory.nodes
+            epochs = {name: nodes[name].epoch if name in nodes else 0 for name in missing | removed}
+            disks = MissingDisks(generation_number=self._registry.generation.number, epochs=epochs)
+            run = mark_missing_disks(run, disks, copies.keys() - missing, self._layouts[0])
         return run
 
     async def _fetch_page(self, name: str, after: str) -> list[Run]:
@@ -461,7 +486,7 @@ class _Recovery:
             raise UnavailableError("another node has changed the runs in the metadata store")
 
     async def _register_unknown_nodes(self, names: set[str]) -> None:
-        """Store as removed the replicas that the store lacks. Each rejoins if it starts."""
+        """Store as removed the nodes that the store lacks. Each rejoins if it starts."""
         directory = self._context.directory
         nodes = directory.nodes if names <= directory.nodes.keys() else await directory.refresh()
         for name in sorted(names - nodes.keys()):
@@ -474,26 +499,34 @@ class _Recovery:
             await self._registry.merge_node(own_node)
         last_forced_number = self._registry.generation.last_forced_number
         is_given_up = self._copies.header.generation.last_forced_number < last_forced_number
+        layout, _ = await self._registry.read_layout()
+        disk = await self._inspect_disk()
         conflicts: list[Run] = []
+        marked_runs: dict[str, Run | None] = {}  # the disk's copies, by run ID
         has_data = bool(self._archives.sizes or self._batches.streams)
-        if await self._copies.list_runs("", 1) or (is_given_up and has_data):
+        if await self._copies.list_runs("", 1) or (is_given_up and (has_data or disk.is_intact)):
             own_runs = _iterate_pages(lambda after: self._copies.list_runs(after, PAGE_SIZE))
             sources = {self._node.name: own_runs, STORE_SOURCE: self._registry.iterate_runs()}
             async for values in _join_runs(sources):
                 stored, own = values.get(STORE_SOURCE), values.get(self._node.name)
-                if is_given_up and stored and await self._has_abandoned_records(own, stored):
+                if is_given_up and stored and self._has_abandoned_records(own, stored, disk):
                     conflicts.append(own or stored)
                 elif own and not includes_run(stored, own):
-                    if not await self._reconcile_copy(own, stored, is_given_up=is_given_up):
+                    if not await self._reconcile_copy(own, stored, disk, is_given_up=is_given_up):
                         conflicts.append(own)
+                    elif is_given_up:
+                        marked_runs[own.run_id] = replace(own, result=None)
                 elif is_given_up and stored and self._has_archive_of_open_stream(stored):
                     conflicts.append(stored)  # the disk has lost its copy of the seal
+                elif is_given_up and stored and unmark_disk(stored, own, disk) != stored:
+                    marked_runs[stored.run_id] = own and replace(own, result=None)
         if conflicts:
             raise ConfigurationError(self._describe_conflicts(conflicts))
+        await self._unmark_runs(marked_runs, disk)
         header = replace(
             self._copies.header,
             generation=self._registry.generation,
-            layout=(await self._registry.read_layout())[0],
+            layout=layout,
             anchor=None,
             second_anchor=None,
             notified_revision=0,
@@ -501,23 +534,64 @@ class _Recovery:
         )
         await self._copies.write(header, nodes={})
 
-    async def _reconcile_copy(self, own: Run, stored: Run | None, *, is_given_up: bool) -> bool:
+    async def _inspect_disk(self) -> JoiningDisk:
+        name, header, local = self._node.name, self._copies.header, self._local_checkpoint
+        generation, forced_number = self._registry.generation, header.generation.last_forced_number
+        node = (await self._context.directory.refresh()).get(name)
+        has_replacement = node is not None and not local.has_reached_epoch(node.epoch)
+        completeness = header.completeness if has_replacement else self._get_completeness()
+        is_same_history = generation.previous_forced_number == forced_number
+        return JoiningDisk(
+            node_name=name,
+            last_forced_number=forced_number,
+            layout=header.layout,
+            node_epochs={other.name: other.epoch for other in self._copies.nodes.values()},
+            complete_names=generation.complete_names if is_same_history else (),
+            was_replaced=node is not None
+            and (node.membership == "removed" or local.is_old_disk(node.epoch)),
+            is_intact=completeness == "complete"
+            and local.is_log_intact(self._batches.log.replayed_segments)
+            and not self._copies.nodes.get(name, self._node).damaged_before_epoch,
+            is_current=local.is_continuous and local.is_caught_up,
+            has_reached_epoch=local.has_reached_epoch,
+            list_batches=self._batches.list_batches,
+        )
+
+    async def _unmark_runs(self, copies: Mapping[str, Run | None], disk: JoiningDisk) -> None:
+        async def unmark_run(run_id: str) -> None:
+            change = functools.partial(unmark_disk, own=copies[run_id], disk=disk)
+            try:
+                await self._registry.modify_run(run_id, change)
+            except RunNotFoundError:
+                raise UnavailableError(f"the metadata store has lost run {run_id!r}") from None
+
+        run_ids = list(copies)
+        for start in range(0, len(run_ids), MAX_TRANSACTION_RUNS):
+            await asyncio.gather(*map(unmark_run, run_ids[start : start + MAX_TRANSACTION_RUNS]))
+
+    async def _reconcile_copy(
+        self, own: Run, stored: Run | None, disk: JoiningDisk, *, is_given_up: bool
+    ) -> bool:
         """Make the store and the disk agree on a run. Returns False if that could lose records."""
         await self._register_unknown_nodes({name for s in own.streams for name in s.replicas})
         if stored is None:
-            restored = mark_other_disks(own, self._node.name) if is_given_up else own
+            restored = mark_other_disks(own, disk) if is_given_up else own
             await self._restore_runs([(restored, None)])
             return True
         has_other_seal = not own.is_unconfirmed and own.result not in (None, stored.result)
         has_other_seal &= not list_facts(stored) >= list_facts(own)  # else `own` is damaged
         if (is_given_up or has_other_seal) and not stored.is_deleted:
-            was_replaced = await self._was_replaced()
-            marked = mark_other_disks(own, self._node.name)
+            # A stream does not wait for a missing witness that is none of its replicas.
+            was_replaced = disk.was_replaced or any(
+                s.missing_disks and disk.node_name in s.missing_disks.epochs.keys() - s.replicas
+                for s in stored.streams
+            )
+            marked = mark_other_disks(own, disk)
             if (merged := merge_returning_copy(marked, stored, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
                 logger.warning("adding this disk's value of run %s to the store", own.run_id)
-                if (stored := await self._registry.replace_run(merged, stored)) is None:
+                if (stored := await self._registry.merge_run(merged, stored)) is None:
                     raise UnavailableError(f"another node has changed run {own.run_id!r}")
         else:  # no majority had `own`, so no client was told of it; or the run is deleted
             logger.warning("replacing this disk's value of run %s by the store's", own.run_id)
@@ -530,13 +604,7 @@ class _Recovery:
         await self._copies.write(self._copies.header, [change])
         return True
 
-    async def _was_replaced(self) -> bool:
-        node, _ = await self._registry.read_node(self._node.name)
-        return node is not None and (
-            node.membership == "removed" or self._local_checkpoint.is_old_disk(node.epoch)
-        )
-
-    async def _has_abandoned_records(self, own: Run | None, stored: Run) -> bool:
+    def _has_abandoned_records(self, own: Run | None, stored: Run, disk: JoiningDisk) -> bool:
         """Whether the disk has data of a stream that was closed after its loss was accepted.
 
         The archives of a run that expired because its pin was lost count too.
@@ -553,7 +621,7 @@ class _Recovery:
             if stream_id in own_losses:
                 if losses[name] > own_losses[stream_id].get(name, 0):
                     return True
-            elif await self._was_replaced():
+            elif disk.was_replaced:
                 return True
         return False
 
@@ -575,6 +643,10 @@ class _Recovery:
             f"their records (archives: {', '.join(paths) or 'none'}). Keep this directory and "
             "start the node on an empty one, or move those archives away and delete those runs"
         )
+
+
+def _select_last_forced(*generations: Generation) -> Generation:
+    return max(generations, key=lambda generation: generation.last_forced_number)
 
 
 def _select_layouts(witnessed: list[Layout], stored: Layout) -> list[Layout]:

@@ -4,7 +4,7 @@ import msgspec
 
 from forkline.errors import UnavailableError
 from forkline.metadata.group_layout import Layout, LayoutId
-from forkline.metadata.model import Node, Run
+from forkline.metadata.model import Generation, Node, Run
 from forkline.replication.replica_messages import QuorumReply
 from forkline.replication.witness.listing_index import IndexPage
 from forkline.replication.witness.witness_store import Completeness
@@ -138,5 +138,6 @@ class CopyPage(msgspec.Struct, frozen=True):
     runs: list[Run]  # in run ID order
     completeness: Completeness
     layout: Layout
-    last_forced_number: int  # of the disk's `Generation`
+    generation: Generation  # of the disk
     voted_revision: int | None  # as in `WitnessHeader`. None: the disk provably has all its votes
+    allows_missing_nodes: bool  # the node's setting

@@ -67,7 +67,7 @@ class Retention:
         try:
             run = await self._lifecycle.runs.read_run(run_id)
             await self._witness.observe_runs([run])
-            if run.is_deleted or run.is_pinned or run.is_restoring:
+            if run.is_deleted or run.is_pinned or run.may_lack_pin or run.is_restoring:
                 return
             stream = run.primary_stream
             vote = CheckExpiry(run_id, stream.replicas)

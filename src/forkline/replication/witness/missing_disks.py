@@ -1,0 +1,183 @@
+"""Marking the runs whose disks a recovery has given up, and unmarking them as disks return. No I/O.
+
+After a recovery, no replica serves a stream before all its peers have answered or were removed.
+So a disk whose node has been neither replaced nor removed contributes its batches to every read.
+journal/bugs/false-lost-disks.md has the argument.
+"""
+
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from forkline.batch_sets import BatchSet, subtract_batches, unite_batches
+from forkline.metadata.group_layout import HomeGroup, Layout
+from forkline.metadata.history import EDITS_PER_GENERATION
+from forkline.metadata.model import MissingDisks, Run, Stream
+
+
+@dataclass(frozen=True, kw_only=True)
+class JoiningDisk:
+    """A disk from before a forced recovery, at its first start on the recovered store."""
+
+    node_name: str
+    last_forced_number: int  # of the disk's generation
+    layout: Layout  # as the disk has it
+    node_epochs: Mapping[str, int]  # likewise
+    # The other nodes whose complete disks of the same history took part in the recovery.
+    complete_names: Collection[str]
+    was_replaced: bool  # its node has been removed, or has run on another disk
+    is_intact: bool  # nothing shows that it has lost a write
+    is_current: bool  # its machine's memory proves that it has all that the node has confirmed
+    has_reached_epoch: Callable[[int], bool]
+    list_batches: Callable[[str], BatchSet]
+
+
+def mark_missing_disks(
+    run: Run, missing: MissingDisks, holder_names: Collection[str], layout: Layout
+) -> Run:
+    """Mark whatever the disks in `missing` may know more of. `holder_names` have copies of `run`.
+
+    A majority of a stream may have closed it. A minority may have the only copy of a batch, since
+    the checkpoints that would prove another replica's disk current are lost.
+    """
+    if run.is_deleted:
+        return run
+    marked = _mark_witnesses(run, missing, _get_home(run, layout))
+    witness_names = marked.missing_witnesses.epochs if marked.missing_witnesses else {}
+    for stream in run.streams:
+        # Replicas drop their copies once the archive has moved. Only the home group has that seal.
+        may_have_moved = len(set(stream.replicas).difference(holder_names)) >= stream.majority
+        names = [*stream.replicas, *(witness_names if may_have_moved else ())]
+        if not stream.is_final:
+            disks = _add_disks(stream.missing_disks, missing, names)
+            marked = marked.replace_stream(stream.stream_id, missing_disks=disks)
+    return _advance_version(marked, run)
+
+
+def mark_other_disks(run: Run, disk: JoiningDisk) -> Run:
+    """Like `mark_missing_disks`, for a value that reaches the store through `disk` alone."""
+    if run.is_deleted:
+        return run
+
+    def build_mark(names: Collection[str], min_epochs: Mapping[str, int]) -> MissingDisks:
+        epochs = {
+            name: max(disk.node_epochs.get(name, 0), min_epochs.get(name, 0))
+            for name in names
+            if name != disk.node_name
+        }
+        return MissingDisks(generation_number=disk.last_forced_number + 1, epochs=epochs)
+
+    home = _get_home(run, disk.layout)
+    missing = build_mark([name for name in home.names if name not in disk.complete_names], {})
+    marked = _mark_witnesses(run, missing, home)
+    for stream in (stream for stream in run.record_streams if not stream.is_final):
+        names = [name for name in stream.replicas if name not in disk.complete_names]
+        may_have_moved = len(stream.replicas) - len(names) >= stream.majority
+        missing = build_mark(stream.replicas if may_have_moved else names, stream.epochs)
+        if disks := _add_disks(stream.missing_disks, missing, stream.replicas):
+            disks = replace(disks, batches=disk.list_batches(stream.stream_id))
+            marked = marked.replace_stream(stream.stream_id, missing_disks=disks)
+    return _advance_version(marked, run)
+
+
+def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
+    """Remove the marks that `disk` refutes. `run` must have the facts of its copy `own`."""
+    is_home = disk.layout.is_home(disk.node_name, run.run_id)
+    if run.is_deleted or not (disk.is_intact and (own or is_home)):
+        return run
+    own_losses = {s.stream_id: s.accepted_losses for s in own.streams} if own else {}
+    changed = run
+    for stream in run.streams:
+        if stream.missing_disks and _is_awaited(stream.missing_disks, disk):
+            # The store can lack a loss that was accepted before the recovery.
+            losses = dict.fromkeys(own_losses.get(stream.stream_id, ()), 0) | stream.accepted_losses
+            changed = changed.replace_stream(
+                stream.stream_id,
+                missing_disks=_unmark_replica(stream, stream.missing_disks, disk),
+                accepted_losses=losses,
+            )
+    if not run.result and _list_losses(changed) != _list_losses(run):
+        changed = changed.advance_placement()  # ends cached values, and seals that rely on them
+    witnesses, home = run.missing_witnesses, _get_home(run, disk.layout)
+    if witnesses and disk.node_name in witnesses.epochs and _is_awaited(witnesses, disk):
+        epochs = {name: e for name, e in witnesses.epochs.items() if name != disk.node_name}
+        is_marked = len(epochs) >= home.quorum_size or not epochs.keys() <= set(home.names)
+        changed = replace(
+            changed,
+            missing_witnesses=replace(witnesses, epochs=epochs) if is_marked else None,
+            may_lack_late_streams=run.may_lack_late_streams and is_marked,
+        )
+    return changed
+
+
+def is_blocked(stream: Stream) -> bool:
+    """Whether an unfinished `stream` needs `accept-loss` to serve without its missing disks."""
+    return len(stream.losses.keys() & stream.replicas) >= stream.majority
+
+
+def _advance_version(marked: Run, run: Run) -> Run:
+    return run if marked == run else replace(marked, version=run.version + 1)
+
+
+def _get_home(run: Run, layout: Layout) -> HomeGroup:
+    stream = run.primary_stream
+    homes = layout.list_homes(run.run_id)
+    return homes[0] if layout.has_homes else HomeGroup(stream.replicas, stream.majority)
+
+
+def _mark_witnesses(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
+    if len(missing.epochs.keys() & home.names) < home.quorum_size:
+        return run
+    return replace(
+        run,
+        missing_witnesses=_add_disks(run.missing_witnesses, missing, home.names),
+        may_lack_late_streams=bool(run.result),
+        uncertain_pin_version=max(
+            run.pin_version, missing.generation_number * EDITS_PER_GENERATION - 1
+        ),
+    )
+
+
+def _add_disks(
+    earlier: MissingDisks | None, missing: MissingDisks, names: Collection[str]
+) -> MissingDisks | None:
+    """Return `earlier` with those of `missing` that are in `names`, and without its evidence."""
+    if not (epochs := {name: missing.epochs[name] for name in names if name in missing.epochs}):
+        return earlier
+    return MissingDisks(
+        generation_number=(earlier or missing).generation_number,
+        epochs=(earlier.epochs if earlier else {}) | epochs,
+    )
+
+
+def _is_awaited(missing: MissingDisks, disk: JoiningDisk) -> bool:
+    """Whether `disk` is neither older than the one that was given up, nor its replacement."""
+    return disk.last_forced_number < missing.generation_number and disk.has_reached_epoch(
+        missing.epochs.get(disk.node_name, 0)
+    )
+
+
+def _unmark_replica(
+    stream: Stream, missing: MissingDisks, disk: JoiningDisk
+) -> MissingDisks | None:
+    name, batches = disk.node_name, disk.list_batches(stream.stream_id)
+    has_waited = is_blocked(stream) and not stream.accepted_losses
+    if disk.was_replaced and not has_waited and subtract_batches(batches, missing.batches):
+        return missing  # the stream may have served without those batches
+    current_names = set(missing.current_names)
+    if disk.is_current and not disk.was_replaced and name in stream.replicas:
+        current_names.add(name)
+    epochs = {other: epoch for other, epoch in missing.epochs.items() if other != name}
+    if not epochs or len(stream.replicas) - len(current_names) < stream.majority:
+        return None
+    return replace(
+        missing,
+        epochs=epochs,
+        current_names=tuple(sorted(current_names)),
+        batches=unite_batches([missing.batches, batches]),
+    )
+
+
+def _list_losses(run: Run) -> list[dict[str, int]]:
+    return [stream.losses for stream in run.streams]
