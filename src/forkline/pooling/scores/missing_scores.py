@@ -121,7 +121,7 @@ def add_missing_differences(
                 pooled.filled_runs[end] if pooled.filled_runs else pooled
                 for pooled, end in zip(runs, ends, strict=True)
             ]
-            item = yield from apply_fills(fills, compare_scores(*sides))
+            item = yield from apply_fills(fills, compare_scores(*sides, needs_slices=False))
             differences.append(FilledEstimate(estimate=item.difference, interval=item.interval))
     omitted_by_a, omitted_by_b = yield from gather_rounds(
         _find_omitted_tests(comparison, side, runs[side], runs[1 - side]) for side in (0, 1)

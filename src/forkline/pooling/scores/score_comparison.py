@@ -26,7 +26,7 @@ from forkline.results import (
 )
 
 
-def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
+def compare_scores(a: PooledRun, b: PooledRun, needs_slices: bool = True) -> Rounds[Comparison]:
     """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
     runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
     for metric in a.run.list_metrics():
@@ -46,7 +46,7 @@ def compare_scores(a: PooledRun, b: PooledRun) -> Rounds[Comparison]:
         SideQuery(0, queries.ChangedTestsQuery(sample, limit)),
         SideQuery(1, queries.ChangedTestsQuery(_swap_runs(sample), limit)),
     ]
-    slice_count, slice_samples = select_slices(sample, slice_sums)
+    slice_count, slice_samples = select_slices(sample, slice_sums if needs_slices else {})
     # The scores select the slices, so those that are left out count too.
     slice_confidence = 1 - (1 - confidence) / max(1, slice_count)
     slice_confidence = min(slice_confidence, math.nextafter(1, 0))
