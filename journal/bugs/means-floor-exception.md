@@ -18,5 +18,10 @@ than pooling the distinct evidence at the records' precisions.
 | `one_test_each` | 1.04 | 1.45 | 1.03, per-test scores |
 | `400_workers_near_0` | 1.08 | 3.17 | 1.08, per-test scores |
 
+**Failed attempt.** Deriving one score's precision from its own magnitude gives those costs the margin 0.0012 in every unit. But
+small costs are the same records as low grades: 30 grades near 0.035, of which 5% are 1, went from 100% coverage to 80.7% in 300 trials.
+It also biased `naive` by 13%, and earlier releases would take such precisions for measured ones. A `score_range` of 0 to 0.05, in
+`Record.from_scores` and in the run, gives 0.0019 in every unit.
+
 **Test.** `test_interval_is_never_narrower_than_the_distinct_evidence`, which skipped such records, and
 `test_one_task_workers_have_the_floor_of_their_derived_precisions`.
