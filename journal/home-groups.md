@@ -63,6 +63,5 @@ is that with one node down and one wiped, the slot refuses, as the open runs on 
 
 ## Open
 
-- A metadata recovery waits for a majority of every group. Finishing without one, and merging its slots when it
-  returns, is not built.
+- A metadata recovery waits for every group, [unless the operator gives it up](bugs/limits-that-break-no-promise.md).
 - One handoff runs at a time in the cluster, so a group without a majority delays the other groups' changes.

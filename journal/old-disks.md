@@ -146,7 +146,3 @@ At 22f71b9 they were 1,200,000 to 1,319,999. Its directed seeds start at 1,200,0
 | `replace_store_and_roll_back_disk`; `remove_majority`; `restore_after_creation` | 5; 6; 9 | 504 each |
 
 One clean run bounds the failure rate at about 1 in 40,000 seeds (95%). Each earlier run found new causes, so rarer ones are likely.
-
-## Open
-
-- Batches of a stream that a forced recovery has given up stay in the log until their run is deleted and the replica restarts. No status reports them.

@@ -8,9 +8,9 @@ runs to submit again.
 **Cause.** An attempt returned only the runs that still waited when it began.
 
 **Fix.** After its commits, an attempt adds every active run with a loss that was accepted in the current epoch of one of its nodes. A second
-command therefore names the same runs. A run that was sealed and archived between two attempts is not named; its result has `lost_disks`,
-unless only late records were lost. Naming it would take a read of every stored run, so `tests/known_issues/test_accepted_losses.py` shows it as open.
+command therefore names the same runs. This first fix missed a run that was sealed and archived between two attempts. Reading every
+stored run would outlast the request, so the commit that archives such a run writes an empty key under `losses/`, and its deletion removes that.
 
-**Cost.** One list of the active runs.
+**Cost.** One list of the active runs, and one of those keys.
 
-**Test.** `test_repeated_acceptance_names_the_runs_of_the_first` in `tests/simulator/test_lost_streams.py`.
+**Test.** The two `test_repeated_acceptance_*` tests in `tests/simulator/test_lost_streams.py`.

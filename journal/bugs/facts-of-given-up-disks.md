@@ -1,0 +1,52 @@
+# A sealed run silently lacked what only given-up disks knew
+
+**Found by** the long simulations (models). Earlier releases documented it.
+
+**How it showed.** C is down while A and B confirm a pin, a label edit, late records or a deletion. Then etcd and both disks are lost. After
+`--allow-missing-nodes`, the run looked intact without the change, and retention deleted it although it had been pinned. The same took no option
+if A and B were removed, etcd was restored to before the change, and C alone was asked to remove them again.
+
+**Cause.** The recovery marked only unfinished streams. A removal was committed before the nodes compared the store with their disks, so it
+took effect although it got 503, and made C a quorum.
+
+**Fix.**
+
+- If a majority of a run's home group is given up, the run gets `missing_witnesses`. Retention skips it until a later pin or unpin. If it was
+  sealed, its description has `lost_disks`, so its exports are marked as incomplete. The mark ends when only a minority is still missing.
+- A removal first has a majority of the remaining nodes compare the store. One of them has stored any removal that was acknowledged, so a store
+  from before it is refused, and its recovery needs the option.
+
+**Cost.** Retention keeps all such runs until an operator unpins them. Each returning disk rewrites them. A removal without that majority has no effect.
+
+**Test.** `test_sealed_run_reports_*`, `test_retention_keeps_*` and `test_store_from_before_*` in `tests/simulator/test_forced_recoveries.py`. The
+simulator excuses a lost fact only if no remaining disk had it, and then requires the mark.
+
+## Why the facts themselves cannot be kept
+
+`tests/known_issues/test_given_up_disks.py` shows what remains. Compare two executions, in both of which C is down:
+
+1. A client deletes the run, and gets 204. Then etcd and the disks of A and B are destroyed.
+2. The same, without the deletion.
+
+The deletion must succeed in 1, since the service promises to work with a minority down. It can have written only to etcd, A and B, as no other
+machine was reachable. So all that survives has the same bits in 1 and 2, and any algorithm does the same in both. It can:
+
+| Choice | In 1 | In 2 |
+|---|---|---|
+| Refuse the run | Right | An outage for good. This is the default: the recovery waits |
+| Treat it as deleted | Right | Destroys every run of the group |
+| Serve it, and say that it may be outdated | The deletion is lost, but not silently | Right. This is the option |
+
+No choice is right in both, so the operator makes it. The same argument holds for a pin, labels and late records, whose content is gone too. For a
+run that was created while C was down, C does not know its ID. It could report that only by refusing every unused ID of the group's slots for good.
+
+More copies move the limit without removing it. A write to all R nodes, or to another group, stops changes whenever one of those is down, and
+the argument returns when they are given up too. A backup is such a copy.
+
+A gate on the sealed result still decides. That result is exact, and late records can always arrive after a gate. Refusing would fail every
+stored baseline of the group.
+
+**Without the option.** If etcd is restored first, and A and B alone had stored anything since the snapshot, no survivor can tell that there was a
+restore. Removing or replacing A and B then looks as it does after the loss of two disks, under which sealed runs must be served. Refusing every
+removal of a home majority was considered and not built: it would end the retirement of destroyed nodes, and its remedy, starting them on empty
+disks, loses the same facts. This is [the change that all its holders have lost](../indistinguishable-disks.md#a-change-that-all-its-holders-have-lost).
