@@ -1,6 +1,7 @@
 """Running nodes notice a restore of the store, whichever commits arrive after it."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -8,7 +9,8 @@ from forkline.metadata.registry import RUNS_PREFIX
 from forkline.replication.witness import token_chain
 from forkline.replication.witness.token_chain import TOKENS_PREFIX
 from tests.simulator.test_deletions import list_run_ids
-from tests.simulator.test_recovery_faults import create_run, recover_store
+from tests.simulator.test_homes import get_layout, wait_for_group_count
+from tests.simulator.test_recovery_faults import create_run, recover_store, start_machines
 from tests.simulator.unchecked_steps import (
     get_outcome,
     get_run,
@@ -45,7 +47,7 @@ async def lose_change(cluster, change, delay_seconds):
         cluster.metadata.revision = revision
 
 
-async def create_covered_runs(cluster):
+async def create_earlier_runs(cluster):
     for index in range(9):
         await create_run(cluster.machines[0], f"early-{index}")
         await asyncio.sleep(0.5)
@@ -56,7 +58,7 @@ async def create_covered_runs(cluster):
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_nodes_notice_a_restore_although_both_anchors_are_repeated(delay_seconds, has_restart):
     async def steps(cluster):
-        await create_covered_runs(cluster)
+        await create_earlier_runs(cluster)
         await lose_change(cluster, create_run, delay_seconds)
         for machine in cluster.machines if has_restart else ():
             machine.kill_replica()
@@ -74,7 +76,7 @@ def test_nodes_notice_a_restore_although_both_anchors_are_repeated(delay_seconds
 def test_list_right_after_such_a_restore_does_not_lack_a_pin(delay_seconds):
     async def steps(cluster):
         await create_run(cluster.machines[0], "lost")
-        await create_covered_runs(cluster)
+        await create_earlier_runs(cluster)
         await lose_change(cluster, pin_run, delay_seconds)
         assert (await get_outcome(list_run_ids(cluster.machines[0]))).startswith("unavailable")
 
@@ -84,7 +86,7 @@ def test_list_right_after_such_a_restore_does_not_lack_a_pin(delay_seconds):
 @pytest.mark.parametrize("is_disk_full", [False, True])
 def test_store_that_lacks_only_tokens_is_accepted(is_disk_full):
     async def steps(cluster):
-        await create_covered_runs(cluster)
+        await create_earlier_runs(cluster)
         tokens, _ = cluster.metadata.list_prefix(TOKENS_PREFIX)
         assert len(tokens) == 2 * len(cluster.machines)
         for token in tokens:
@@ -98,4 +100,18 @@ def test_store_that_lacks_only_tokens_is_accepted(is_disk_full):
         await asyncio.sleep(5)
         assert tokens == cluster.metadata.list_prefix(TOKENS_PREFIX).entries != []
 
+    simulate(steps)
+
+
+def test_backlog_of_uncovered_copies_delays_a_handoff_but_no_list(monkeypatch):
+    async def steps(cluster):
+        with mock.patch.object(token_chain.TokenChain, "cover_copies"):
+            await create_earlier_runs(cluster)
+            await start_machines([cluster.add_node() for _ in range(3)])
+            await asyncio.sleep(10)
+            assert get_layout(cluster).source_groups
+            assert len(await list_run_ids(cluster.machines[0])) == 9
+        await wait_for_group_count(cluster, 2)
+
+    monkeypatch.setattr(token_chain, "MAX_AUDITED_COPIES", 5)
     simulate(steps)

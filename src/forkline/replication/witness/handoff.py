@@ -10,6 +10,7 @@ Any node can repeat or finish these steps.
 """
 
 import asyncio
+import functools
 import logging
 import operator
 
@@ -20,7 +21,7 @@ from forkline.metadata.group_layout import HomeGroup, Layout, LayoutId, Names, p
 from forkline.metadata.model import get_replication_factor
 from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.replica import Replica
-from forkline.replication.witness.homes import HomeGroups
+from forkline.replication.witness.homes import BuildRequest, HomeGroups
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import (
     AuditHome,
@@ -159,7 +160,8 @@ class Handoffs:
         targets = dict.fromkeys(target for _, target in moves)
         if not layout.has_homes:  # the one group may be all nodes, and yet lack copies
             sources, targets = dict.fromkeys(layout.source_groups), dict.fromkeys(layout.groups)
-        for groups, request in (sources, AuditHome), (targets, CopySlots), (sources, AuditHome):
+        final_audit: BuildRequest = functools.partial(AuditHome, needs_all_copies=True)
+        for groups, request in (sources, AuditHome), (targets, CopySlots), (sources, final_audit):
             await self._homes.gather_groups(
                 layout, groups, request, HomeReply, STEP_TIMEOUT_SECONDS
             )

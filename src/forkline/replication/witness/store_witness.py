@@ -170,10 +170,10 @@ class Witness:
         with suppress(StorageFullError):
             await self._commits.get(None)
 
-    async def audit_store(self) -> None:
+    async def audit_store(self, *, needs_all_copies: bool = False) -> None:
         """Like `check_store`, for a vote, which must not rely on the anchors alone."""
         await self.check_store()
-        await self._audits.get(None)
+        await self._audits.get(needs_all_copies)
 
     async def run(self) -> None:
         await repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS)
@@ -183,9 +183,9 @@ class Witness:
             with self._defer_fatal_errors():
                 await self.tokens.cover_copies(self._epoch)
 
-    async def _audit_uncovered(self, _: None) -> None:
+    async def _audit_uncovered(self, needs_all_copies: bool) -> None:
         with self._defer_fatal_errors():
-            await self.tokens.audit_uncovered()
+            await self.tokens.audit_uncovered(needs_all_copies)
 
     async def require_stored(self, copy: Run) -> int:
         """Return the revision of the run's entry, or mark the store as stale if it lacks `copy`."""

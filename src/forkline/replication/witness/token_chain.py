@@ -23,7 +23,7 @@ from forkline.replication.witness.witness_store import (
 TOKENS_PREFIX = "forkline/tokens/"
 COVER_INTERVAL_SECONDS = 0.5
 PAGE_SIZE = 100  # etcd allows 128 comparisons and 128 writes in a transaction
-MAX_AUDITED_COPIES = 5000
+MAX_AUDITED_COPIES = 2000
 
 
 class TokenChain:
@@ -70,13 +70,19 @@ class TokenChain:
         if is_lost and coverage is self.coverage:
             self.coverage = TokenCoverage(coverage.generation_number, has_lost_token=True)
 
-    async def audit_uncovered(self) -> None:
-        """Raise unless the store includes the copies that have changed since their last token."""
+    async def audit_uncovered(self, needs_all_copies: bool) -> None:
+        """Raise unless the store includes the copies that have changed since their last token.
+
+        A copy of all runs leaves a backlog of minutes, which only `needs_all_copies` waits for.
+        """
         keys = await self._copies.list_uncovered(sys.maxsize, MAX_AUDITED_COPIES)
-        if self.is_verifying_store or len(keys) == MAX_AUDITED_COPIES:
+        has_backlog = len(keys) == MAX_AUDITED_COPIES
+        is_complete = not has_backlog and self.coverage.last_run_id is None
+        if self.is_verifying_store or (needs_all_copies and not is_complete):
             name = self._context.settings.name
             raise UnavailableError(f"{name} is comparing the metadata store with its disk")
-        await self._compare_copies(await self._read_indexed(keys))
+        if not has_backlog:
+            await self._compare_copies(await self._read_indexed(keys))
 
     async def cover_copies(self, epoch: int) -> None:
         """Finish the pass, and cover the copies that have not changed since the previous call.

@@ -59,6 +59,7 @@ class AuditHome(PeerRequest, frozen=True):
 
     replicas: tuple[str, ...]
     layout_id: LayoutId
+    needs_all_copies: bool = False  # see `TokenChain.audit_uncovered`
 
 
 class CopySlots(PeerRequest, frozen=True):

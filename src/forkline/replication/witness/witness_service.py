@@ -67,7 +67,7 @@ class WitnessService:
         return self._witness.may_vote
 
     async def audit_home(self, request: AuditHome) -> HomeReply:
-        await self._witness.audit_store()
+        await self._witness.audit_store(needs_all_copies=request.needs_all_copies)
         has_layout = await self._prepare_vote(request.layout_id)
         return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
