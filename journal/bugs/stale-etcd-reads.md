@@ -14,6 +14,7 @@ An unbounded range would block the log's later entries. It follows such a txn in
 
 etcd 3.4.16 refuses every txn past its quota, which already kept nodes from starting. A refused read now starts the compaction, as a refused write does.
 
-**Cost.** Every read waits for an fsync of etcd, and an unbounded range takes two requests.
+**Cost.** Every read waits for an fsync of etcd, and an unbounded range takes two requests. On one member of etcd 3.4.23, on a busy
+machine, 500 sequential reads added 500 Raft entries and no revision. Their median rose from 1.0 ms to 4.1 to 4.3 ms (three alternating trials).
 
 **Test.** `tests/metadata/test_logged_reads.py`.
