@@ -9,7 +9,8 @@ archive in a backup passed.
 
 **Fix.** The description has the current labels, or only `incomplete_import` if the run has that label or late records. The format is
 unchanged, so earlier releases refuse the archive too. A backup writes a shared archive again if that label differs. It also compares the
-export of an open run with the run's count, which the same tester had suspected from the code.
+export of an open run with the run's count, which the same tester had suspected from the code. An ordinary export had the same
+mistake for the late records of a run with expected workers, and is now marked too.
 
 Another tester (a model) saw a backup retry an unreadable roster for the 300 s of a reduce. It now gives a run up once nodes have
 answered 503 for `--timeout`.

@@ -75,7 +75,7 @@ def describe_gap(
         return f"run {run_id!r} was not sealed"
     gaps = list_unbounded_gaps(run.lost_disks, labels)
     if isinstance(run, RunInfo) and not is_late:  # An export of late records does not omit them.
-        gaps += list_late_gaps(run.has_late_records, run.expected_workers)
+        gaps += list_late_gaps(run.has_late_records, None)  # A gate on a file cannot read them.
     missing_count = (
         count_missing_workers(run) if isinstance(run, Result) else run.missing_worker_count
     )

@@ -24,6 +24,8 @@ def test_gate_refuses_the_archive_of_a_run_that_gained_a_gap_after_its_first_bac
         client.edit_labels("a", {"incomplete_import": gap})
     write_backup(client, tmp_path)
     assert gap in run_command("check", path, "--at-least=0", exit_code=4).stderr
+    run_command("runs", "export", "a", "-o", "a.jsonl", "--url", client.urls[0])
+    assert gap in run_command("check", "a.jsonl", "--at-least=0", exit_code=4).stderr
     inode = path.stat().st_ino
     write_backup(client, tmp_path)
     assert path.stat().st_ino == inode

@@ -12,17 +12,19 @@ MAX_MEMORY_BYTES = 2**29
 
 
 @contextlib.contextmanager
-def spool_records(stored_records: Iterable[bytes]) -> Iterator[tuple[int, Iterator[RequestBatch]]]:
+def spool_records(
+    stored_records: Iterable[bytes], may_auto_seal: bool = True
+) -> Iterator[tuple[int, Iterator[RequestBatch]]]:
     """Consume `stored_records`, then yield their count and an iterator of batches.
 
-    The batches are encoded Partials: half the size of JSON, and cheaper on both sides. A worker's
-    records follow its first one, so that they can share a request.
+    The batches are encoded Partials: half the size of JSON, and cheaper on both sides. With
+    `may_auto_seal`, a worker's records follow its first one, so that they can share a request.
     """
     with tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES) as file:
         offsets, worker_indexes = array("q", [0]), array("q")
         indexes_by_worker: dict[str, int] = {}
         for stored in stored_records:
-            worker_id = Record.from_stored(stored).worker_id
+            worker_id = Record.from_stored(stored).worker_id if may_auto_seal else ""
             worker_indexes.append(indexes_by_worker.setdefault(worker_id, len(indexes_by_worker)))
             offsets.append(offsets[-1] + file.write(stored))
         indexes_by_worker.clear()

@@ -89,7 +89,8 @@ def submit_files(
             log.metadata[INCOMPLETE_EXPORT_FIELD] = log.gaps[0][:MAX_LABEL_LENGTH]
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
-        record_count, batches = stack.enter_context(spool_records(records))
+        may_auto_seal = run.auto_seal if run else is_existing_run
+        record_count, batches = stack.enter_context(spool_records(records, may_auto_seal))
         source.check_complete(allow_incomplete)
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
             if run is None and create:
