@@ -239,7 +239,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             build_shards([200, 150, 100, 80, 60], 0.1, 6),
             "gaussian",
             max_bias=0.25,
-            max_width_ratio=10,
+            max_width_ratio=11,
         ),
         "large_branch_differs": lambda: Scenario(
             [

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "dffb913dcd51af42c9b7925acb39a145ce57980a19410cec3bbcda77fe46f71b"
+    "forkline/4": "5b501b5e226611d8503f58170536d67c666c40683945f8f641d26cef9fb70bdf"
 }
 
 

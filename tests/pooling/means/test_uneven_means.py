@@ -85,3 +85,15 @@ def test_informative_branch_size_is_rare_without_selection(is_uneven):
 
     warning_rate = np.mean(["informative_branch_size" in result.warnings for result in results])
     assert warning_rate <= 0.045  # three standard errors above 2%
+
+
+def test_discounts_do_not_make_even_forks_uneven():
+    rng = np.random.default_rng(0)
+    suite, records = rng.random(200) < 0.9, []
+    for index in range(512):
+        lineage = ["s", f"f{index % 16}", f"g{index // 16 % 2}"]
+        tests, passes = (index, rng.random(200) < 0.5) if index < 20 else (-1, suite)
+        records.append(summarize_private_scores(tests, np.r_[passes, True], lineage))
+        records[-1]["worker_id"] = records[-1]["evidence"]["test_case"][0] = f"worker-{index}"
+
+    assert forkline.pool(records).interval.upper < 0.6

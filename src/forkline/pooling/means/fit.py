@@ -175,8 +175,7 @@ def _fit_units(
         degrees_of_freedom = count_degrees_of_freedom(units, score_variances, weights, sample_count)
     forks = siblings = equal_workers = None
     if options.branch_depth != 0:
-        sizes = discounts * units.sample_counts
-        forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights, sizes)
+        forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights)
         equal_workers = fit_equal_workers(columns.node_indexes[units.rows], units, weights)
     return Fit(
         units=units,
@@ -207,19 +206,25 @@ def _fit_units(
 
 
 def _fit_equal_weights(
-    columns: RecordColumns, units: Units, branch_nodes: Integers, weights: Floats, sizes: Floats
+    columns: RecordColumns, units: Units, branch_nodes: Integers, weights: Floats
 ) -> tuple[SiblingFit | None, SiblingFit | None]:
-    """Return `Fit.forks` and `Fit.siblings`. `sizes` are the units' discounted sample counts."""
+    """Return `Fit.forks` and `Fit.siblings`. The size of a fork is its sample count."""
     parents = columns.node_parents
     nodes, groups = np.unique(parents[columns.node_indexes[units.rows]], return_inverse=True)
-    fork_weights, sizes = sum_by_group(groups, weights), sum_by_group(groups, sizes)
+    sizes = sum_by_group(groups, units.sample_counts)
     residuals = units.estimates - compute_mean(weights, units.estimates)
-    means = sum_by_group(groups, weights * residuals) / fork_weights
-    # Unequal precisions alone do not make forks uneven.
-    if forks := fit_forked_branches(parents, branch_nodes, nodes, sizes, means):
-        forks = replace(forks, shift=forks.shift + compute_mean(sizes, means))
-    siblings = fit_siblings(parents, nodes, fork_weights, means)
-    return forks, siblings if siblings.is_size_predictive(_SIZE_CONFIDENCE) else None
+    means = sum_by_group(groups, weights * residuals) / sum_by_group(groups, weights)
+
+    def limit_shift(fit: SiblingFit) -> SiblingFit:
+        """Measure the shift from the estimate, less what discounts and precisions add to it."""
+        return replace(
+            fit, shift=sorted([0.0, fit.shift, fit.shift + compute_mean(sizes, means)])[1]
+        )
+
+    forks = fit_forked_branches(parents, branch_nodes, nodes, sizes, means)
+    siblings = fit_siblings(parents, nodes, sizes, means)
+    is_predictive = siblings.is_size_predictive(_SIZE_CONFIDENCE)
+    return forks and limit_shift(forks), limit_shift(siblings) if is_predictive else None
 
 
 def _count_distinct_evidence(columns: RecordColumns, rows: Integers) -> Rounds[DistinctEvidence]:

@@ -79,21 +79,25 @@ def _compute_effect_margins(fit: Fit, confidence: float, variance: float | None 
         above = max(above, leveled.above + shift, -_SHIFT_FACTOR * shift)
     below = inner.below + fit.relevance * max(0.0, below - inner.below)
     above = inner.above + fit.relevance * max(0.0, above - inner.above)
+    # Selection by score does not bias the means with equal weights for workers or sibling forks.
+    alternatives = [(0.0, Margins(below, above))]  # the shift and the margins of each
     if workers := fit.equal_workers:
         value = compute_critical_value(confidence)
         square = value * value * workers.added_variance
-        below = max(below, math.sqrt(below * below + square) - workers.shift)
-        above = max(above, math.sqrt(above * above + square) + workers.shift)
-    if forks := fit.forks:  # Selection by score does not bias the mean with equal weights.
+        margins = Margins(math.sqrt(below * below + square), math.sqrt(above * above + square))
+        alternatives.append((workers.shift, margins))
+    if forks := fit.forks:
         term = compute_effect_terms(fit, confidence, forks)[0]
-        equal = _compute_margins(fit, confidence, mean + forks.shift, variance, term)
-        below, above = max(below, equal.below - forks.shift), max(above, equal.above + forks.shift)
-    if siblings := fit.siblings:  # Cover the mean in which sibling forks have equal weights.
+        margins = _compute_margins(fit, confidence, mean + forks.shift, variance, term)
+        alternatives.append((forks.shift, margins))
+    if siblings := fit.siblings:
         value = compute_critical_value(confidence, siblings.degrees_of_freedom)
         margin = value * math.sqrt(siblings.variance)
-        below = max(below, max(below, margin) - siblings.shift)
-        above = max(above, max(above, margin) + siblings.shift)
-    return Margins(below + fit.attempt_shifts[0], above + fit.attempt_shifts[1])
+        alternatives.append((siblings.shift, Margins(max(below, margin), max(above, margin))))
+    return Margins(
+        max(each.below - shift for shift, each in alternatives) + fit.attempt_shifts[0],
+        max(each.above + shift for shift, each in alternatives) + fit.attempt_shifts[1],
+    )
 
 
 def compute_effect_terms(
