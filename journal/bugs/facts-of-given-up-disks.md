@@ -13,10 +13,14 @@ took effect although it got 503, and made C a quorum.
 
 - If a majority of a run's home group is given up, the run gets `missing_witnesses`. Retention skips it until a later pin or unpin. If it was
   sealed, its description has `lost_disks`, so its exports are marked as incomplete. The mark ends when only a minority is still missing.
-- A removal first has a majority of the remaining nodes compare the store. One of them has stored any removal that was acknowledged, so a store
-  from before it is refused, and its recovery needs the option.
+- What is left of a group without its removed majority votes only after a majority of all nodes has compared the store. One of them has stored
+  each acknowledged removal, so a store from before it is refused, and its recovery needs the option. A removal has a random ID, so
+  repeating it does not hide the restore.
 
-**Cost.** Retention keeps all such runs until an operator unpins them. Each returning disk rewrites them. A removal without that majority has no effect.
+**Wrong guess.** The first fix asked that majority before the removal. If most nodes were destroyed, none could then be removed, which the
+simulator's `remove_majority` showed in about a fifth of its seeds.
+
+**Cost.** Retention keeps all such runs until an operator unpins them. Each returning disk rewrites them. Until a removed majority's slots have moved, each request for them asks all nodes.
 
 **Test.** `test_sealed_run_reports_*`, `test_retention_keeps_*` and `test_store_from_before_*` in `tests/simulator/test_forced_recoveries.py`. The
 simulator excuses a lost fact only if no remaining disk had it, and then requires the mark.

@@ -111,6 +111,10 @@ def includes_node(later: Node | None, earlier: Node) -> bool:
         later is not None
         and later.epoch >= earlier.epoch
         and later.membership_version >= earlier.membership_version
+        and (
+            later.membership_version > earlier.membership_version
+            or later.removal_id == earlier.removal_id
+        )
     )
 
 
@@ -128,6 +132,7 @@ def merge_nodes(stored: Node | None, witnessed: Node) -> Node:
         is_repaired=is_repaired,
         membership=member.membership,
         membership_version=member.membership_version,
+        removal_id=member.removal_id,
         shutdown_marker=None,
     )
 

@@ -78,6 +78,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"
     membership_version: int = 0  # `Registry` increases it at every change of `membership`
+    removal_id: bytes = b""  # random; tells a removal from its repetition on a restored store
     member_since: float = 0.0  # Unix time; it takes a share of the streams that are older
     shutdown_marker: ShutdownMarker | None = None
 

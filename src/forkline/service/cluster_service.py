@@ -219,8 +219,6 @@ class ClusterService:
             await self._get_node(name)
             if membership == "removed":
                 await self._require_stopped(name)
-                # Without the node, a quorum could accept a store that has lost its votes.
-                await self._audit.require_majority(name)
             await self._set_membership(name, membership, guard)
 
         await guard.run_attempt(check_and_commit)
@@ -255,7 +253,8 @@ class ClusterService:
             ):
                 raise UnavailableError(f"another node was removed during the removal of {name!r}")
             _require_remaining_majorities(name, active_runs, nodes)
-            node = replace(nodes[name], membership=membership)
+            removal_id = self._context.rng.randbytes(8) if membership == "removed" else b""
+            node = replace(nodes[name], membership=membership, removal_id=removal_id)
             has_joined = (nodes[name].membership, membership) == ("draining", "member")
             return replace(node, member_since=self._context.get_unix_time()) if has_joined else node
 

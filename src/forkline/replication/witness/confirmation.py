@@ -45,15 +45,15 @@ class StoreAudit:
         self._context = context
         self._audits = Coalescer(self._audit_store)
 
-    async def require_majority(self, excluded_name: str | None = None) -> None:
-        """Raise if a node finds the store stale, or if no majority of all other nodes answers."""
-        await self._audits.get(excluded_name)
+    async def require_majority(self) -> None:
+        """Raise if a node finds the store stale, or if no majority of all nodes answers."""
+        await self._audits.get(None)
 
-    async def _audit_store(self, excluded_name: str | None) -> None:
+    async def _audit_store(self, _: None) -> None:
         """The only witness of a change in a majority may have lost its disk, so all are asked."""
         context, settings = self._context, self._context.settings
         await context.directory.refresh()
-        nodes = (node for node in context.directory.nodes.values() if node.name != excluded_name)
+        nodes = context.directory.nodes.values()
         names = sorted({settings.name, *(n.name for n in nodes if n.membership != "removed")})
         min_count = len(names) // 2 + 1
         timeout_seconds = settings.request_timeout_seconds
@@ -99,7 +99,7 @@ class ConfirmedRuns:
     """
 
     def __init__(self, context: NodeContext, quorums: Quorums) -> None:
-        self.homes = HomeGroups(context, quorums)
+        self.homes = HomeGroups(context, quorums, StoreAudit(context).require_majority)
         self._context = context
         self._registry = context.registry
         self._quorums = quorums

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from forkline.concurrency import Coalescer
@@ -49,9 +49,15 @@ class HomeGroups:
 
     A handoff ends only after a quorum of the source has stored the handoff's layout. So a request
     under an earlier layout either precedes the copy to the target, or fails.
+
+    Args:
+        audit_store: Raises unless a majority of all nodes accepts the store.
     """
 
-    def __init__(self, context: NodeContext, quorums: Quorums) -> None:
+    def __init__(
+        self, context: NodeContext, quorums: Quorums, audit_store: Callable[[], Awaitable[None]]
+    ) -> None:
+        self._audit_store = audit_store
         self._context = context
         self._quorums = quorums
         self._layout = Layout()
@@ -132,8 +138,10 @@ class HomeGroups:
             return replies.values()
 
         removed_names = directory.list_removed_names()
-        remaining = [group.exclude_nodes(removed_names) for group in groups]
-        gathered = await asyncio.gather(*(gather_group(g) for g in remaining if g.names))
+        remaining = {group: group.exclude_nodes(removed_names) for group in groups}
+        if any(rest.quorum_size < group.quorum_size for group, rest in remaining.items()):
+            await self._audit_store()  # the rest may have missed a value that a restore has lost
+        gathered = await asyncio.gather(*(gather_group(g) for g in remaining.values() if g.names))
         return [reply for replies in gathered for reply in replies]
 
     async def _read_layout(self, _: None) -> Layout:
