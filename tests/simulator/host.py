@@ -49,6 +49,12 @@ class SimulatedHost:
     def read_memory(self, name: str) -> CommitMemory:
         return CommitMemory(bytearray(self._published_memories.get(name, COMMIT_MEMORY_BYTES)))
 
+    def has_admitted_process(self) -> bool:
+        """Whether the node's peers have admitted it since the last reboot."""
+        return any(
+            CommitMemory(memory).is_admitted() for memory in self._published_memories.values()
+        )
+
     def detect_restored_files(self, process: ProcessIdentity) -> None:
         """A simulated copy of files always has another inode."""
 

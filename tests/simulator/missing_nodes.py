@@ -72,7 +72,7 @@ class MissingNodesOperator:
         may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
         self._note_copies()
         cluster.start_task(self._replace_diverged_disks())
-        is_undecidable = cluster.event_counts["undecidable_recovery"] > 0
+        is_undecidable = bool(missing_names) and cluster.event_counts["undecidable_recovery"] > 0
         await force_recovery(
             cluster, missing_names, may_lose_facts=may_lack_majority or is_undecidable
         )

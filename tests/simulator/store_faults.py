@@ -247,7 +247,7 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
     """Act as an operator who restarts the nodes with the option if any of them asks for it.
 
     Returns False if the recovery rightly refuses: a node is down, the nodes in `damaged_names` can
-    be a majority, or two histories conflict and the disk that would decide is lost.
+    be a majority, or two histories conflict and the disk that would decide is lost or rebooted.
     """
     if not cluster.metadata.was_replaced:
         return True
@@ -258,11 +258,15 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
             restart_to_recover(machine)
     missing_names = list_missing_names(cluster, damaged_names)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
+    has_reboot = not all(
+        machine.kernel.has_admitted_process() for machine in cluster.nodes.values()
+    )
+    may_lack_vote = bool(missing_names) or has_reboot
     earlier_conflict_count = cluster.event_counts["undecidable_recovery"]
     deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
 
     def is_refused() -> bool:
-        if missing_names and cluster.event_counts["undecidable_recovery"] > earlier_conflict_count:
+        if may_lack_vote and cluster.event_counts["undecidable_recovery"] > earlier_conflict_count:
             return True
         return (may_lack_majority or _has_silent_node(cluster)) and cluster.scheduler.now > deadline
 

@@ -327,11 +327,13 @@ def test_rebooted_disk_is_no_evidence_against_a_seal_in_a_recovery():
     simulate(steps)
 
 
-def test_rebooted_majority_outvotes_a_second_creation_in_a_recovery():
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_rebooted_disk_decides_between_two_creations_only_by_its_vote(is_rolled_back):
     async def steps(cluster):
         *majority, third = cluster.machines
         await stop_cleanly([third])
         image = cluster.metadata.take_image()
+        old_volume = copy_volume(majority[0], is_block_copy=True)
         await create_run(majority[0])
         run = get_stored_run(cluster)
         take_offline(majority)
@@ -343,8 +345,15 @@ def test_rebooted_majority_outvotes_a_second_creation_in_a_recovery():
         )
         await restart_with_settings([third])
         assert third in list_holders(cluster, f"runs/{RUN_ID}")
+        if is_rolled_back:
+            majority[0].file_system.mount_volume(old_volume)
+            bring_online(majority[:1])
+            await asyncio.sleep(2)  # it copies the second creation from the store
         bring_online(majority)
         await recover_with_machines(cluster, cluster.machines)
-        assert (await get_run(third)).created_at == run.created_at
+        if is_rolled_back:
+            assert "disagree about run 'x'" in str(majority[0].exit_error)
+        else:
+            assert (await get_run(third)).created_at == run.created_at
 
     simulate(steps)

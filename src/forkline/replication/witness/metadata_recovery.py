@@ -455,7 +455,11 @@ class _Recovery:
         uncertain = missing | removed | list_uncertain_nodes(copies, self._voted_revisions)
         run = choose_run(stored, copies, uncertain, self._layouts) if copies else stored
         if run is None and self._context.settings.allow_missing_nodes:
-            run, self._is_forced = choose_run(stored, copies, (), self._layouts), True
+            runs = (
+                choose_run(stored, copies, names, self._layouts)
+                for names in (missing | removed, ())
+            )
+            run, self._is_forced = next(filter(None, runs), None), True
         if run is None:
             run_id = next(iter(copies.values())).run_id
             raise MissingWitnessError(
