@@ -167,7 +167,7 @@ def gather_rounds(
 ) -> Rounds[list[T]]:
     """Run `tasks` in the same rounds, and return their values in order.
 
-    A round takes no further task once its answers can reach `max_answer_bytes`.
+    A round has several tasks only if their answers are at most `max_answer_bytes`.
     """
     running = dict(enumerate(tasks))
     values: dict[int, T] = {}
@@ -181,11 +181,12 @@ def gather_rounds(
                 values[index] = stop.value
         if not pending:
             return [values[index] for index in running]
-        queries, answer_bytes = {}, 0
+        queries, answer_bytes = dict[int, list[Query]](), 0
         for index in sorted(pending):
-            queries[index] = batch = pending.pop(index)
-            answer_bytes += sum(q.bound_answer_bytes() for q in batch if isinstance(q, MergedQuery))
-            if answer_bytes >= max_answer_bytes:
+            merged = [query for query in pending[index] if isinstance(query, MergedQuery)]
+            answer_bytes += sum(query.bound_answer_bytes() for query in merged)
+            if queries and answer_bytes > max_answer_bytes:
                 break
+            queries[index] = pending.pop(index)
         remaining = iter((yield [query for batch in queries.values() for query in batch]))
         answers = {index: [next(remaining) for _ in batch] for index, batch in queries.items()}

@@ -33,7 +33,7 @@ _MAX_COPY_COUNT = 3
 # A false finding that sizes predict scores costs little width, but its warning stops a gate.
 _SIZE_WIDENING_CONFIDENCE, _SIZE_WARNING_CONFIDENCE = 0.9, 0.999
 # The answers of a round, which have 24 bytes for each cluster of each group.
-_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 256, 2**22, 2**28
+_ROUND_BYTES_PER_RECORD, _MIN_ROUND_BYTES, _MAX_ROUND_BYTES = 128, 2**22, 2**28
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ from forkline.results import (
 )
 
 
-def compare_scores(a: PooledRun, b: PooledRun, needs_slices: bool = True) -> Rounds[Comparison]:
+def compare_scores(a: PooledRun, b: PooledRun, *, needs_slices: bool = True) -> Rounds[Comparison]:
     """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
     runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
     for metric in a.run.list_metrics():
@@ -53,7 +53,16 @@ def compare_scores(a: PooledRun, b: PooledRun, needs_slices: bool = True) -> Rou
     for side, run in enumerate(runs):
         limited = yield from route_queries(side, run.limit_repeats(slice_samples))
         slice_samples = list(map(_swap_runs, limited))
-    slice_fits = yield from _fit_differences(runs, slice_samples, slice_confidence)
+    slices = []
+    for batch in max((run.split_samples(slice_samples) for run in runs), key=len):
+        slices += [
+            SliceDifference(
+                **msgspec.structs.asdict(_summarize_difference(scale, item)), tag=tag, value=value
+            )
+            for item in (yield from _fit_differences(runs, batch, slice_confidence))
+            if item
+            for tag, value in item.sums.query.sample.slice_tags.items()
+        ]
 
     common_count = fit.sums.test_count if fit else 0
     counts = ComparedTestCounts(
@@ -84,14 +93,7 @@ def compare_scores(a: PooledRun, b: PooledRun, needs_slices: bool = True) -> Rou
         all_tests=all_tests,
         metrics=dict(sorted(differences.items())),
         slice_count=slice_count,
-        slices=[
-            SliceDifference(
-                **msgspec.structs.asdict(_summarize_difference(scale, item)), tag=tag, value=value
-            )
-            for item in slice_fits
-            if item
-            for tag, value in item.sums.query.sample.slice_tags.items()
-        ],
+        slices=slices,
         a_higher_count=higher_in_a.count,
         b_higher_count=higher_in_b.count,
         a_higher_tests=_list_changed_tests(higher_in_a, offset, "a", "b"),

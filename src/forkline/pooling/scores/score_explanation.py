@@ -42,8 +42,12 @@ def explain_scores(pooled: PooledRun) -> Rounds[Explanation]:
     [sums] = yield [SliceSumsQuery(sample)]
     slice_count, slice_samples = select_slices(sample, sums)
     parts = [replace(sample, sharing="shared"), replace(sample, sharing="private")]
-    fits = yield from run.fit_samples(parts + (yield from run.limit_repeats(slice_samples)))
-    shared, private, *summaries = (scale.summarize_fit(fit) if fit else None for fit in fits)
+    all_summaries = []
+    for batch in run.split_samples(parts + (yield from run.limit_repeats(slice_samples))):
+        all_summaries += [
+            scale.summarize_fit(fit) if fit else None for fit in (yield from run.fit_samples(batch))
+        ]
+    shared, private, *summaries = all_summaries
     zeros = np.zeros(len(run.columns.estimates), np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
     influential_records = yield from _list_influential_records(pooled)

@@ -49,6 +49,7 @@ from forkline.results import (
 )
 from forkline.schema import PoolingOptions
 
+_MAX_FITTED_RECORD_COUNT = 2**21  # over the fits of a batch; each has arrays by record or by group
 _ATTEMPT_COUNTS = (2, 3, 4, 5, 6, 7, 8, 10, 16, 20, 32, 50, 64, 100)
 _SHARING_TEST_CONFIDENCE = 0.99
 # With fewer degrees of freedom, t is over 1.4 times z at 95%, which doubles the squared width.
@@ -92,6 +93,12 @@ class ScoredRun:
             return samples
         limits = yield [queries.RepeatLimitQuery(sample) for sample in samples]
         return list(map(Sample.limit_repeats, samples, limits))
+
+    def split_samples(self, samples: list[Sample]) -> list[list[Sample]]:
+        """Return `samples` in batches whose fits can be in memory together."""
+        fit_count = 1 + len(self.cluster_tags[self.metric])
+        size = max(1, _MAX_FITTED_RECORD_COUNT // (fit_count * len(self.columns.estimates)))
+        return [samples[start : start + size] for start in range(0, len(samples), size)]
 
     def fit_samples(
         self, samples: Sequence[Sample], confidence: float | None = None

@@ -50,7 +50,8 @@ def _find_informative_subsets(
     samples = yield from run.limit_repeats(
         [replace(sample, slice_tags=dict([tag])) for tag in tags]
     )
-    for tag, fit in zip(tags, (yield from run.fit_samples(samples)), strict=True):
-        if fit and has_informative_branch_size(fit):
-            found.add(tag)
+    for batch in run.split_samples(samples):
+        for sliced, fit in zip(batch, (yield from run.fit_samples(batch)), strict=True):
+            if fit and has_informative_branch_size(fit):
+                found.update(sliced.slice_tags.items())
     return found
