@@ -15,8 +15,8 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.branches import find_branch_nodes
+from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.queries import Floats, Integers, RecordColumns
-from forkline.pooling.scores.content_order import rank_by_content
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
 from forkline.pooling.scores.score_queries import AttemptRule, Grouping
@@ -52,7 +52,10 @@ class RecordSet:
     @cached_property
     def content_ranks(self) -> Array:
         """Of each record in `columns`: its rank in an order that no renaming changes."""
-        return rank_by_content(self.columns)
+        ties = TieBreaker(replace(self.columns, estimates=self.columns.metrics.fingerprints))
+        nodes = self.columns.node_indexes
+        keys = ties.get_record_hashes(np.arange(len(nodes))), ties.rank_nodes(nodes)
+        return np.argsort(np.lexsort(keys)).astype(np.int32)
 
     @property
     def tree_factors(self) -> list["Factor"]:
