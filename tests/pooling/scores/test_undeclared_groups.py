@@ -10,7 +10,7 @@ from forkline.pooling.methods import compute_explanation
 from forkline.pooling.pool import LocalReduction, encode_records
 from forkline.schema import PoolingOptions
 from tests.known_issues.interval_coverage import assert_coverage
-from tests.pooling.scores.score_builders import build_record, get_bounds, name_scores
+from tests.pooling.scores.score_builders import build_record, get_bounds, get_width, name_scores
 
 
 def draw_tagged_record(rng, value_count):
@@ -85,3 +85,11 @@ def test_workers_that_take_more_tests_if_they_pass_more_are_covered(depth):
         ]
 
     assert_coverage(draw_records, 0.6)
+
+
+def test_fork_with_clones_of_a_few_records_hides_no_forks():
+    records = draw_forks_with_all_clones(np.random.default_rng(0), (8, 8), 0)
+
+    width = get_width(pool(records[::2] + records[1:5:2]).interval)
+
+    assert width < 1.5 * get_width(pool(records[::2]).interval)

@@ -22,6 +22,9 @@ def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) ->
         return factors
     if any(np.ptp(branches.record_groups[item.positions]) for _, item in reduced):
         return factors
+    sizes = np.sort(np.bincount(branches.record_groups, run.test_counts))
+    if all(2 * sizes[-2] <= item.test_counts.sum() for _, item in reduced):
+        return factors  # most records have no clone, so they show their fork
     column, fork_count = run.columns.metrics.by_name[metric], len(branches.labels)
     for index, records in reduced:
         _, rows, column_rows = np.intersect1d(
