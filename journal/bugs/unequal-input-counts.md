@@ -11,7 +11,7 @@ prompts. Workers that skipped a tenth of the tests had 0.427 against 0.117, and 
 Otherwise the sets are ambiguous, and count if they divide the records and their means differ. The widths are 0.114, 0.117 and 0.144.
 
 **Cost.** One more round for such runs. A weak setting whose holders are exactly a shard's can go unnoticed there;
-`tests/known_issues/test_ambiguous_moments_and_inputs.py` shows it.
+[a later fix](scores-minor-prompts.md) counts the prompts of shards again.
 
 **Rejected.** Dropping all ambiguous sets, which would also hide a strong effect of each shard's system prompt.
 
@@ -19,5 +19,5 @@ Otherwise the sets are ambiguous, and count if they divide the records and their
 
 **A regression of this fix.** An independent tester (a model) ran four five-shot shards beside two zero-shot ones. The shards' prompts
 were ambiguous and held less than 90% of the records, so even strong effects were dropped: coverage fell to 23-62%. That condition is
-gone, except for the observations of means, and the test of heterogeneity stays. Weak effects remain open: two five-shot shards cover 81%.
+gone, except for the observations of means, and the test of heterogeneity stays.
 The test is `tests/pooling/test_partial_shard_settings.py`.

@@ -71,7 +71,10 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
             ranks = run.content_ranks[positions]
             last_ranks = np.zeros(units.max() + 1, ranks.dtype)
             np.maximum.at(last_ranks, units, ranks)
-            order = np.lexsort((last_ranks, np.bincount(units, sizes)))[::sign]
+            # A fork ranks with the larger branches, so one reading keeps it and omits a lone clone.
+            is_fork = np.isin(records.tree_factors[0].labels, run.columns.node_parents[1:])
+            is_fork &= records.tree_factors[0].labels > 0
+            order = np.lexsort((last_ranks, is_fork, np.bincount(units, sizes)))[::sign]
             ranks = (np.argsort(order) + 1)[units] * (limits + 1)
         is_suspect = (limits >= 0) & (ranks > ranks.min())
         branch_share = is_by_branch * np.mean(np.bincount(units, is_suspect) > 0)
