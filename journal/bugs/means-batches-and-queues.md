@@ -16,8 +16,8 @@ workers if they move the mean significantly.
 | 200 workers, twice as slow | 62.7% | 96.0% |
 | Chains of 48 and 12 workers | 19.7%, 58.0% | 100% |
 
-**Cost.** Batches take a second fit. A run of over 2,000 records omits it if at most 6% are further records, so it can miss a
-prompt that only those hold. The estimate still gives a worker one record's weight. Four width bounds were raised, that of
+**Cost.** Batches take a second fit. A run of over 2,000 records omits it if at most 6% are further batches with other private
+IDs only, and then pays two queries and no round. The estimate still gives a worker one record's weight. Four width bounds were raised, that of
 `costs_by_repository` by a tenth. Widths over
 the oracle's, in 200 trials, and in 60 with the option:
 

@@ -55,3 +55,13 @@ def test_chain_of_workers_is_covered():
             yield summarize_private_scores(index, rng.normal(effect, 1, 20), lineage)
 
     assert_coverage(draw_records, 0)
+
+
+def test_few_reruns_under_another_prompt_count_in_a_large_run():
+    rows = np.random.default_rng(0).normal(size=(2500, 4))
+    records, reruns = (
+        [summarize_private_scores(i, rows[i] + effect, [], prompt=[name]) for i in range(count)]
+        for name, effect, count in [("first", 0, 2500), ("second", 1, 50)]
+    )
+
+    assert forkline.pool(records + reruns).interval.upper > 0.5

@@ -11,8 +11,8 @@ from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.records.record_layout import ALL_KINDS_MASK
 
-# If at most this fraction of a large run's records have other evidence than their worker's first,
-# they are re-executions, which saves a second fit.
+# If at most this fraction of a large run's records are further batches, with other private IDs
+# only, they are re-executions. That saves a second fit, and `retries.py` covers their weight.
 _MAX_SPECULATIVE_FRACTION, _LARGE_RECORD_COUNT = 0.06, 2000
 
 
@@ -58,13 +58,12 @@ def find_batches(columns: RecordColumns) -> Rounds[Integers | None]:
     """
     paths, sets = columns.node_indexes, columns.evidence_set_indexes
     rows, repeats = np.arange(len(paths)), np.flatnonzero(np.bincount(paths)[paths] > 1)
-    further_count = len(np.unique((paths * len(rows) + sets)[repeats])) - len(
-        np.unique(paths[repeats])
-    )
-    if further_count <= _MAX_SPECULATIVE_FRACTION * len(rows) * (len(rows) > _LARGE_RECORD_COUNT):
+    first_rows = select_one_row(paths, rows)[paths]
+    if (sets == sets[first_rows]).all():
         return None
     view = build_view(columns, ALL_KINDS_MASK, select_one_row(sets, rows))
-    evidence = np.stack([columns.test_set_indexes, (yield from view.hash_shared_ids())[sets]])
+    shared_ids = (yield from view.hash_shared_ids())[sets]
+    evidence = np.stack([columns.test_set_indexes, shared_ids])
     is_discrete = are_discrete(columns.estimates, columns.sample_counts)
     # Each record joins the batch of the first one with its evidence, and then with its estimate.
     batches = rows.copy()
@@ -74,8 +73,15 @@ def find_batches(columns: RecordColumns) -> Rounds[Integers | None]:
         table = np.vstack([paths, keys]).T[leaders]
         _, firsts, groups = np.unique(table, return_index=True, return_inverse=True, axis=0)
         batches[leaders] = leaders[firsts][groups.ravel()]
-    batches = np.unique(batches[batches], return_inverse=True)[1]
-    return batches if batches.max() >= np.count_nonzero(np.bincount(paths)) else None
+    max_further_count = 0.0
+    if len(rows) > _LARGE_RECORD_COUNT and (shared_ids == shared_ids[first_rows]).all():
+        max_further_count = _MAX_SPECULATIVE_FRACTION * len(rows)
+    if (
+        np.count_nonzero(batches == rows)
+        <= np.count_nonzero(first_rows == rows) + max_further_count
+    ):
+        return None
+    return np.unique(batches[batches], return_inverse=True)[1]
 
 
 def build_units(
