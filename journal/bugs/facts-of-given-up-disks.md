@@ -11,8 +11,9 @@ took effect although it got 503, and made C a quorum.
 
 **Fix.**
 
-- If a majority of a run's home group is given up, the run gets `missing_witnesses`. Retention skips it until a later pin or unpin. If it was
-  sealed, its description has `lost_disks`, so its exports are marked as incomplete. The mark ends when only a minority is still missing.
+- If given-up disks, together with any that cannot prove that they are current, are a majority of a run's home group, the run gets
+  `missing_witnesses`. Retention skips it until a later pin or unpin, or until returning disks refute that.
+- While the given-up disks alone are a majority, the description of a run that was sealed has `lost_disks`, so its exports are marked as incomplete.
 - What is left of a group without its removed majority votes only after a majority of all nodes has compared the store. One of them has stored
   each acknowledged removal, so a store from before it is refused, and its recovery needs the option. A removal has a random ID, so
   repeating it does not hide the restore.

@@ -122,6 +122,7 @@ def test_missing_minority_is_no_loss_beside_disks_that_are_provably_current(is_r
         else:
             await replace_disks(cluster, [first])
         await assert_seal(others[0], 5, [])
+        assert not get_stored_run(cluster).may_lack_pin
 
     simulate(steps)
 
@@ -236,14 +237,18 @@ def test_sealed_run_reports_that_it_may_lack_late_records():
     simulate(steps)
 
 
-def test_retention_keeps_a_run_that_may_have_lost_its_pin_until_it_is_unpinned():
+@pytest.mark.parametrize("has_old_disk", [False, True])
+def test_retention_keeps_a_run_that_may_have_lost_its_pin_until_it_is_unpinned(has_old_disk):
     async def steps(cluster):
         first, second, third = cluster.machines
         await create_sealed_run(first)
         third.kill_node()
+        volume = copy_volume(second, is_block_copy=True)
         await pin_run(first)
-        await recover_without_others(cluster, [third])
-        await replace_disks(cluster, [first, second])
+        second.lose_power()
+        second.file_system.mount_volume(volume)
+        await recover_without_others(cluster, [second, third] if has_old_disk else [third])
+        await replace_disks(cluster, [first] if has_old_disk else [first, second])
         await create_sealed_run(first, "new")
         await asyncio.sleep(60)
         assert get_stored_run(cluster, "new").is_deleted

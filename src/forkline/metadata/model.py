@@ -109,7 +109,7 @@ class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 
     generation_number: int  # above the `last_forced_number` of those disks, and of no later one
     epochs: dict[str, int]  # by node name: its last epoch that the recovery knew
-    current_names: tuple[str, ...] = ()  # the replicas that have proved their disks current since
+    current_names: tuple[str, ...] = ()  # the nodes whose disks are provably current
     batches: BatchSet = {}  # on the disks that the stream has waited for
 
 
@@ -199,8 +199,8 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     # that it is intact. `Registry` sets it at every commit.
     has_checksum: bool = False
     request_logs: RequestLogs = {}
-    missing_witnesses: MissingDisks | None = None  # a majority of its home group
-    may_lack_late_streams: bool = False  # those disks were given up after its seal
+    missing_witnesses: MissingDisks | None = None  # those of its home group
+    may_lack_late_streams: bool = False  # they are a majority, which may have known its seal
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
 
     def __post_init__(self) -> None:

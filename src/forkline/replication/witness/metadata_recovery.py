@@ -161,6 +161,7 @@ class _Recovery:
         self._layouts: list[Layout] = []  # of the rebuild: each history's newest, highest first
         self._last_forced = Generation()  # of the store's and the rebuild's disks' generations
         self._voted_revisions: dict[str, int] = {}  # of the rebuild's disks that may be old
+        self._continuous_names: set[str] = set()  # the nodes of the rebuild's other disks
         self._is_forced = False  # whether the rebuild has needed `allow_missing_nodes`
 
     async def admit_store(self) -> None:
@@ -370,6 +371,7 @@ class _Recovery:
         self._voted_revisions = {
             n: p.voted_revision for n, p in pages.items() if p.voted_revision is not None
         }
+        self._continuous_names = pages.keys() - self._voted_revisions.keys()
         stored_layout, _ = await self._registry.read_layout()
         self._layouts = _select_layouts([page.layout for page in pages.values()], stored_layout)
         try:
@@ -475,7 +477,11 @@ class _Recovery:
         if self._is_forced:
             nodes = self._context.directory.nodes
             epochs = {name: nodes[name].epoch if name in nodes else 0 for name in missing | removed}
-            disks = MissingDisks(generation_number=self._registry.generation.number, epochs=epochs)
+            disks = MissingDisks(
+                generation_number=self._registry.generation.number,
+                epochs=epochs,
+                current_names=tuple(sorted(self._continuous_names - epochs.keys())),
+            )
             run = mark_missing_disks(run, disks, copies.keys() - missing, self._layouts[0])
         return run
 

@@ -43,8 +43,9 @@ def mark_missing_disks(
     """
     if run.is_deleted:
         return run
-    marked = _mark_witnesses(run, missing, _get_home(run, layout))
-    witness_names = marked.missing_witnesses.epochs if marked.missing_witnesses else {}
+    home = _get_home(run, layout)
+    marked = _mark_witnesses(run, missing, home)
+    witness_names = home.names if _lacks_quorum(missing, home) else ()
     for stream in run.streams:
         # Replicas drop their copies once the archive has moved. Only the home group has that seal.
         may_have_moved = len(set(stream.replicas).difference(holder_names)) >= stream.majority
@@ -99,16 +100,7 @@ def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
             )
     if not run.result and _list_losses(changed) != _list_losses(run):
         changed = changed.advance_placement()  # ends cached values, and seals that rely on them
-    witnesses, home = run.missing_witnesses, _get_home(run, disk.layout)
-    if witnesses and disk.node_name in witnesses.epochs and _is_awaited(witnesses, disk):
-        epochs = {name: e for name, e in witnesses.epochs.items() if name != disk.node_name}
-        is_marked = len(epochs) >= home.quorum_size or not epochs.keys() <= set(home.names)
-        changed = replace(
-            changed,
-            missing_witnesses=replace(witnesses, epochs=epochs) if is_marked else None,
-            may_lack_late_streams=run.may_lack_late_streams and is_marked,
-        )
-    return changed
+    return _unmark_witness(changed, disk)
 
 
 def is_blocked(stream: Stream) -> bool:
@@ -126,16 +118,52 @@ def _get_home(run: Run, layout: Layout) -> HomeGroup:
     return homes[0] if layout.has_homes else HomeGroup(stream.replicas, stream.majority)
 
 
+def _lacks_quorum(missing: MissingDisks, home: HomeGroup) -> bool:
+    return len(missing.epochs.keys() & home.names) >= home.quorum_size
+
+
+def _may_lack_vote(missing: MissingDisks, home: HomeGroup) -> bool:
+    """Whether a quorum can consist of missing disks, and others that may have been rolled back."""
+    unproven_names = set(home.names).difference(missing.current_names)
+    return len(unproven_names) >= home.quorum_size and not unproven_names.isdisjoint(missing.epochs)
+
+
 def _mark_witnesses(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
-    if len(missing.epochs.keys() & home.names) < home.quorum_size:
+    witnesses = _add_disks(run.missing_witnesses, missing, home.names)
+    if witnesses is None or not _may_lack_vote(missing, home):
         return run
+    if witnesses.generation_number == missing.generation_number:
+        current_names = tuple(name for name in home.names if name in missing.current_names)
+        witnesses = replace(witnesses, current_names=current_names)
+    last_version = missing.generation_number * EDITS_PER_GENERATION - 1
     return replace(
         run,
-        missing_witnesses=_add_disks(run.missing_witnesses, missing, home.names),
-        may_lack_late_streams=bool(run.result),
-        uncertain_pin_version=max(
-            run.pin_version, missing.generation_number * EDITS_PER_GENERATION - 1
-        ),
+        missing_witnesses=witnesses,
+        may_lack_late_streams=run.may_lack_late_streams
+        or bool(run.result and _lacks_quorum(missing, home)),
+        uncertain_pin_version=max(run.pin_version, last_version),
+    )
+
+
+def _unmark_witness(run: Run, disk: JoiningDisk) -> Run:
+    missing, name, home = run.missing_witnesses, disk.node_name, _get_home(run, disk.layout)
+    if not (missing and name in missing.epochs and _is_awaited(missing, disk)):
+        return run
+    missing = _remove_disk(missing, disk)
+    has_other_home = not missing.epochs.keys() <= set(home.names)
+    return replace(
+        run,
+        missing_witnesses=missing if has_other_home or _may_lack_vote(missing, home) else None,
+        may_lack_late_streams=run.may_lack_late_streams
+        and (has_other_home or _lacks_quorum(missing, home)),
+    )
+
+
+def _remove_disk(missing: MissingDisks, disk: JoiningDisk) -> MissingDisks:
+    epochs = {name: epoch for name, epoch in missing.epochs.items() if name != disk.node_name}
+    names = {disk.node_name} if disk.is_current and not disk.was_replaced else set()
+    return replace(
+        missing, epochs=epochs, current_names=tuple(sorted({*missing.current_names, *names}))
     )
 
 
@@ -161,22 +189,15 @@ def _is_awaited(missing: MissingDisks, disk: JoiningDisk) -> bool:
 def _unmark_replica(
     stream: Stream, missing: MissingDisks, disk: JoiningDisk
 ) -> MissingDisks | None:
-    name, batches = disk.node_name, disk.list_batches(stream.stream_id)
+    batches = disk.list_batches(stream.stream_id)
     has_waited = is_blocked(stream) and not stream.accepted_losses
     if disk.was_replaced and not has_waited and subtract_batches(batches, missing.batches):
         return missing  # the stream may have served without those batches
-    current_names = set(missing.current_names)
-    if disk.is_current and not disk.was_replaced and name in stream.replicas:
-        current_names.add(name)
-    epochs = {other: epoch for other, epoch in missing.epochs.items() if other != name}
-    if not epochs or len(stream.replicas) - len(current_names) < stream.majority:
+    missing = _remove_disk(missing, disk)
+    unproven_names = set(stream.replicas).difference(missing.current_names)
+    if not missing.epochs or len(unproven_names) < stream.majority:
         return None
-    return replace(
-        missing,
-        epochs=epochs,
-        current_names=tuple(sorted(current_names)),
-        batches=unite_batches([missing.batches, batches]),
-    )
+    return replace(missing, batches=unite_batches([missing.batches, batches]))
 
 
 def _list_losses(run: Run) -> list[dict[str, int]]:
