@@ -28,5 +28,4 @@ metadata. The node still counts what it sends, and resets the connection if the 
 
 A transfer that breaks inside a write can end exactly between two lines, with a probability of about 2
 in the length of a line. The HTTP client still reports the error, and [delimiters](bugs/export-cut-between-lines.md) in the saved file
-show it. For HTTP/1.0 the node sends nothing while it measures, so an export that takes longer than
-the proxy's read timeout (60 s in nginx) to render gets 504 from the proxy.
+show it. The node sends nothing while it measures, so [a long export uses `SO_LINGER` instead](bugs/export-silent-behind-proxy.md).

@@ -167,13 +167,13 @@ def test_run_that_exceeds_the_budget_of_all_reducers_stays_within_it(tmp_path, m
 
 
 @pytest.mark.parametrize(
-    ("batch_count", "late_batch_count", "is_refused"),
-    [(30, 0, False), (100, 0, True), (30, 70, True)],
+    ("batch_count", "late_batch_count", "missing_count", "is_refused"),
+    [(52, 0, 1, False), (100, 0, 1, True), (30, 70, 1, True), (52, 0, 4, True)],
 )
 def test_verdict_fills_in_runs_only_within_the_memory_budget(
-    tmp_path, monkeypatch, batch_count, late_batch_count, is_refused
+    tmp_path, monkeypatch, batch_count, late_batch_count, missing_count, is_refused
 ):
-    """The larger runs have 0.7 MB of records, and 20,000 distinct tests to index."""
+    """Two runs of 52 workers have 0.4 MB of records, and are estimated at 2.9 of 3.1 MB."""
     monkeypatch.setattr(run_verdicts, "MIN_INDEX_LIMIT_BYTES", 2 * MIB)
     records = (
         {"worker_id": f"w{i}", "scores": {f"t{i}-{test}": score for test in range(100)}}
@@ -186,7 +186,7 @@ def test_verdict_fills_in_runs_only_within_the_memory_budget(
     def select_run(name, side, start, count):
         batches, stream = {ORIGINS[side]: [start, start + count]}, replace(STREAM, state="closed")
         stream = replace(stream, stream_id=name)
-        selection = cluster.select(batches, stream, expected_workers=batch_count + 1)
+        selection = cluster.select(batches, stream, expected_workers=batch_count + missing_count)
         return replace(selection, run_id="ab"[side])
 
     async def compare_runs():

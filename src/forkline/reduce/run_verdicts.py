@@ -64,11 +64,17 @@ async def decide_verdicts(
     size = _BYTES_PER_STORED_BYTE * sum(survey.size_bytes for survey in surveys)
     for evidence in filter(None, (run.result.distinct_evidence for run in runs)):
         size += _BYTES_PER_DISTINCT_ID * evidence.count
-    late_factor = _BYTES_PER_STORED_BYTE + _BYTES_PER_DISTINCT_ID // KEY_SIZE
+    # Any key of a late record or a missing worker may be a further distinct ID.
+    added_factor = _BYTES_PER_STORED_BYTE + _BYTES_PER_DISTINCT_ID // KEY_SIZE
+    for result, survey in zip((comparison.a, comparison.b), surveys, strict=True):
+        lacking_count = (result.expected_workers or 0) - result.worker_count
+        missing_count = max(result.missing_worker_count or 0, lacking_count)
+        largest_bytes = survey.size_bytes / result.worker_count * (result.max_sample_ratio or 1)
+        size += int(added_factor * missing_count * largest_bytes)
     for late in request.late:
-        load = partial(_load_records, (max_bytes - size) / late_factor)
+        load = partial(_load_records, (max_bytes - size) / added_factor)
         late_records = await read_buffers(late, load)
-        size += late_factor * sum(map(len, late_records))
+        size += added_factor * sum(map(len, late_records))
         for side, selection in enumerate(selections):
             if late.run_id == selection.run_id:
                 all_late = [*runs[side].late_records, *late_records]
