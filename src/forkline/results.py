@@ -278,6 +278,17 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     slices: list[Slice] = []  # the 32 with the most tests, by tag and value
 
 
+class SurveySummary(msgspec.Struct, frozen=True, kw_only=True):
+    """What a gate must know of a run's records, and no `Result` holds."""
+
+    marked_gaps: list[str] = []  # what the runs lack from which the records were exported
+    has_imports: bool = False  # some record is from a log or table
+    min_worker_test_count: int = 0  # every worker has a record with so many tests
+    total_test_count: int = 0  # summed over the records
+    has_equal_tests: bool = False  # all records have the same tests
+    order_z_score: float = 0.0  # how well a worker's position in storage predicts its score
+
+
 class ScoreDifference(msgspec.Struct, frozen=True, kw_only=True):
     """The mean of run `a` minus that of run `b`, over `test_count` distinct tests."""
 

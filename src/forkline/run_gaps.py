@@ -9,11 +9,12 @@ import msgspec
 from forkline.errors import InvalidRequestError
 from forkline.records.export_mark import (
     INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
     SURPLUS_EXPORT_FIELD,
+    format_late_gap,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import LATE_EXPORT_FIELD
 from forkline.results import Result
 from forkline.schema import GAP_LABEL, MethodOptions, RunConfig, RunInfo, get_method_fields
 
@@ -89,10 +90,13 @@ def describe_run_gap(run: RunInfo) -> str | None:
     return describe_gap(run.run_id, run, run.labels)
 
 
-def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
+def build_export_marks(run: RunInfo, is_late: bool, late_record_count: int) -> dict[str, str]:
     """Return what the records of `run` do not say, and a gate on its export must know."""
-    gap, arguments = describe_gap(run.run_id, run, run.labels, is_late), get_run_arguments(run)
-    marks = {INCOMPLETE_EXPORT_FIELD: gap} if gap else {}
+    gap, arguments = describe_gap(run.run_id, run, run.labels, is_late=True), get_run_arguments(run)
+    marks = {LATE_EXPORT_FIELD: run.run_id} if is_late else {}
+    if all_gaps := describe_gap(run.run_id, run, run.labels, is_late):
+        late_gap = format_late_gap(run.run_id, late_record_count)
+        marks[INCOMPLETE_EXPORT_FIELD] = all_gaps if gap else late_gap
     if arguments.get("metric") == DEFAULT_METRIC:
         del arguments["metric"]
     options = MethodOptions(**arguments)
@@ -100,10 +104,6 @@ def build_export_marks(run: RunInfo, is_late: bool = False) -> dict[str, str]:
     surplus = ""
     if run.expected_workers and not (gap or is_late):
         surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))
-        if run.has_late_records:
-            marks[LATE_EXPORT_FIELD] = (
-                f"the export of run {run.run_id!r} omits late records, so gate the run itself"
-            )
     return marks | {OPTIONS_EXPORT_FIELD: text, SURPLUS_EXPORT_FIELD: surplus}
 
 

@@ -62,6 +62,7 @@ def test_worker_that_omits_its_failures_gains_nothing(run_command, write_records
     path = write_records(build_seeds(seed_count, None))
     for name in path, "-":
         gate, stdin = ["check", name, "--at-least=0.65", "--branch-depth=0"], path.read_bytes()
+        gate.append("--expected-worker-tests=400")
         document = run_command(*gate, "--json", stdin=stdin, exit_code=3).parse_json()
         assert document["gate_interval"]["lower"] == pytest.approx(filled.interval.lower)
         run_command(*gate, "--allow-incomplete", stdin=stdin)
@@ -75,6 +76,10 @@ def test_worker_that_omits_its_failures_gains_nothing(run_command, write_records
         lambda n: random.Random(n).sample(range(50), 40),  # equally large samples
         lambda n: random.Random(n).sample(range(500), 30 + n),  # small samples
         lambda n: range(40) if n else range(100, 130),  # another suite
+        lambda n: range(4 * n, 4 * n + 40 + n % 3),  # uneven sliding shards
+        lambda n: random.Random(n).sample(range(50), 40 + n % 3),  # uneven large samples
+        lambda n: [*range(40), 50 + n % 2, *range(100 * n + 100, 101 * n + 100)],  # two forks
+        lambda n: range(40 if n else 30),  # one shorter replicate
     ],
 )
 def test_designed_overlap_has_no_omitted_attempts(list_tests):
@@ -86,13 +91,34 @@ def test_designed_overlap_has_no_omitted_attempts(list_tests):
 
 
 def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
-    baseline = [{"worker_id": "w", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}]
+    baseline = [
+        {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}
+        for seed in range(5)
+    ]
     create_run(client, run_id, records := build_seeds(5, None))
     create_run(client, f"{run_id}-b", baseline)
     for item in forkline.compare(records, baseline), client.compare(run_id, f"{run_id}-b"):
         assert (item.interval.lower > 0, item.verdict) == (True, "inconclusive")
         assert "attempts" in item.verdict_reason
     run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", exit_code=3)
+    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", "--allow-different-tests")
+    assert forkline.compare(records, baseline[:1]).verdict == "a_higher"
+
+
+@pytest.mark.parametrize("has_same_overlap", [False, True])
+def test_short_worker_lacks_private_tests_unless_the_overlap_is_declared(has_same_overlap):
+    records = build_records(BETTER)
+    for item in records:
+        item["scores"] |= {f"shared-{n}": n % 2 for n in range(50)}
+    omitted = list(records[0]["scores"])[50 * has_same_overlap :][:40]
+    records[0]["scores"] |= dict.fromkeys(omitted, 0)
+    filled = forkline.pool(records, score_range=(0, 1))
+    for test in omitted:
+        del records[0]["scores"][test]
+    gated = gate_records(records, expected_worker_tests=100, assume_same_overlap=has_same_overlap)
+    assert "lacks 40 attempts" in gated.missing_parts[0].description
+    expected = min(filled.interval.lower, gated.present_interval.lower)
+    assert gated.interval.lower == pytest.approx(expected)
 
 
 def test_gate_refuses_to_fill_in_too_many_scores(monkeypatch):

@@ -101,7 +101,7 @@ def pool_incomplete_run(records, missing_count, partition_count=1, **options):
 def cover_filled_runs(gated, runs, results, assumptions):
     stored = [list(encode_records(records)) for records in runs]
     inputs = [
-        GateInput("run", result, has_uneven_workers=RecordSurvey(records).has_uneven_workers)
+        GateInput("run", result, survey=RecordSurvey(records).build_summary())
         for result, records in zip(results, stored, strict=True)
     ]
     gate = FilledGate(inputs, PoolingOptions(score_range=RANGE), assumptions, stored.__getitem__)

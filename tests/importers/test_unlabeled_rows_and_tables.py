@@ -1,11 +1,11 @@
-"""Totals and models that no label names are found by their scores, and ordinary tables are read."""
+"""Totals that no label names are found by their scores, and ordinary tables are read."""
 
 import random
 
 import pandas as pd
 import pytest
 
-from forkline.errors import ConflictError, InvalidRecordError
+from forkline.errors import InvalidRecordError
 from forkline.importers import FileSet, ImportOptions
 from forkline.records import Record
 
@@ -23,21 +23,16 @@ def count_scores(path, **options):
         return sum(len(log.selected_scores) for log in files.logs)
 
 
-def test_tables_that_disagree_beyond_chance_are_refused(tmp_path):
-    for name, count in ("a", 10), ("b", 30):
-        write_table(tmp_path / f"{name}.csv", [int(index < count) for index in range(40)])
-    with pytest.raises(ConflictError, match="--repeat-column :file"):
-        count_scores(tmp_path)
-    assert count_scores(tmp_path, repeat_columns=[":file"]) == 80
-    assert count_scores(tmp_path, allow_mixed_models=True) == 80
-
-
 @pytest.mark.parametrize("seed", range(10))
-def test_tables_of_one_model_are_read(tmp_path, seed):
+def test_tables_of_one_model_with_sandbox_effects_are_read(tmp_path, seed):
     rng = random.Random(seed)
+    test_ids = [f"{index}-case" for index in range(2000)]
     for name in range(5):
-        write_table(tmp_path / f"{name}.csv", [int(rng.random() < x) for x in GRADED_SCORES])
-    assert count_scores(tmp_path) == 200
+        rate = rng.gauss(0.6, 0.05)
+        write_table(
+            tmp_path / f"{name}.csv", [int(rng.random() < rate) for _ in test_ids], test_ids
+        )
+    assert count_scores(tmp_path) == 10_000
 
 
 @pytest.mark.parametrize(

@@ -22,9 +22,9 @@ def is_refused(*paths):
     return True
 
 
-@xfail_with_trigger("tables that differ within chance look like the reports of two sandboxes")
-def test_tables_of_two_similar_models_are_refused(tmp_path, has_trigger):
-    for count, model in (10, "a"), (12, "b"):
+@xfail_with_trigger("tables without a model column look like the reports of two sandboxes")
+def test_tables_of_two_unnamed_models_are_refused(tmp_path, has_trigger):
+    for count, model in (6, "a"), (18, "b"):
         scores = [int(index < count) for index in range(20)]
         write_table(tmp_path / f"{model}.csv", scores, **{} if has_trigger else {"model": model})
     assert_correct(is_refused(tmp_path), "the tables are pooled as replicates")

@@ -15,7 +15,7 @@ from tests.known_issues.expected_failures import assert_correct, xfail_with_trig
 from tests.pooling.test_early_and_errored_attempts import compute_early_interval
 
 
-@xfail_with_trigger("a test that most workers omit looks like a private test of the others")
+@xfail_with_trigger("undeclared omitted attempts look like a design that samples its tests")
 def test_workers_that_omit_the_same_failures_gain_nothing(has_trigger):
     records = [
         {

@@ -123,6 +123,7 @@ class ScriptedServices:
             state="sealed",
             lost_disks=[],
             missing_worker_count=0,
+            has_late_records=False,
         )
 
     async def select_export(self, run_id, late):

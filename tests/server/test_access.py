@@ -17,6 +17,7 @@ READ_RUN = {
     "get_missing_workers",
     "get_result",
     "get_explanation",
+    "get_survey",
     "compare_runs",
     "export_records",
     "export_late_records",

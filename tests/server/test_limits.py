@@ -163,6 +163,23 @@ def test_concurrent_exports_are_limited(server):
     assert get_status(server, request_bytes) == 429
 
 
+def test_gates_have_reserved_export_slots(server):
+    server.services.export_chunks = [bytes(MIB)] * 1000
+    gate_request, limit = (
+        encode_get(b"/v1/runs/r1/records?for_gate=true"),
+        http_limits.MAX_CONCURRENT_EXPORTS,
+    )
+    for _ in range(limit):
+        server.connect().send(encode_get(b"/v1/runs/r1/records"))
+    wait_until(lambda: server.services.open_export_count == limit)
+    for _ in range(http_limits.RESERVED_GATE_EXPORTS):
+        server.connect().send(gate_request)
+    wait_until(
+        lambda: server.services.open_export_count == limit + http_limits.RESERVED_GATE_EXPORTS
+    )
+    assert get_status(server, gate_request) == 429
+
+
 def test_unread_responses_limit_reads_but_not_submissions():
     with run_server(max_buffered_bytes=8 * MIB) as server:
         server.services.result = bytes(32 * MIB)

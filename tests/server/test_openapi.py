@@ -55,6 +55,7 @@ CALLS = [
     ("get", f"{RUN}/records", 200, {}),
     ("get", f"{RUN}/late_records", 200, {}),
     ("get", f"{RUN}/late_records/count", 200, {}),
+    ("get", f"{RUN}/survey", 200, {}),
     ("get", f"{RUN}/request_id", 200, {}),
     ("put", f"{RUN}/pin", 204, {}),
     ("delete", f"{RUN}/pin", 204, {}),

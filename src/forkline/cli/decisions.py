@@ -68,6 +68,14 @@ class GateOptions:
             min=1, max=10**12, help="The size of the suite. Tests that no record names are missing."
         ),
     ] = None
+    expected_worker_tests: Annotated[
+        int | None,
+        typer.Option(
+            min=1,
+            max=10**12,
+            help="The tests that each worker runs. One with fewer lacks the rest.",
+        ),
+    ] = None
     allow_informative_branch_size: Annotated[
         bool,
         typer.Option(
@@ -125,6 +133,7 @@ class GateOptions:
             metric=arguments.get("metric"),
             score_range=arguments.get("score_range"),
             expected_tests=self.expected_tests,
+            expected_worker_tests=self.expected_worker_tests,
             cluster_by=arguments.get("cluster_by"),
             allow_incomplete=self.allow_incomplete,
             allow_different_tests=allow_different_tests,
@@ -162,7 +171,7 @@ def _build_filled_gate(
     arguments: dict[str, Any],
     assumptions: "Assumptions",
 ) -> "FilledGate":
-    """Return the second stage of a gate. This downloads each run."""
+    """Return the second stage of a gate. It downloads a run only to pool it again."""
     from forkline.cli.sources import RunSource, build_local_options
     from forkline.pooling.filling.filled_gate import FilledGate
 
@@ -172,13 +181,14 @@ def _build_filled_gate(
     runs = [
         dataclasses.replace(
             _build_gate_input(source, result),
-            gaps=source.gaps or source.survey.list_marked_gaps(),
-            has_uneven_workers=source.survey.has_uneven_workers,
+            gaps=source.gaps or survey.marked_gaps,
+            survey=survey,
             late_records=source.read_late_records()
             if isinstance(source, RunSource) and not assumptions.allow_incomplete
             else (),
         )
         for source, result in zip(sources, results, strict=True)
+        for survey in [source.survey]
     ]
     options = build_local_options(sources, arguments)
     return FilledGate(runs, options, assumptions, lambda side: sources[side].reread_records())
@@ -188,6 +198,16 @@ def _needs_second_stage(gate: "Gate", gated: "GateInterval", results: "Sequence[
     """Return False for a poll that the first stage leaves undecided."""
     is_open = any(result.run_id and result.state != "sealed" for result in results)
     return gate.decide(gated) != "inconclusive" or not is_open
+
+
+def _has_final_verdicts(comparison: "Comparison", assumptions: "Assumptions") -> bool:
+    """Return whether a cluster has decided the verdicts of `comparison` under `assumptions`."""
+    from forkline.cli.gate_rule import Assumptions
+
+    others = dataclasses.replace(assumptions, metric=None, score_range=None, cluster_by=None)
+    is_from_cluster = bool(comparison.a.run_id and comparison.b.run_id)
+    # The reason may be the node's memory budget, or a conflict that an import option settles.
+    return is_from_cluster and others == Assumptions() and not comparison.verdict_reason
 
 
 def check_run(
@@ -305,9 +325,10 @@ def compare_runs(
             for source in sources:
                 source.check_sealed()
             comparison, filled, gated = compute_comparison(), None, None
-        results = [comparison.a, comparison.b]
-        filled = filled or _build_filled_gate(sources, results, arguments, assumptions)
-        comparison = apply_gate_rule(comparison, filled)
+        if filled or not _has_final_verdicts(comparison, assumptions):
+            results = [comparison.a, comparison.b]
+            filled = filled or _build_filled_gate(sources, results, arguments, assumptions)
+            comparison = apply_gate_rule(comparison, filled)
     heading, sentences, fields, exit_code = "comparison", [], {}, ExitCode.SUCCESS
     if gated:
         decision, fields = gate.decide(gated), gate.build_document(gated)

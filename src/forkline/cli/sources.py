@@ -39,10 +39,17 @@ from forkline.importers.imported_log import ImportedLog
 from forkline.importers.score_definition import DefinedScores
 from forkline.pooling.gate_intervals import MAX_ORDER_Z_SCORE
 from forkline.pooling.record_survey import RecordSurvey
-from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.export_mark import OPTIONS_EXPORT_FIELD
 from forkline.records.record_files import parse_record_chunks
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.results import METHOD_VERSION, SCORE_METHOD_VERSION, Comparison, Explanation, Result
+from forkline.results import (
+    METHOD_VERSION,
+    SCORE_METHOD_VERSION,
+    Comparison,
+    Explanation,
+    Result,
+    SurveySummary,
+)
 from forkline.run_gaps import describe_gap, get_run_arguments, list_uncounted_gaps
 from forkline.schema import (
     RUN_ID_PATTERN,
@@ -79,12 +86,14 @@ def is_file_argument(argument: str) -> bool:
     return is_record_file or not re.fullmatch(RUN_ID_PATTERN, argument)
 
 
-def download_ndjson(client: Client, run: RunInfo, *, late: bool = False) -> Iterator[list[bytes]]:
+def download_ndjson(
+    client: Client, run: RunInfo, *, late: bool = False, for_gate: bool = False
+) -> Iterator[list[bytes]]:
     """Yield the raw export of `run` as lists of lines, then verify a sealed run's record count."""
     expected_count = run.received_count if run.state == "sealed" and not late else None
     count = 0
     with show_progress(f"Reading {run.run_id}", expected_count) as set_progress:
-        for chunk in client.export_ndjson(run.run_id, late=late, raw=True):
+        for chunk in client.export_ndjson(run.run_id, late=late, raw=True, for_gate=for_gate):
             # readlines searches with memchr, which is several times faster than bytes.split.
             lines = io.BytesIO(chunk).readlines()
             count += len(lines)
@@ -129,7 +138,7 @@ class FileSource:
         self._run_gaps: dict[str, None] = {}  # of archives; an ordered set
         self._configs: list[RunConfig] = []
         self._is_gated, self._streamed_records = is_gated, list[bytes]()
-        self.survey = RecordSurvey()  # with `is_gated`, of the records that have been read
+        self._survey = RecordSurvey()  # with `is_gated`, of the records that have been read
         if self.files.archive_paths:
             self._add_archive_descriptions()
 
@@ -148,6 +157,11 @@ class FileSource:
         """Sentences on what the files lack. All are known once the records have been read."""
         empty_files = [f"{name} has no records" for name in self.files.empty_file_names]
         return [*self.files.gaps, *self._run_gaps, *empty_files]
+
+    @property
+    def survey(self) -> SurveySummary:
+        """What the metadata and sizes of the records show, once they have been read."""
+        return self._survey.build_summary()
 
     def check_sealed(self) -> None:
         """Do nothing, because files take no further records."""
@@ -192,7 +206,7 @@ class FileSource:
                 if count % PROGRESS_INTERVAL == 0:
                     set_progress(count)
                 if self._is_gated:
-                    self.survey.add_record(stored)
+                    self._survey.add_record(stored)
                 if keeps_records:
                     self._streamed_records.append(stored)
                 yield stored
@@ -268,9 +282,9 @@ class RunSource:
         vars(self).pop("survey", None)
 
     @functools.cached_property
-    def survey(self) -> RecordSurvey:
-        """What the metadata and sizes of the records show. The first use downloads them."""
-        return RecordSurvey(self.reread_records())
+    def survey(self) -> SurveySummary:
+        """What the metadata and sizes of the records show."""
+        return self.client.get_survey(self.name)
 
     @property
     def gaps(self) -> list[str]:
@@ -281,14 +295,14 @@ class RunSource:
         """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
         gap = describe_gap(self.name, self.result, self.run.labels)
         if not allow_incomplete:
-            check_gaps([gap] if gap else self.survey.list_marks(INCOMPLETE_EXPORT_FIELD), False)
+            check_gaps([gap] if gap else self.survey.marked_gaps, False)
 
     def check_random_order(self) -> None:
         """Raise a `ConflictError` if the scores of an open, incomplete run change over time."""
         if self.result.state == "sealed" or not self.result.is_incomplete:
             return
-        # The export of an open run has the records of each ingress in their order of arrival.
-        if self.survey.compute_order_z_score() > MAX_ORDER_Z_SCORE:
+        # An open run stores the records of each ingress in their order of arrival.
+        if self.survey.order_z_score > MAX_ORDER_Z_SCORE:
             raise ConflictError(
                 f"in run {self.name!r}, a worker's time of arrival predicts its score, so their "
                 "order is not random; omit --assume-random-order"
@@ -310,14 +324,16 @@ class RunSource:
         """Return what the imported scores mean. Refuse gaps that only their records show."""
         if not (self.result.metrics or self.result.unscored_record_count):
             return []  # No record has scores.
-        imports = self.survey.collect_imports(f"run {self.name!r}")
+        if not self.survey.has_imports:
+            return []
+        imports = RecordSurvey(self.iterate_records()).collect_imports(f"run {self.name!r}")
         gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
         check_gaps(gaps, allow_incomplete)
         return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)
 
     def iterate_records(self) -> Iterator[bytes]:
         """Yield the stored records."""
-        chunks = map(b"".join, download_ndjson(self.client, self.run))
+        chunks = map(b"".join, download_ndjson(self.client, self.run, for_gate=True))
         # A small export, whose end is a chunk of its own, is then parsed without loading Numba.
         yield from parse_record_chunks(chain([b"".join(islice(chunks, 8))], chunks))
 
@@ -327,7 +343,8 @@ class RunSource:
         """Return the stored late records, unless they are one of the `gaps`."""
         if not (self.run.has_late_records and self.run.expected_workers):
             return []
-        return list(parse_record_chunks(self.client.export_ndjson(self.name, late=True, raw=True)))
+        chunks = self.client.export_ndjson(self.name, late=True, raw=True, for_gate=True)
+        return list(parse_record_chunks(chunks))
 
     def compute_result(self, arguments: dict[str, Any]) -> Result:
         """Return the run's own result, or a new one if `arguments` differ from its options."""

@@ -20,10 +20,10 @@ from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_ro
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
     INCOMPLETE_EXPORT_FIELD,
-    SURPLUS_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+    list_marked_gaps,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import LATE_EXPORT_FIELD
 
 TABLE_SUFFIXES = (".csv", ".tsv", ".csv.gz", ".tsv.gz", ".parquet")
 ROWS_PER_BATCH = 2**16
@@ -122,10 +122,11 @@ class _ExportSummary:
         self.marks: dict[str, str] = {}
         self.has_other_evidence = self._has_altered_text = False
         self.imports = ImportedRecords("the run")
-        for record in map(_DECODER.decode, lines):
-            self._add_record(record)
+        if gaps := list_marked_gaps(map(self._add_record, map(_DECODER.decode, lines))):
+            self.marks = {INCOMPLETE_EXPORT_FIELD: gaps[0]} | self.marks
 
-    def _add_record(self, record: _ScoredFields) -> None:
+    def _add_record(self, record: _ScoredFields) -> dict[str, str]:
+        """Return the export marks of `record`."""
         metadata, texts = record.metadata, [record.worker_id, *record.scores]
         for test_id, tags in record.tags.items():
             for name, value in tags.items():
@@ -133,13 +134,13 @@ class _ExportSummary:
                 if self.tag_values[name].setdefault(test_id, value) != value:
                     self.conflicting_tags.add(name)
         self.counts[bool(record.scores)] += 1
-        self.marks |= {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
-        self.marks.pop(SURPLUS_EXPORT_FIELD, None)  # `list_omissions` has what follows from it
-        if late := self.marks.pop(LATE_EXPORT_FIELD, None):
-            self.marks.setdefault(INCOMPLETE_EXPORT_FIELD, late)
+        marks = {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
+        if OPTIONS_EXPORT_FIELD in marks:
+            self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
         self._has_altered_text |= any(not text or text != text.strip() for text in texts)
         self.imports.add_record(record.worker_id, record.scores, metadata)
+        return marks
 
     def list_omissions(self) -> list[str]:
         """Return a sentence for each thing that a gate would see in the run, and not in a table."""

@@ -31,7 +31,7 @@ from forkline.errors import (
     RunDeletedError,
 )
 from forkline.records import Record
-from forkline.results import Comparison, Explanation, Result
+from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     AcceptedLosses,
     Acknowledgement,
@@ -363,6 +363,17 @@ class AsyncClient:
             ApiRequest("GET", path, run_id=run_id, is_long=True), Explanation
         )
 
+    async def get_survey(self, run_id: str) -> SurveySummary:
+        """Return what a gate must know of the run's records beyond its result."""
+        request = ApiRequest("GET", build_run_path(run_id, "/survey"), run_id=run_id, is_long=True)
+        return await self._fetch_document(request, SurveySummary)
+
+    async def count_late_records(self, run_id: str) -> int:
+        """Return the number of distinct records that arrived after the seal."""
+        path = build_run_path(run_id, "/late_records/count")
+        request = ApiRequest("GET", path, run_id=run_id, is_long=True)
+        return (await self._fetch_document(request, dict[str, int]))["record_count"]
+
     async def compare(
         self, run_id_a: str, run_id_b: str, **options: Unpack[PoolingArguments]
     ) -> Comparison:
@@ -381,18 +392,20 @@ class AsyncClient:
         )
 
     async def export_ndjson(
-        self, run_id: str, *, late: bool = False, raw: bool = False
+        self, run_id: str, *, late: bool = False, raw: bool = False, for_gate: bool = False
     ) -> AsyncGenerator[bytes, None]:
         """Yield a run's records, or its late records, as NDJSON in chunks of whole lines.
 
         If the run is open or incomplete, each record says so in its metadata, so that a gate
-        refuses the export. With `raw`, the records are as stored.
+        refuses the export. With `raw`, the records are as stored. With `for_gate`, the export may
+        use the slots that a node reserves for gates.
 
         Raises:
             UnavailableError: The stream broke. What was yielded before is not the whole export.
         """
         path = build_run_path(run_id, "/late_records" if late else "/records")
-        path += "?raw=true" if raw else ""
+        flags = ["raw=true"] * raw + ["for_gate=true"] * for_gate
+        path += f"?{'&'.join(flags)}" if flags else ""
         request = ApiRequest("GET", path, run_id=run_id, is_long=True, is_streamed=True)
         session = self._get_session()
         reply = await session.send(request)

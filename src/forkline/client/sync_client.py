@@ -172,6 +172,8 @@ class Client:
     submit_batch = _wrap_method(AsyncClient.submit_batch)
     get_result = _wrap_method(AsyncClient.get_result)
     seal = _wrap_method(AsyncClient.seal)
+    get_survey = _wrap_method(AsyncClient.get_survey)
+    count_late_records = _wrap_method(AsyncClient.count_late_records)
     get_explanation = _wrap_method(AsyncClient.get_explanation)
     compare = _wrap_method(AsyncClient.compare)
     export_ndjson = _wrap_generator(AsyncClient.export_ndjson)

@@ -42,18 +42,19 @@ from forkline.importers.score_definition import (
     hash_shard,
 )
 from forkline.importers.table_attempts import align_attempts
-from forkline.importers.table_models import check_unnamed_tables
 from forkline.importers.table_repeats import check_repeats
 from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.export_mark import (
-    INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    is_late_gap,
+    list_marked_gaps,
     read_export_marks,
 )
 from forkline.records.ingest import encode_mapping
-from forkline.records.record_layout import DEFAULT_METRIC
+from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 _MIN_COMPILED_SCORE_COUNT = 50_000
@@ -97,8 +98,10 @@ class FileSet:
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
-        # Of the exported records that `iterate_records` has read: each mark's distinct values.
-        self._marks: dict[str, dict[str, None]] = defaultdict(dict)
+        # The distinct marks that `iterate_records` has read. Each late record has its own entry.
+        self._marks: dict[tuple[object, ...], dict[str, str]] = {}
+        # Set if the records go to a run, on which a gate finds these gaps until they are closed.
+        self.allows_cut_exports = self.allows_late_gaps = False
         self._open_export_counts: dict[str, int] = {}  # by file name
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
@@ -143,8 +146,9 @@ class FileSet:
         The gaps of a JSON Lines export are known once `iterate_records` has ended.
         """
         gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
-        gaps += self._marks[INCOMPLETE_EXPORT_FIELD]
-        if sum((counts := self._open_export_counts).values()) > 0:
+        marked = list_marked_gaps(self._marks.values())
+        gaps += [gap for gap in marked if not (self.allows_late_gaps and is_late_gap(gap))]
+        if sum((counts := self._open_export_counts).values()) > 0 and not self.allows_cut_exports:
             name = max(counts, key=counts.__getitem__)
             gaps.append(f"{name} has the first record of an export, and no file has its last")
         return gaps
@@ -153,7 +157,8 @@ class FileSet:
     def run_options(self) -> set[str]:
         """The options of each exported run, as JSON. They are known when the `gaps` are."""
         texts = {text for log in self.logs for text in log.run_options}
-        return texts.union(self._marks[OPTIONS_EXPORT_FIELD])
+        marked = (marks.get(OPTIONS_EXPORT_FIELD) for marks in self._marks.values())
+        return texts.union(text for text in marked if text is not None)
 
     @property
     def is_split_evaluation(self) -> bool:
@@ -230,8 +235,9 @@ class FileSet:
                 if (first_record := next(content, None)) is not None:
                     for stored in chain([first_record], content):
                         self.imported_records.add_stored_record(stored)
-                        for name, mark in read_export_marks(stored).items():
-                            self._marks[name][mark] = None
+                        if marks := read_export_marks(stored):
+                            record_id = LATE_EXPORT_FIELD in marks and stored[:RECORD_ID_SIZE]
+                            self._marks[record_id, *marks.items()] = marks
                         yield stored
                 elif len(self.paths) > 1 and not _is_part_of_run(content):
                     self.empty_file_names.append(get_file_name(path))
@@ -302,8 +308,6 @@ class FileSet:
         check_pooled_scores(self.list_defined_scores(), self._options)
         check_repeats(list_tables(self.logs))
         check_consistency(self.logs, self._options)
-        if not self._options.allow_mixed_models:
-            check_unnamed_tables(self.logs)
         self.logs = align_attempts(self.logs)
         self._find_absent_tasks()
         self._check_groups()

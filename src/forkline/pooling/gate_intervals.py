@@ -9,14 +9,21 @@ A gate decides only after the second stage, `filling.filled_gate`, has pooled th
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from statistics import NormalDist
 from typing import get_args
 
 from forkline.errors import ConflictError, InvalidRequestError, RunIncompleteError
 from forkline.pooling.repeated_looks import compute_sequential_interval
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.results import Comparison, Interval, Result, ResultWarning, WorkerLayout
+from forkline.results import (
+    Comparison,
+    Interval,
+    Result,
+    ResultWarning,
+    SurveySummary,
+    WorkerLayout,
+)
 from forkline.run_gaps import check_metric_of_means, count_missing_workers
 
 _Range = tuple[float, float]
@@ -34,7 +41,7 @@ class GateInput:
     result: Result
     gaps: Sequence[str] = ()  # sentences about missing scores whose number is unknown
     declared_metric: str | None = None  # of its records that have only a mean
-    has_uneven_workers: bool = False  # see `RecordSurvey`
+    survey: SurveySummary = field(default_factory=SurveySummary)  # for the second stage
     conflict: str | None = None  # why its imported scores are not one measurement
     late_records: Sequence[bytes] = ()  # stored; of a run with expected workers
 
@@ -46,6 +53,7 @@ class Assumptions:
     metric: str | None = None
     score_range: Sequence[float] | Mapping[str, Sequence[float]] | None = None
     expected_tests: int | None = None
+    expected_worker_tests: int | None = None
     cluster_by: str | None = None
     allow_incomplete: bool = False
     allow_different_tests: bool = False

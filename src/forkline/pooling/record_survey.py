@@ -1,33 +1,31 @@
 """What a gate must know of a run's records, and no result holds. Needs no NumPy."""
 
 import math
-from collections import Counter
-from collections.abc import Collection, Iterable
-from statistics import StatisticsError, correlation, median_high
+import struct
+from collections.abc import Iterable
+from itertools import compress
+from statistics import StatisticsError, correlation
 from typing import NamedTuple
 
 from forkline.importers.score_definition import ImportedRecords, may_be_imported
 from forkline.records import canonical
 from forkline.records.encoding import rank_metadata
-from forkline.records.export_mark import read_export_marks
-from forkline.records.record_layout import RECORD_ID_SIZE, TEST_CASE_MASK
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, LATE_EXPORT_FIELD
+from forkline.records.export_mark import list_marked_gaps, read_export_marks
+from forkline.records.record_layout import KEY_SIZE, RECORD_ID_SIZE, TEST_CASE_MASK
+from forkline.results import SurveySummary
 
 _OTHER_MASKS = bytes(mask for mask in range(256) if not mask & TEST_CASE_MASK)
+_IS_TEST_BY_MASK = bytes(mask & TEST_CASE_MASK for mask in range(256))
 
 
 def _count_test_masks(masks: bytes) -> int:
     return len(masks.translate(None, _OTHER_MASKS)) or len(masks)
 
 
-def count_tests(stored: bytes) -> int:
-    """Return the number of tests of a stored record, or else of all its IDs."""
-    return _count_test_masks(canonical.split_sections(stored).masks)
-
-
-def are_workers_uneven(worker_sizes: Collection[int], record_sizes: Iterable[int]) -> bool:
-    """Return whether a worker has fewer tests than others, even without their re-executions."""
-    return min(worker_sizes) < max(median_high(worker_sizes), *set(record_sizes))
+def _read_test_keys(keys: bytes, masks: bytes) -> set[tuple[bytes]]:
+    """Return the keys of a record's tests, or else of all its IDs."""
+    items = list(struct.iter_unpack(f"{KEY_SIZE}s", keys))
+    return set(compress(items, masks.translate(_IS_TEST_BY_MASK))) or set(items)
 
 
 class _Row(NamedTuple):
@@ -45,6 +43,8 @@ class RecordSurvey:
         self._rows: dict[bytes, _Row] = {}
         self._estimates: dict[bytes, float] = {}  # of each worker's first record, in that order
         self.size_bytes = 0  # copies included
+        self._first_keys, self._has_equal_tests = b"", True
+        self._first_tests: set[tuple[bytes]] = set()
         for stored in records:
             self.add_record(stored)
 
@@ -56,6 +56,12 @@ class RecordSurvey:
         rank = size, text if marks or is_imported else b""
         self.size_bytes += len(stored)
         self._estimates.setdefault(sections.path, sections.estimate)
+        if not self._rows:
+            self._first_keys = sections.keys
+            self._first_tests = _read_test_keys(sections.keys, sections.masks)
+        elif self._has_equal_tests and sections.keys != self._first_keys:
+            tests = _read_test_keys(sections.keys, sections.masks)
+            self._has_equal_tests = tests == self._first_tests
         if record_id not in self._rows or rank < self._rows[record_id].metadata_rank:
             self._rows[record_id] = _Row(
                 sections.path,
@@ -65,16 +71,21 @@ class RecordSurvey:
                 stored if is_imported else None,
             )
 
-    @property
-    def has_uneven_workers(self) -> bool:
-        """Whether a worker may have omitted an attempt."""
-        sizes = Counter[bytes]()
-        for row in self._rows.values():
-            sizes[row.path] += row.test_count
-        record_sizes = (row.test_count for row in self._rows.values())
-        return bool(sizes) and are_workers_uneven(sizes.values(), record_sizes)
+    def build_summary(self) -> SurveySummary:
+        """Return what a gate needs of records that were not imported."""
+        sizes: dict[bytes, int] = {}
+        for row in (rows := self._rows.values()):
+            sizes[row.path] = max(sizes.get(row.path, 0), row.test_count)
+        return SurveySummary(
+            marked_gaps=list_marked_gaps(dict(row.marks) for row in rows if row.marks),
+            has_imports=any(row.imported_record for row in rows),
+            min_worker_test_count=min(sizes.values(), default=0),
+            total_test_count=sum(row.test_count for row in rows),
+            has_equal_tests=bool(rows) and self._has_equal_tests,
+            order_z_score=self._compute_order_z_score(),
+        )
 
-    def compute_order_z_score(self) -> float:
+    def _compute_order_z_score(self) -> float:
         """Return, in standard errors, how well a worker's position predicts its score."""
         estimates = list(self._estimates.values())
         try:
@@ -88,10 +99,6 @@ class RecordSurvey:
         """Return the distinct values of the export mark `field`."""
         marks = {mark for row in self._rows.values() for mark in row.marks}
         return sorted(text for name, text in marks if name == field)
-
-    def list_marked_gaps(self) -> list[str]:
-        """Return sentences on what the runs lack from which the records were exported."""
-        return self.list_marks(INCOMPLETE_EXPORT_FIELD) + self.list_marks(LATE_EXPORT_FIELD)
 
     def collect_imports(self, name: str, is_export: bool = False) -> ImportedRecords:
         """Return the descriptions of the imported records. `name` is that of their run."""

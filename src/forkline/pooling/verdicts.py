@@ -51,7 +51,8 @@ def build_gate_inputs(
     runs, all_scores = [], []
     for side, (name, result) in enumerate((("A", comparison.a), ("B", comparison.b))):
         survey, conflict = surveys[side], None
-        gaps = survey.list_marked_gaps()
+        summary = survey.build_summary()
+        gaps = list(summary.marked_gaps)
         try:
             imports = survey.collect_imports(name, is_export=result.run_id is None)
             gaps += imports.list_gaps(result.worker_count, result.expected_workers)
@@ -61,8 +62,7 @@ def build_gate_inputs(
             check_compared_scores(all_scores, import_options)
         except (ConflictError, InvalidRecordError) as error:
             conflict = str(error)
-        is_uneven = survey.has_uneven_workers
-        runs.append(GateInput(name, result, gaps, declared_metrics[side], is_uneven, conflict))
+        runs.append(GateInput(name, result, gaps, declared_metrics[side], summary, conflict))
     return runs
 
 

@@ -4,18 +4,51 @@ Metadata is no part of a record's ID or of a result, and it stays with the recor
 filtered, split or concatenated. Every line of the export remains a record.
 """
 
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
 import msgspec
 
 from forkline.records import canonical
 from forkline.records.record_layout import ENVELOPE
 from forkline.records.record_limits import EXPORT_FIELDS as EXPORT_FIELDS
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD as INCOMPLETE_EXPORT_FIELD
+from forkline.records.record_limits import LATE_EXPORT_FIELD as LATE_EXPORT_FIELD
 from forkline.records.record_limits import OPTIONS_EXPORT_FIELD as OPTIONS_EXPORT_FIELD
 from forkline.records.record_limits import SURPLUS_EXPORT_FIELD as SURPLUS_EXPORT_FIELD
 
 _FIELDS_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 _ENCODED_PREFIX = b'"forkline_'
 _UNNAMED_WORKER_KEY = b'"shard_hash"'  # of `ImportDescription`
+_LATE_GAP_PATTERN = re.compile(r"run '([^']+)' omits late records \(([0-9]{1,18})\), [^']*")
+
+
+def format_late_gap(run_id: str, late_record_count: int) -> str:
+    """Return the gap of an export that lacks only late records. `list_marked_gaps` parses it."""
+    return (
+        f"run {run_id!r} omits late records ({late_record_count}), which `forkline runs export "
+        "--late` writes and `forkline runs amend --add-late` adds"
+    )
+
+
+def is_late_gap(gap: str) -> bool:
+    """Return whether `gap` is from `format_late_gap`."""
+    return bool(_LATE_GAP_PATTERN.fullmatch(gap))
+
+
+def list_marked_gaps(marks_by_record: Iterable[Mapping[str, str]]) -> list[str]:
+    """Return the gaps that distinct records mark, except for late records that are among them."""
+    gaps, late_counts = set(), Counter[str | None]()
+    for marks in marks_by_record:
+        gaps.add(marks.get(INCOMPLETE_EXPORT_FIELD))
+        late_counts[marks.get(LATE_EXPORT_FIELD)] += 1
+
+    def is_supplied(gap: str) -> bool:
+        match = _LATE_GAP_PATTERN.fullmatch(gap)
+        return bool(match and late_counts[match[1]] >= int(match[2]))
+
+    return sorted(gap for gap in gaps if gap is not None and not is_supplied(gap))
 
 
 def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:

@@ -15,7 +15,7 @@ INCOMPLETE_EXPORT_FIELD = "forkline_incomplete"  # a sentence on what the run la
 OPTIONS_EXPORT_FIELD = "forkline_options"  # the run's `MethodOptions`, as JSON text
 # The run's workers beyond the expected ones. Only imported records without a worker ID have it.
 SURPLUS_EXPORT_FIELD = "forkline_surplus_workers"
-LATE_EXPORT_FIELD = "forkline_late_records"  # a sentence; only gates refuse it
+LATE_EXPORT_FIELD = "forkline_late_records"  # the ID of the run whose seal a record missed
 EXPORT_FIELDS = (
     INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,

@@ -25,6 +25,7 @@ from forkline.reduce.reducer_messages import (
     PrepareSeal,
     ReadExport,
     ReadRoster,
+    SurveySelection,
     VerifyArchive,
 )
 from forkline.replication.reducers import (
@@ -84,6 +85,9 @@ class ReducerClient:
 
         await asyncio.gather(*itertools.starmap(count_group, groups.items()))
         return [progress_by_id.get(selection.run_id) for selection in selections]
+
+    async def survey_records(self, selection: Selection) -> bytes:
+        return await self._call_root(selection, SurveySelection(selection), bytes)
 
     async def read_roster(self, selection: Selection) -> bytes:
         return await self._call_root(selection, ReadRoster(selection), bytes)

@@ -83,6 +83,12 @@ class CountProgress(PeerRequest, frozen=True):
     selections: list[Selection]
 
 
+class SurveySelection(PeerRequest, frozen=True):
+    """Reply: the `SurveySummary` as JSON."""
+
+    selection: Selection
+
+
 class ReadRoster(PeerRequest, frozen=True):
     """Reply: `Roster` as JSON."""
 

@@ -72,6 +72,7 @@ async def run_reducer(context: NodeContext, listener: socket.socket, slot: int) 
         reducer_messages.FindMissing: root.find_missing,
         reducer_messages.CountProgress: progress.count_progress,
         reducer_messages.ReadRoster: root.read_roster,
+        reducer_messages.SurveySelection: root.survey_selection,
         reducer_messages.FindMissingWorkers: root.find_missing_workers,
         reducer_messages.CountStored: reader.count_stored,
         reducer_messages.ListStoredIds: reader.list_stored_ids,

@@ -19,6 +19,7 @@ from forkline.pooling import methods
 from forkline.pooling.index.run_index import RecordOrder, RunIndex
 from forkline.pooling.pool import run_rounds
 from forkline.pooling.queries import Query, RecordColumns, Rounds
+from forkline.pooling.record_survey import RecordSurvey
 from forkline.pooling.repeated_looks import add_sequential_interval
 from forkline.pooling.shared_evidence import merge_shared_evidence
 from forkline.records.canonical import split_sections
@@ -46,15 +47,23 @@ from forkline.reduce.reducer_messages import (
     PrepareSeal,
     ReadRoster,
     Reduction,
+    SurveySelection,
 )
 from forkline.reduce.reservations import combine_snapshots
 from forkline.reduce.run_verdicts import decide_verdicts
-from forkline.reduce.scheduling import CostClass, PollMerger, Purpose, ReduceQueues, add_pauses
+from forkline.reduce.scheduling import (
+    CostClass,
+    PollMerger,
+    Purpose,
+    ReduceQueues,
+    add_pauses,
+    pause_for_urgent_work,
+)
 from forkline.reduce.stored_ids import unite_ids
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tree import TreeNode
 from forkline.replication.reducers import Progress, RecordCounts, ResultState, Selection
-from forkline.results import Comparison, Explanation, Result, SharedEvidence
+from forkline.results import Comparison, Explanation, Result, SharedEvidence, SurveySummary
 from forkline.run_gaps import check_metric_of_means
 from forkline.schema import (
     MAX_PARTITION_COUNT,
@@ -96,6 +105,7 @@ class Root:
         self._results: Memo[Result] = Memo(expiry_seconds=3600, max_value_count=4096)
         self._explanations: Memo[Explanation] = Memo(expiry_seconds=3600, max_value_count=128)
         self._comparisons: Memo[Comparison] = Memo(expiry_seconds=3600, max_value_count=128)
+        self._surveys: Memo[SurveySummary] = Memo(expiry_seconds=3600, max_value_count=128)
         self._record_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._stored_ids: Memo[bytes] = Memo(expiry_seconds=10, max_value_count=16)
         self._missing_counts: Memo[int] = Memo(expiry_seconds=3600, max_value_count=4096)
@@ -189,6 +199,18 @@ class Root:
             "comparison", "small" if is_small else "unindexed", stream_id
         ):
             return await decide_verdicts(comparison, request, self._read_buffers, self._cache)
+
+    async def survey_selection(self, request: SurveySelection) -> bytes:
+        selection = request.selection
+
+        async def survey_records() -> SurveySummary:
+            is_small = (await self._get_counts(selection)).record_count < SMALL_RECORD_COUNT
+            async with self._queues.admit(
+                "poll", "small" if is_small else "unindexed", selection.stream.stream_id
+            ):
+                return await self._read_buffers(selection, _summarize_buffers)
+
+        return msgspec.json.encode(await self._surveys.get(selection.compute_key(), survey_records))
 
     async def list_record_ids(self, request: ListRecordIds | FindMissing) -> bytes:
         read = functools.partial(self._read_record_ids, request.selection)
@@ -507,6 +529,15 @@ class Root:
 def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: float) -> None:
     values[key] = value
     asyncio.get_running_loop().call_later(expiry_seconds, values.pop, key, None)
+
+
+def _summarize_buffers(buffers: Iterator[memoryview]) -> SurveySummary:
+    survey = RecordSurvey()
+    for buffer in buffers:
+        pause_for_urgent_work()
+        for stored in split_records(buffer):
+            survey.add_record(stored)
+    return survey.build_summary()
 
 
 def _compute_key(options: PoolingOptions, *selections: Selection) -> Hashable:

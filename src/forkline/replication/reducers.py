@@ -96,6 +96,9 @@ class Reducers(Protocol):
     async def count_progress(self, selections: list[Selection]) -> list[Progress | None]:
         """Count at least the records of each open selection. None: no answer; this never raises."""
 
+    async def survey_records(self, selection: Selection) -> bytes:
+        """Return the `SurveySummary` as a JSON object."""
+
     async def read_roster(self, selection: Selection) -> bytes:
         """Return the run's `Roster` as JSON."""
 

@@ -27,7 +27,7 @@ from forkline.schema import (
 )
 from forkline.server.export_stream import iterate_export_chunks, measure_export
 from forkline.server.http.http_context import HttpRequest
-from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS
+from forkline.server.http.http_limits import MAX_CONCURRENT_EXPORTS, RESERVED_GATE_EXPORTS
 from forkline.server.http.responses import (
     NO_CONTENT,
     Response,
@@ -211,6 +211,11 @@ async def get_explanation(backend: Backend, request: HttpRequest, body: bytes) -
     return Response(await backend.runs.get_explanation(request.resource_id, overrides))
 
 
+async def get_survey(backend: Backend, request: HttpRequest, body: bytes) -> Response:
+    """Get what a gate must know of a run's records beyond its result."""
+    return Response(await backend.runs.get_survey(request.resource_id))
+
+
 async def compare_runs(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Get the estimate of one run minus that of another, with an interval and a verdict."""
     run_ids, overrides = (
@@ -320,23 +325,29 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
     if not request.query.raw and user_agent != _UNMARKED_EXPORT_USER_AGENT:
         # Read before the records: a run that is sealed in between is still marked as open.
         run = await backend.runs.get_run(request.resource_id)
-        marks = build_export_marks(run, is_late)
+        omits_late = run.has_late_records and not is_late
+        late_count = await backend.runs.count_late_records(run.run_id) if omits_late else 0
+        marks = build_export_marks(run, is_late, late_count)
     selections = await backend.runs.select_export(request.resource_id, is_late)
-    size = None
+    size, max_count = None, MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * request.query.for_gate
     if request.head.is_http_10:
         # Without chunks, a declared size is the surest way to tell a whole body from a broken one.
-        size = await measure_export(_iterate_export(backend, selections, marks, None))
-    stream = _iterate_export(backend, selections, marks, size)
+        size = await measure_export(_iterate_export(backend, selections, marks, None, max_count))
+    stream = _iterate_export(backend, selections, marks, size, max_count)
     # Reading the first chunk now lets an early failure have its own status.
     first_chunk = await anext(stream)
     return Response(first_chunk, 200, format_content_headers(NDJSON_TYPE), stream, size)
 
 
 async def _iterate_export(
-    backend: Backend, selections: list[Selection], marks: dict[str, str], expected_size: int | None
+    backend: Backend,
+    selections: list[Selection],
+    marks: dict[str, str],
+    expected_size: int | None,
+    max_count: int,
 ) -> AsyncGenerator[bytes, None]:
-    if backend.export_count >= MAX_CONCURRENT_EXPORTS:
-        raise OverloadedError(f"the process serves its limit of {MAX_CONCURRENT_EXPORTS} exports")
+    if backend.export_count >= max_count:
+        raise OverloadedError(f"the process serves its limit of {max_count} exports")
     backend.export_count += 1
     chunks = iterate_export_chunks(backend.runs.export_records(selections), marks, expected_size)
     try:

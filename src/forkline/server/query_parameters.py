@@ -46,6 +46,7 @@ class ComparisonQuery(PoolingQuery, frozen=True):
 
 class ExportQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     raw: bool = False  # omits the marks of an open or incomplete run
+    for_gate: bool = False  # may use `RESERVED_GATE_EXPORTS`
 
 
 class RunListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,7 +2,7 @@
 
 from forkline import errors
 from forkline.records.record_limits import MAX_BODY_SIZE
-from forkline.results import Comparison, Explanation, Result
+from forkline.results import Comparison, Explanation, Result, SurveySummary
 from forkline.schema import (
     NDJSON_TYPE,
     AcceptedLosses,
@@ -93,6 +93,8 @@ ROUTES: tuple[Route[handlers.Backend], ...] = (
           errors=(*_MISSING_RUN, errors.RunIncompleteError), takes_request_id=True),
     Route("GET", f"{_RUN}/explanation", handlers.get_explanation, "read",
           query_type=PoolingQuery, response_type=Explanation, errors=_MISSING_RUN),
+    Route("GET", f"{_RUN}/survey", handlers.get_survey, "read",
+          response_type=SurveySummary, errors=_MISSING_RUN),
     Route("GET", f"{_RUN}/comparison/{{other_run_id}}", handlers.compare_runs, "read",
           query_type=ComparisonQuery, response_type=Comparison,
           errors=(*_MISSING_RUN, errors.RunIncompleteError)),

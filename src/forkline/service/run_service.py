@@ -205,6 +205,13 @@ class RunService:
 
         return await self._retry_attempt(explain_run)
 
+    async def get_survey(self, run_id: str) -> bytes:
+        async def survey_records() -> bytes:
+            async with self._select_records(run_id) as (_, selection):
+                return await self._reducers.survey_records(selection)
+
+        return await self._retry_attempt(survey_records)
+
     async def compare_runs(self, run_id_a: str, run_id_b: str, overrides: Overrides) -> bytes:
         async def compare_runs() -> bytes:
             async with (

@@ -9,6 +9,7 @@ from functools import cached_property
 from typing import TYPE_CHECKING
 
 from forkline.errors import (
+    ConflictError,
     InvalidRecordError,
     InvalidRequestError,
     LimitExceededError,
@@ -20,7 +21,6 @@ from forkline.pooling.gate_intervals import (
     GateInterval,
     MissingPart,
     build_range_error,
-    has_shared_tests,
 )
 from forkline.pooling.repeated_looks import compute_sequential_interval
 from forkline.results import FilledEstimate, Interval
@@ -34,6 +34,18 @@ def _include_bounds(gated: GateInterval, bounds: Sequence[float]) -> GateInterva
     old = gated.interval
     lower, upper = min(old.lower, *bounds), max(old.upper, *bounds)
     return replace(gated, interval=Interval(lower=lower, upper=upper, confidence=old.confidence))
+
+
+def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
+    """Return whether all workers of `other` hold one suite, and those of `run` most of its size."""
+    worker_count, suite_size = run.result.worker_count, other.survey.min_worker_test_count
+    return (
+        other.survey.has_equal_tests
+        and not run.survey.has_equal_tests
+        and 1 < (run.result.expected_workers or worker_count) == other.result.worker_count
+        and run.survey.min_worker_test_count < suite_size
+        and 2 * run.survey.total_test_count > worker_count * suite_size
+    )
 
 
 @dataclass
@@ -55,13 +67,38 @@ class FilledGate:
 
     @cached_property
     def _omitted_attempts(self) -> "list[dict[int, list[AbsentTest]]]":
-        is_waived = self.assumptions.allow_incomplete or self.assumptions.allow_different_tests
-        return [
-            self._runs[side].find_omitted_attempts(self.options.where)
-            if run.has_uneven_workers and has_shared_tests(run.result) and not is_waived
-            else {}
-            for side, run in enumerate(self.inputs)
-        ]
+        try:
+            return list(map(self._list_omitted_attempts, range(len(self.inputs))))
+        except LimitExceededError as error:
+            raise RunIncompleteError(
+                f"workers omit attempts, which cannot be filled in ({error}); pass "
+                f"{self._attempt_option} if that is unrelated to the scores"
+            ) from None
+
+    @property
+    def _attempt_option(self) -> str:
+        is_declared = self.assumptions.expected_worker_tests
+        return "--allow-incomplete" if is_declared else "--allow-different-tests"
+
+    def _list_omitted_attempts(self, side: int) -> "dict[int, list[AbsentTest]]":
+        run, other, assumptions = self.inputs[side], self.inputs[-1 - side], self.assumptions
+        if expected_count := assumptions.expected_worker_tests:
+            may_omit = run.survey.min_worker_test_count < expected_count
+        else:
+            may_omit = (
+                _may_omit_suite_attempts(run, other) and not assumptions.allow_different_tests
+            )
+        if assumptions.allow_incomplete or not may_omit:
+            return {}
+        from forkline.pooling.filling import omitted_attempts
+
+        if expected_count:
+            return omitted_attempts.list_omitted_attempts(
+                self._runs[side], expected_count, self.options, assumptions.assume_same_overlap
+            )
+        return omitted_attempts.list_suite_omissions(
+            self._runs[side], self._runs[-1 - side], self.options
+        )
 
     def _list_attempt_parts(self) -> list[MissingPart]:
         parts = []
@@ -69,21 +106,23 @@ class FilledGate:
             if count := sum(map(len, omitted.values())):
                 run, index = self._runs[side], min(omitted)
                 description = (
-                    f"{self.inputs[side].name} lacks {count:,} attempt{'s' * (count > 1)} at tests "
-                    f"that other workers hold, such as that of {run.workers[index].worker_id!r} at "
-                    f"{omitted[index][0].test_id!r}"
+                    f"{self.inputs[side].name} lacks {count:,} attempt{'s' * (count > 1)}, such as "
+                    f"{len(omitted[index]):,} of worker {run.workers[index].worker_id!r}"
                 )
-                total = count + sum(run.sizes)
-                parts.append(MissingPart(description, count / total, total, side=side))
+                total, option = count + sum(run.sizes), self._attempt_option
+                parts.append(MissingPart(description, count / total, total, option, side=side))
         return parts
 
-    def widen_interval(self, gated: GateInterval, ends: Iterable[int] = (0, 1)) -> GateInterval:
+    def widen_interval(self, gated: GateInterval, ends: Sequence[int] = (0, 1)) -> GateInterval:
         """Return `gated`, whose lower (0) and upper (1) `ends` then cover the filled runs.
 
         Raises:
             RunIncompleteError: The range is unknown, or too much is missing to fill it in.
         """
-        gated = self._cover_late_records(self._cover_filled_runs(gated, ends))
+        gated = self._cover_reweighting(self._cover_filled_runs(gated, ends))
+        return self._cover_late_records(gated, ends)
+
+    def _cover_reweighting(self, gated: GateInterval) -> GateInterval:
         lower, upper = gated.interval.lower, gated.interval.upper
         for side, shift in self._reweighting_shifts.items():
             lower, upper = lower + min(0, shift), upper + max(0, shift)
@@ -110,26 +149,29 @@ class FilledGate:
         return shifts
 
     @cached_property
-    def _amended_estimates(self) -> list[FilledEstimate]:
-        from forkline.pooling.filling.other_readings import pool_amended_runs
+    def _amended_stages(self) -> "tuple[GateInterval, FilledGate]":
+        """Both stages of the gate on the inputs with their late records."""
+        from forkline.pooling.filling.other_readings import gate_amended_runs
 
         pairs = zip(self._runs, self.inputs, strict=True)
         records = [[*run.records, *item.late_records] for run, item in pairs]
         try:
-            return pool_amended_runs(records, self.options)
-        except (InvalidRecordError, InvalidRequestError) as error:
+            gated, inputs = gate_amended_runs(self.inputs, records, self.options, self.assumptions)
+        except (ConflictError, InvalidRecordError, InvalidRequestError) as error:
             raise RunIncompleteError(
                 f"late records cannot be pooled with their run ({error}); pass --allow-incomplete "
                 "to ignore them"
             ) from None
+        return gated, replace(self, inputs=inputs, read_records=records.__getitem__, _estimates={})
 
-    def _cover_late_records(self, gated: GateInterval) -> GateInterval:
+    def _cover_late_records(self, gated: GateInterval, ends: Sequence[int]) -> GateInterval:
         notes = [f"{run.name} has late records" for run in self.inputs if run.late_records]
         if self.assumptions.allow_incomplete or not notes:
             return gated
-        intervals = [item.interval for item in self._amended_estimates]
-        bounds = [bound for item in intervals for bound in (item.lower, item.upper)]
-        return _include_bounds(replace(gated, other_readings=notes), bounds)
+        first_stage, second_stage = self._amended_stages
+        interval = second_stage.widen_interval(first_stage, ends).interval
+        gated = replace(gated, other_readings=[*notes, *gated.other_readings])
+        return _include_bounds(gated, [interval.lower, interval.upper])
 
     def _cover_filled_runs(self, gated: GateInterval, ends: Iterable[int]) -> GateInterval:
         gated = replace(gated, missing_parts=[*gated.missing_parts, *self._list_attempt_parts()])

@@ -32,7 +32,8 @@ class _Fill(NamedTuple):
     has_same_overlap: bool
 
 
-def _check_size(score_count: int) -> None:
+def check_filled_count(score_count: int) -> None:
+    """Raise `LimitExceededError` if a gate cannot fill in `score_count` scores."""
     if score_count > MAX_FILLED_SCORE_COUNT:
         raise LimitExceededError(
             f"a gate fills in at most {MAX_FILLED_SCORE_COUNT:,} scores, got {score_count:,}"
@@ -56,7 +57,7 @@ class IncompleteRun:
         self._unnamed_count = sum(part.test_count for part in parts if part.side is None)
         self._omitted_count = sum(part.test_count for part in parts) - self._unnamed_count
         if self._worker_count or self._unnamed_count:
-            _check_size(self._worker_count * max(self._run.sizes) + self._unnamed_count)
+            check_filled_count(self._worker_count * max(self._run.sizes) + self._unnamed_count)
         if self._worker_count and self._do_missing_workers_hold_other_tests():
             self._omitted_count = 0
 
@@ -121,7 +122,7 @@ class IncompleteRun:
         may_be_shared = self._unnamed_count or self._has_shared_other_test
         if may_be_shared and self._result.distinct_evidence and has_shared_tests(self._result):
             # They have as many holders as the average test, or else all workers hold them.
-            _check_size(len(tests) * sum(run.sizes) // self._result.distinct_evidence.count)
+            check_filled_count(len(tests) * sum(run.sizes) // self._result.distinct_evidence.count)
             if len(tests) * len(run.workers) <= MAX_FILLED_SCORE_COUNT:
                 yield (shared := dict.fromkeys(range(len(run.workers)), tests))
         mirrored = defaultdict(list)

@@ -1,12 +1,24 @@
 """Poolings of a gate's inputs that fill in nothing, and that its interval must contain too."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import chain
 
+import msgspec
+
+from forkline.pooling.gate_intervals import (
+    Assumptions,
+    GateInput,
+    GateInterval,
+    compute_difference_interval,
+    compute_result_interval,
+)
 from forkline.pooling.local_comparison import compare_reductions
 from forkline.pooling.methods import check_metric, compute_result
 from forkline.pooling.pool import LocalReduction, pool_stored
+from forkline.pooling.record_survey import RecordSurvey
 from forkline.results import Comparison, FilledEstimate, Result
+from forkline.run_gaps import count_missing_workers
 from forkline.schema import PoolingOptions
 
 
@@ -31,12 +43,43 @@ def list_estimates(
     ]
 
 
-def pool_amended_runs(
-    records: Sequence[Sequence[bytes]], options: PoolingOptions
-) -> list[FilledEstimate]:
-    """Return `list_estimates` of each side's `records`, which include the late ones."""
+def _amend_input(run: GateInput, result: Result, records: Sequence[bytes]) -> GateInput:
+    """Return `run` with the `result` of its `records`, which include the late ones."""
+    sealed, missing_count = run.result, count_missing_workers(run.result)
+    if sealed.missing_worker_count is None:  # With a roster, a late worker may be outside it.
+        missing_count = max(0, missing_count - (result.worker_count - sealed.worker_count))
+    result = msgspec.structs.replace(
+        result,
+        run_id=sealed.run_id,
+        state=sealed.state,
+        expected_workers=sealed.expected_workers,
+        is_incomplete=missing_count > 0,
+        missing_worker_count=missing_count,
+    )
+    survey = RecordSurvey(records).build_summary() if run.late_records else run.survey
+    return replace(run, result=result, survey=survey, late_records=())
+
+
+def gate_amended_runs(
+    inputs: Sequence[GateInput],
+    records: Sequence[Sequence[bytes]],
+    options: PoolingOptions,
+    assumptions: Assumptions,
+) -> tuple[GateInterval, list[GateInput]]:
+    """Return the first stage of a gate on each side's `records`, and the inputs of its second."""
+    # As in a filled run, the added records alone may cause that warning.
+    assumptions = replace(assumptions, allow_informative_branch_size=True)
     sides = [LocalReduction(item, options.select_side(side)) for side, item in enumerate(records)]
-    return list_estimates(records, sides, options)
+    needs_layout = any(run.result.is_incomplete for run in inputs)
+    if len(sides) == 1:
+        columns = replace(sides[0].columns, needs_worker_layout=needs_layout)
+        result = sides[0].run_rounds(compute_result(columns, options))
+        check_metric(result)
+        run = _amend_input(inputs[0], result, records[0])
+        return compute_result_interval(run, assumptions), [run]
+    comparison = compare_reductions(sides, chain(*records), options, needs_layout)
+    a, b = map(_amend_input, inputs, (comparison.a, comparison.b), records)
+    return compute_difference_interval(comparison, a, b, assumptions), [a, b]
 
 
 def measure_reweighting(records: Sequence[bytes], result: Result, options: PoolingOptions) -> float:

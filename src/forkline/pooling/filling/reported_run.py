@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
-from forkline.pooling.record_survey import are_workers_uneven, count_tests
 from forkline.records import canonical
 from forkline.records.record_layout import (
     RECORD_ID_SIZE,
@@ -120,53 +119,3 @@ class ReportedRun:
                     if value in holders_by_hash and where.items() <= test.tags.items():
                         tests[value] = test, holders_by_hash[value]
         return tests
-
-    def find_omitted_attempts(self, where: Mapping[str, str]) -> dict[int, list[AbsentTest]]:
-        """Return, by worker index, the tests of its suite that a worker does not name.
-
-        Workers are replicates if most of their tests have the same first holder. Their suite is the
-        tests that at least half of them hold. Equally large replicates differ by design.
-        """
-        _, first_indexes, inverse = np.unique(
-            np.concatenate(self.test_hashes), return_index=True, return_inverse=True
-        )
-        ends = np.cumsum(list(map(len, self.test_hashes)))
-        first_holders = ends.searchsorted(first_indexes, "right")[inverse]
-        groups = defaultdict(list)
-        for index, holders in enumerate(np.split(first_holders, ends[:-1])):
-            if len(holders):
-                groups[int(np.sort(holders)[len(holders) // 2])].append(index)
-        omitted: dict[int, list[AbsentTest]] = {}
-        for indexes in groups.values():
-            if len(indexes) > 1 and self._are_uneven(indexes):
-                omitted |= self._compare_with_suite(indexes, where)
-        return omitted
-
-    def _are_uneven(self, indexes: list[int]) -> bool:
-        records = (stored for index in indexes for stored in self.workers[index].records)
-        return are_workers_uneven(
-            [self.sizes[index] for index in indexes], map(count_tests, records)
-        )
-
-    def _compare_with_suite(
-        self, indexes: list[int], where: Mapping[str, str]
-    ) -> dict[int, list[AbsentTest]]:
-        hashes, counts = np.unique(
-            np.concatenate([self.test_hashes[index] for index in indexes]), return_counts=True
-        )
-        is_in_suite = 2 * counts >= len(indexes)
-        suite, shared = (
-            set(hashes[mask].tolist()) for mask in (is_in_suite, is_in_suite & (counts > 1))
-        )
-        lacking = {}
-        for index in indexes:
-            held = set(self.test_hashes[index].tolist())
-            if 2 * len(held & shared) > max(len(suite), len(held)) and not held >= suite:
-                lacking[index] = sorted(suite - held)
-        all_lacking = np.fromiter(set[int]().union(*lacking.values()), np.uint64)
-        tests = self.describe_tests(all_lacking, where, indexes)
-        return {
-            index: selected
-            for index, values in lacking.items()
-            if (selected := [tests[value][0] for value in values if value in tests])
-        }

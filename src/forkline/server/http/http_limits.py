@@ -20,6 +20,7 @@ KERNEL_UNSENT_BYTES = 256 * 1024
 MAX_READ_AHEAD_BYTES = 8 * MIB
 MAX_CONCURRENT_REQUESTS = 1024  # that need the permission "read" or "operate"
 MAX_CONCURRENT_EXPORTS = 16
+RESERVED_GATE_EXPORTS = 4  # further ones, so that slow exports do not block a gate's download
 
 # Parsing and replication copy a body, so a buffered byte costs about three in memory.
 _BUFFER_SHARE_OF_MEMORY = 1 / 16

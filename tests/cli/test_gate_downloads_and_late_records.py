@@ -1,0 +1,79 @@
+"""What a gate reads of a run, and how it counts late records in the run and in its exports."""
+
+from pathlib import Path
+
+import pytest
+
+import forkline
+from tests.cli.test_filled_runs import create_run_with_late_records
+from tests.cli.test_gate_readings import client, create_run
+from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
+
+__all__ = ["client"]
+
+
+def build_workers(indexes, part, pass_count):
+    return [
+        {
+            "worker_id": f"w{w}",
+            "scores": {f"{part}-{w}-{n}": int(n < pass_count) for n in range(10)},
+        }
+        for w in indexes
+    ]
+
+
+def test_gate_on_complete_runs_downloads_nothing(client, run_on_cluster, run_id, monkeypatch):
+    create_run(client, run_id, build_records(BETTER, 30), expected_workers=30)
+    create_run(client, f"{run_id}-b", build_records(BASELINE, 30))
+    monkeypatch.delattr(forkline.Client, "export_ndjson")
+    run_on_cluster("check", run_id, "--at-least=0.7")
+    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
+
+
+@pytest.mark.parametrize("late_workers", [range(20), range(180, 200)])
+def test_gate_covers_the_gate_on_the_amended_run(client, run_on_cluster, run_id, late_workers):
+    sealed, late = build_workers(range(180), "a", 9), build_workers(late_workers, "b", 0)
+    create_run(client, run_id, sealed, expected_workers=200)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, late)
+    create_run(client, f"{run_id}-amended", sealed + late, expected_workers=200)
+    create_run(client, f"{run_id}-sealed", sealed, expected_workers=200)
+    bound, *expected_bounds = (
+        run_on_cluster("check", name, "--at-least=0", "--json").parse_json()["gate_interval"][
+            "lower"
+        ]
+        for name in (run_id, f"{run_id}-amended", f"{run_id}-sealed")
+    )
+    assert bound == pytest.approx(min(expected_bounds))
+
+
+@pytest.mark.parametrize("interface", ["http", "command"])
+def test_export_is_complete_with_its_late_records(client, run_on_cluster, run_id, interface):
+    create_run_with_late_records(client, run_id, late_score=1)
+    files, bound = ["export.jsonl", "late.jsonl"], "--at-least=0.7"
+    for is_late, name in enumerate(files):
+        if interface == "http":
+            Path(name).write_bytes(b"".join(client.export_ndjson(run_id, late=bool(is_late))))
+        else:
+            run_on_cluster("runs", "export", run_id, "-o", name, *["--late"] * is_late)
+    run_on_cluster("runs", "submit", f"{run_id}-copy", *files, "--create", "--seal")
+    for name in "copy.jsonl", "copy.csv":
+        run_on_cluster("runs", "export", f"{run_id}-copy", "-o", name)
+    for names in files, [f"{run_id}-copy"], ["copy.jsonl"], ["copy.csv"]:
+        run_on_cluster("check", *names, bound)
+    lines = Path("late.jsonl").read_bytes().splitlines(keepends=True)
+    Path("late.jsonl").write_bytes(b"".join([lines[0], lines[2], *lines[2:]]))
+    assert "omits late records" in run_on_cluster("check", *files, bound, exit_code=4).stderr
+
+
+def test_split_export_fills_a_run_that_expects_its_workers(client, run_on_cluster, run_id):
+    expected = create_run(client, run_id, build_records(BETTER))
+    lines = b"".join(client.export_ndjson(run_id)).splitlines(keepends=True)
+    for worker_count, exit_code in (None, 4), (12, 4), (20, 0):
+        client.create_run(copy_id := f"{run_id}-{worker_count}", expected_workers=worker_count)
+        run_on_cluster(
+            "runs", "submit", copy_id, "-", stdin=b"".join(lines[:12]), exit_code=exit_code
+        )
+    run_on_cluster("runs", "submit", copy_id, "-", "--seal", stdin=b"".join(lines[12:]))
+    assert client.get_result(copy_id).record_set_digest == expected.record_set_digest
+    run_on_cluster("check", copy_id, "--at-least=0.7")
