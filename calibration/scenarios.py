@@ -122,10 +122,10 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             assign_tree(build_group(300, 25, 25), 6), fork_stddevs=(0.1,)
         ),
         "uneven_no_effect": lambda: Scenario(
-            build_branches(UNEVEN_SIZES, 0, 30), max_width_ratio=3.5
+            build_branches(UNEVEN_SIZES, 0, 30), max_width_ratio=2.2
         ),
         "uneven_weak_effect": lambda: Scenario(
-            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.01,), max_width_ratio=2.6
+            build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.01,), max_width_ratio=1.8
         ),
         "uneven_strong_effect": lambda: Scenario(
             build_branches(UNEVEN_SIZES, 0, 30), fork_stddevs=(0.1,), max_width_ratio=1.8
@@ -214,7 +214,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
             max_width_ratio=5.3,
         ),
         "branches_by_repository": lambda: Scenario(
-            split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=6
+            split_shards(build_shards(REPOSITORY_SIZES, 0.1), 5), max_bias=0.25, max_width_ratio=5.5
         ),
         "shards_by_length": lambda: Scenario(
             build_shards(range(5, 205, 5), 0.1), "gaussian", max_bias=0.25, max_width_ratio=5.6

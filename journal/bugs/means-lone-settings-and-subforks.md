@@ -17,13 +17,9 @@ and discounts do not start it: with discounted sizes, an evenly forked run becam
 | Four variants of sizes and σ | 59.3% to 90.7% | 96.7% to 99.3% |
 
 **Cost.** A second prompt without an effect takes the width from 0.22 to 2.87, and `fixed_kinds` gives 0.13. Subforks that are as
-uneven without selection go from 0.092 to 0.134. Three width bounds were raised. Widths over the oracle's, in 200 trials, and
-in 60 with the option:
+uneven without selection go from 0.092 to 0.134.
 
-| Scenario | Before | After | With the remedy |
-|---|--:|--:|--:|
-| `uneven_no_effect` | 1.91 | 3.11 | 1.12, even forks |
-| `uneven_weak_effect` | 1.56 | 2.37 | 1.14, even forks |
-| `branches_by_repository` | 5.11 | 5.75 | 1.01, `branch_depth=0` |
+**Wrong guess.** Applying the rule to branches whose weights are already leveled made `uneven_no_effect` 1.6 times as wide. Without
+it, twelve designs in which the best branches get the most workers cover 92.5% to 100% of 200 trials.
 
 **Test.** `tests/pooling/means/test_uneven_means.py`.

@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "5b501b5e226611d8503f58170536d67c666c40683945f8f641d26cef9fb70bdf"
+    "forkline/4": "f1b8f792c472b196e20439f6c3bd1f63f604eb0522a40d1f9606fa3c3df21783"
 }
 
 

@@ -176,6 +176,13 @@ def _fit_units(
     forks = siblings = equal_workers = None
     if options.branch_depth != 0:
         forks, siblings = _fit_equal_weights(columns, units, unit_nodes, weights)
+        # If only the branches are uneven, their leveled weights already serve as the equal ones.
+        if (
+            forks
+            and leveled is not moments
+            and [count for _, count in forks.correlations] == [branches.max()]
+        ):
+            forks = None
         equal_workers = fit_equal_workers(columns.node_indexes[units.rows], units, weights)
     return Fit(
         units=units,
