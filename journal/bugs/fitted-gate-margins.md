@@ -15,9 +15,8 @@ With the second stage, no bound was short in 3,578 new designs of nine kinds, wi
 31,000 scores, these are all placements among the reported workers. Otherwise they are the extremes: the spread of groups is convex in the weight
 that each gets, until a small fork saturates. For the placements between them that is an argument and a measurement, and no proof.
 
-**Cost.** Gates download their runs, and a cluster's comparison scans both. With 5 of 40,000 workers missing, `check` takes 11 s and `compare` 39 s.
-Three omitted tests of 1,000 move a bound by 0.007, where it was under 0.005, because one worker may have failed all three. Unequally large workers
-that each sample most of one suite on purpose need `--allow-incomplete`.
+**Cost.** Gates download the runs that they fill, and a cluster's comparison scans both. With 5 of 40,000 workers missing, `check` takes 11 s and `compare` 39 s.
+Three omitted tests of 1,000 move a bound by 0.007, where it was under 0.005, because one worker may have failed all three.
 
 **Wrong guesses.** At first any missing worker could be a new fork. The methods measure the spread of forks with equal weights, so 5 missing workers
 of 40,000 took a lower bound from 0.80 to 0.45. The first search also tried every position with each overlap at both ends, and took 125 s.
@@ -26,8 +25,8 @@ of 40,000 took a lower bound from 0.80 to 0.45. The first search also tried ever
 
 - A small unreported fork, or another snapshot. The records are the same whether or not it exists, so a gate must allow for it always or never.
   Always gives the 0.45 above for every forked run that lacks a worker. A new fork therefore has at least half the workers of its smallest sibling.
-  This is a choice against the strict rule. The scores of such a fork still count as the worst.
-- An attempt that most workers omit. The records equal those of a shared suite with private tests, which is the ordinary design.
+  A missing worker always counts as the largest that reported, on tests of its own, with the worst scores. Only its effect as a fork is left out.
+- An [omitted attempt](guessed-omitted-attempts.md) that nothing declares.
 - A further record of a worker that has reported. The records equal those of a finished run. `--expected-tests` says which it is.
 
 A gate also ignores the warning `informative_branch_size` of a filled run. Failures that are put into one fork make it the largest and the worst, so

@@ -7,12 +7,18 @@ as a mean. The error for a Series with row numbers named no remedy.
 
 **Cause.** Only labels told models apart, and only rows at an edge were compared with the others, at any precision.
 
-**Fix.** Up to ten unnamed tables get a paired sign-flip test, which refuses exchangeable replicates in under 0.07% of cases. Rows are compared
+**Fix.** Rows are compared
 with the sum and mean of those above. A mean counts as a sign only if a match by chance has under 5%, and more languages' labels are known.
 
-**Cost.** A few sandboxes with strong effects need `--repeat-column :file`.
+**Failed attempt.** Up to ten unnamed tables got a paired sign-flip test. A later tester (a model) showed that it refused five tables of one model,
+of 500 tests each, in 13 of 200 trials with a sandbox effect of 0.03, and in 79 with 0.05. It also missed models of 0.3 and 0.9 in 16 shards each.
+It was removed.
 
-**Open.** Two models that differ within chance give files that two replicates could give. A rounded mean with an unknown label gives the same file
+No such test can work. The method allows a sandbox any effect. Two models with the rates p and q therefore give files with the same distribution as
+two sandboxes of one model whose effects differ by p - q, and a test refuses both equally often. A tolerance would only move the refusals to larger
+effects, such as that of a broken sandbox. The interval does allow for the difference: those 32 shards give 0.358 to 0.804.
+
+**Open.** Tables of two models need a model column. A rounded mean with an unknown label gives the same file
 as a test with that score; reading it as one moves the estimate by its rounding error over n. `tests/known_issues/test_undetected_imports.py` shows both.
 
 **Test.** `tests/importers/test_unlabeled_rows_and_tables.py`.

@@ -47,6 +47,12 @@ def test_gate_covers_the_gate_on_the_amended_run(client, run_on_cluster, run_id,
     assert bound == pytest.approx(min(expected_bounds))
 
 
+def test_baseline_does_not_lack_the_tests_of_late_workers(client, run_on_cluster, run_id):
+    create_run_with_late_records(client, run_id, late_score=0)
+    create_run(client, f"{run_id}-b", build_records(BASELINE))
+    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
+
+
 @pytest.mark.parametrize("interface", ["http", "command"])
 def test_export_is_complete_with_its_late_records(client, run_on_cluster, run_id, interface):
     create_run_with_late_records(client, run_id, late_score=1)

@@ -58,6 +58,7 @@ class FilledGate:
     read_records: Callable[[int], Iterable[bytes]]  # takes an index into `inputs`
     pause: Callable[[], object] = lambda: None  # lets a reducer do more urgent work
     _estimates: dict[int, list[FilledEstimate]] = field(default_factory=dict)  # by end
+    _amended_stages: "tuple[GateInterval, FilledGate] | None" = None
 
     @cached_property
     def _runs(self) -> "list[ReportedRun]":
@@ -148,15 +149,18 @@ class FilledGate:
                     shifts[side] = -shift if side else shift
         return shifts
 
-    @cached_property
-    def _amended_stages(self) -> "tuple[GateInterval, FilledGate]":
+    def _build_amended_stages(self, gated: GateInterval) -> "tuple[GateInterval, FilledGate]":
         """Both stages of the gate on the inputs with their late records."""
         from forkline.pooling.filling.other_readings import gate_amended_runs
 
         pairs = zip(self._runs, self.inputs, strict=True)
         records = [[*run.records, *item.late_records] for run, item in pairs]
+        assumptions = self.assumptions
+        if not any(part.test_count for part in gated.missing_parts):
+            # A test that only a late record names is not missing from the other side.
+            assumptions = replace(assumptions, allow_different_tests=True)
         try:
-            gated, inputs = gate_amended_runs(self.inputs, records, self.options, self.assumptions)
+            gated, inputs = gate_amended_runs(self.inputs, records, self.options, assumptions)
         except (ConflictError, InvalidRecordError, InvalidRequestError) as error:
             raise RunIncompleteError(
                 f"late records cannot be pooled with their run ({error}); pass --allow-incomplete "
@@ -168,6 +172,7 @@ class FilledGate:
         notes = [f"{run.name} has late records" for run in self.inputs if run.late_records]
         if self.assumptions.allow_incomplete or not notes:
             return gated
+        self._amended_stages = self._amended_stages or self._build_amended_stages(gated)
         first_stage, second_stage = self._amended_stages
         interval = second_stage.widen_interval(first_stage, ends).interval
         gated = replace(gated, other_readings=[*notes, *gated.other_readings])

@@ -1,0 +1,19 @@
+# Gates took designed overlap for omitted attempts
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Complete runs of 500 slightly uneven workers were refused, or inconclusive: sliding shards gave 0.0001 to 0.9999 in place of
+0.714 to 0.757. Conversely, 40 workers that each omitted 80 failures of 400 tests passed 0.68 with a true 0.60, and beat a baseline of 0.68.
+
+**Cause.** A gate guessed each worker's suite from the tests that half of its neighbors held, and exempted equally large workers.
+
+**Fix.** The guess is removed, since none can be right. Workers that omit attempts give the records of a better model whose workers were assigned
+only the remaining tests. A rule that widens the first case widens the second. An attempt now counts as missing in two cases:
+
+- The caller passes `--expected-worker-tests`. This also covers the pending records of a worker that has reported.
+- In a comparison, all workers of one side hold one suite, and the same workers of the other hold most of it and nothing else.
+
+**Cost.** Without the option, `check` no longer notices uneven workers that omit failures, as in 0.3.0. The API's verdict has no such option.
+`tests/known_issues/test_untraced_gaps.py` shows it.
+
+**Test.** `tests/cli/test_filled_runs.py`.

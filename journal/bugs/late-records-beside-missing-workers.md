@@ -1,0 +1,15 @@
+# A gate covered late records or missing workers, but not both
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A run with 900 of 1,000 workers and 100 late records of failures had a lower bound of 0.791. With both filled in, it has 0.716 to 0.783.
+
+**Cause.** The gate took the union of the filled runs and the amended run.
+
+**Fix.** Both stages also run on the amended records. A new worker among them lowers the missing count, except with a roster, which it may be
+outside. A test that only a late record names is not missing from the other side of a comparison, unless tests are missing already: one surplus
+worker would otherwise make a gate refuse two complete runs without a range.
+
+**Cost.** A run with late records and missing workers is filled twice.
+
+**Test.** `tests/cli/test_gate_downloads_and_late_records.py`.
