@@ -72,6 +72,15 @@ def test_export_is_complete_with_its_late_records(client, run_on_cluster, run_id
     assert "omits late records" in run_on_cluster("check", *files, bound, exit_code=4).stderr
 
 
+def test_late_records_cancel_no_stored_mark(client, run_on_cluster, run_id):
+    mark = {"metadata": {"forkline_incomplete": "run 'source' was not sealed"}}
+    create_run(client, run_id, [item | mark for item in build_records(BETTER)], expected_workers=20)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_workers([20], "a", 9))
+    export = b"".join([*client.export_ndjson(run_id), *client.export_ndjson(run_id, late=True)])
+    run_on_cluster("check", "-", "--at-least=0.5", stdin=export, exit_code=4)
+
+
 def test_split_export_fills_a_run_that_expects_its_workers(client, run_on_cluster, run_id):
     expected = create_run(client, run_id, build_records(BETTER))
     lines = b"".join(client.export_ndjson(run_id)).splitlines(keepends=True)

@@ -326,7 +326,7 @@ class RunSource:
             return []  # No record has scores.
         if not self.survey.has_imports:
             return []
-        imports = RecordSurvey(self.iterate_records()).collect_imports(f"run {self.name!r}")
+        imports = RecordSurvey(self.reread_records()).collect_imports(f"run {self.name!r}")
         gaps = imports.list_gaps(self.result.worker_count, self.run.expected_workers)
         check_gaps(gaps, allow_incomplete)
         return imports.list_scores(metric or self.result.metric or DEFAULT_METRIC)

@@ -67,6 +67,10 @@ def add_export_marks(ndjson: bytes, marks: dict[str, str]) -> bytes:
         metadata = _FIELDS_DECODER.decode(encoded)
         added = all_marks if _UNNAMED_WORKER_KEY in encoded else common_marks
         kept = {name: value for name, value in metadata.items() if name not in marks}
+        gap, stored_gap = added.get(INCOMPLETE_EXPORT_FIELD), metadata.get(INCOMPLETE_EXPORT_FIELD)
+        if gap and stored_gap is not None and is_late_gap(gap):
+            # This run's late records must not cancel the stored mark, which `gap` replaces.
+            added = added | {INCOMPLETE_EXPORT_FIELD: f"a record is marked as incomplete; {gap}"}
         record = fields | {"metadata": kept | added}
         if not (kept or added):
             del record["metadata"]
