@@ -12,7 +12,8 @@ has retired the stream, or is removed.
 
 - A new or cloned disk proves nothing about its node's previous process, which can form a majority with a peer that is cut off. Waiting for its
   recovery would make a run with lost disks undeletable, so it counts if all replicas answer.
-- A full disk retires the stream in memory. Its next start reads the tombstone from etcd.
+- A full disk retires the stream in memory. Its next start reads the tombstone from etcd, so it forgets it if etcd is
+  also restored while the home group is down.
 - A list needs only the home group to store a tombstone, so a pending deletion blocks none.
 
 The simulator had also excused a backup that lacked a run whose unconfirmed deletion a restore had undone between its two lists. Such a tombstone
