@@ -9,6 +9,9 @@ That pause also hid a seal that had just freed a slot.
 
 **Fix.** Only a listing that began after the request refuses it. A request waits for the pause to end.
 
+An independent tester (a model) then saw 8 of 198 refusals among callers that each sealed a run first: the pages of a
+listing could show a run and its successor. A refusal now counts only runs that existed when the listing began.
+
 **Cost.** At the limit, a creation waits up to 2 s for its answer.
 
 **Test.** `tests/simulator/test_quotas.py`.

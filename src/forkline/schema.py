@@ -255,6 +255,7 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     labels: _Labels
     is_pinned: bool
     owner: RestoreOwner | None = None
+    is_deleted: bool = False  # delete the run instead, unless it has served a client
 
 
 class RunContent(msgspec.Struct, frozen=True, kw_only=True):

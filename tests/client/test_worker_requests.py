@@ -2,7 +2,7 @@
 
 import pytest
 
-from forkline import Client, Record
+from forkline import Client, InvalidRecordError, Record
 from forkline.cli.spool import spool_records
 from forkline.client import batches
 from forkline.records.formats.partial_format import split_partial
@@ -42,3 +42,11 @@ def test_spool_puts_the_records_of_a_worker_after_its_first():
     with spool_records(record.to_stored() for record in records) as (_, [batch]):
         stored = batch.restore_order(list(split_partial(batch.body)))
     assert stored == [records[index].to_stored() for index in (0, 2, 5, 1, 4, 3)]
+
+
+def test_spool_reports_an_invalid_record_by_its_index_in_the_input():
+    stored = [Record(worker_id, scores={"t": 1}).to_stored() for worker_id in "aba"]
+    with pytest.raises(InvalidRecordError, match=r"^record 1: too high$"), spool_records(stored):
+        raise InvalidRecordError(
+            "record 2, in the batch that starts at record 0: too high", index=2
+        )

@@ -23,6 +23,10 @@ from tests.simulator.unchecked_steps import (
 QUOTA_BYTES = 40_000  # 1,000 simulated records
 
 
+def build_open_run(run_id, revision=1):
+    return SimpleNamespace(run_id=run_id, state="open", revision=revision, earlier_revisions=())
+
+
 async def fill_quota(machine, first_number):
     """Submit records until the run refuses them, and return how many it has accepted."""
     for count in itertools.count(0, 100):
@@ -58,7 +62,7 @@ def test_no_creation_is_refused_below_max_open_runs():
             for run_id in itertools.islice(run_ids, count):
                 outcome = await get_outcome(limit.admit_run(run_id))
                 assert outcome == "ok", f"with {len(runs)} open runs: {outcome}"
-                runs.append(SimpleNamespace(run_id=run_id, state="open"))
+                runs.append(build_open_run(run_id))
 
         runs, run_ids = [], map(str, itertools.count())
         registry = SimpleNamespace(
@@ -81,7 +85,7 @@ def test_creation_succeeds_right_after_a_seal_at_max_open_runs():
             await asyncio.sleep(0.5)
             return [run], 1
 
-        run = SimpleNamespace(run_id="first", state="open")
+        run = build_open_run("first")
         registry = SimpleNamespace(
             count_active_runs=mock.AsyncMock(return_value=1),
             find_runs=mock.AsyncMock(side_effect=lambda _: []),
@@ -124,5 +128,21 @@ def test_active_runs_are_listed_in_pages():
         runs, _ = await Registry(store).list_active_runs()
         assert [run.run_id for run in runs] == run_ids
         assert store.list_prefix.await_count > 1
+
+    simulate(steps)
+
+
+def test_listing_does_not_count_both_a_run_and_its_successor():
+    async def steps(cluster):
+        # The first run was sealed, and the second created, between two pages.
+        runs = [build_open_run("first"), build_open_run("second", revision=3)]
+        registry = SimpleNamespace(
+            count_active_runs=mock.AsyncMock(return_value=2),
+            find_runs=mock.AsyncMock(side_effect=lambda _: []),
+            list_active_runs=mock.AsyncMock(side_effect=[(runs, 1), (runs[1:], 3)]),
+        )
+        settings = replace(cluster.machines[0].settings, max_open_runs=2)
+        limit = OpenRunLimit(SimpleNamespace(registry=registry, settings=settings))
+        assert await get_outcome(limit.admit_run("third")) == "ok"
 
     simulate(steps)

@@ -14,6 +14,7 @@ from tests.simulator.unchecked_steps import (
     get_cluster_status,
     get_outcome,
     restart_with_settings,
+    set_draining,
     simulate,
     stop_cleanly,
 )
@@ -69,3 +70,16 @@ def test_status_fails_while_etcd_refuses_writes_for_its_quota():
         assert "--quota-backend-bytes" in status.problems[0]
 
     simulate(steps)
+
+
+def test_members_stay_ready_after_most_nodes_were_drained_and_stopped():
+    async def steps(cluster):
+        first, drained = cluster.machines[0], cluster.machines[3:]
+        assert await check_ready(first) == "ok"
+        for machine in drained:
+            await set_draining(first, machine.node_name, True)
+        await asyncio.sleep(10)
+        await stop_cleanly(drained)
+        assert await check_ready(first) == "ok"
+
+    simulate(steps, node_count=7)

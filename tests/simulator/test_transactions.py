@@ -6,8 +6,10 @@ import pytest
 
 from forkline.batch_sets import build_transaction_origin, omit_unfinished_transactions
 from forkline.replication import appender
+from forkline.replication.replica_messages import ListOpenStreams, PeekStream
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, RUN_ID, run_script, wait_one_step
+from tests.simulator.test_damage import CONVERGENCE_SECONDS, swap_volumes
 
 RECORDS = [create_record(RUN_ID, number) for number in range(10, 13)]
 
@@ -81,3 +83,31 @@ def test_only_whole_transactions_are_selected():
     pairs, triples = (build_transaction_origin(writer_origin, count) for count in (2, 3))
     batches = {writer_origin: [1, 2], pairs: [1, 3], triples: [0, 4, 5, 11, 12, 14]}
     assert omit_unfinished_transactions(batches) == {writer_origin: [1, 2], triples: [0, 3, 6, 9]}
+
+
+def test_reducers_are_not_given_an_unfinished_transaction_to_index(start_transaction):
+    async def steps(script):
+        a, b, _ = script.list_replicas()
+        handlers = script.cluster.network.servers[b.replica_name].handlers
+        peek = PeekStream(script.checker.stored.primary_stream.stream_id)
+        expected = (await handlers[PeekStream](peek)).batches
+        await start_transaction(script, a)
+        [listed] = await handlers[ListOpenStreams](ListOpenStreams(0))
+        assert listed.batches == (await handlers[PeekStream](peek)).batches == expected
+        await script.restart(a)
+
+    run_script(steps)
+
+
+def test_log_with_an_unfinished_transaction_rebuilds_the_archive(start_transaction):
+    async def steps(script):
+        a, b, _ = replicas = script.list_replicas()
+        await start_transaction(script, a)
+        await script.restart(a)
+        volumes = [machine.file_system.export_volume() for machine in replicas]
+        assert await script.client.seal(b) == "ok"
+        await asyncio.sleep(CONVERGENCE_SECONDS)
+        assert script.checker.stored.streams[0].state == "archived"
+        await swap_volumes(replicas, volumes)
+
+    run_script(steps)

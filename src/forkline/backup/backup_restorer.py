@@ -122,7 +122,9 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
     if content is None or (content.is_suspended and not _is_owner(entry, content)):
         _require_same_description(target, entry)
     if entry.state == "deleted":
-        client.delete_run(run_id)
+        with contextlib.suppress(RunDeletedError):
+            deletion = RestoreCompletion(labels={}, is_pinned=False, is_deleted=True)
+            client.finish_restore(run_id, deletion)
     else:
         _add_content(client, directory, entry, target, content or client.get_run_content(run_id))
 

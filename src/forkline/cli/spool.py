@@ -6,6 +6,7 @@ from array import array
 from collections.abc import Iterable, Iterator
 
 from forkline.client.batches import MAX_BATCH_BYTES, RequestBatch, join_stored_records
+from forkline.errors import InvalidRecordError
 from forkline.records import Record
 
 MAX_MEMORY_BYTES = 2**29
@@ -34,4 +35,12 @@ def spool_records(
             file.seek(offsets[index])
             return file.read(offsets[index + 1] - offsets[index])
 
-        yield len(order), join_stored_records(map(read_record, order), MAX_BATCH_BYTES)
+        try:
+            yield len(order), join_stored_records(map(read_record, order), MAX_BATCH_BYTES)
+        except InvalidRecordError as error:
+            if "index" not in error.details:
+                raise
+            index, cause = order[error.details["index"]], str(error).partition(": ")[2]
+            raise type(error)(
+                f"record {index}: {cause}", **error.details | {"index": index}
+            ) from None

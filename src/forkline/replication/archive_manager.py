@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 import msgspec
 from msgspec.structs import replace
 
+from forkline.batch_sets import omit_unfinished_transactions
 from forkline.errors import CorruptDataError, ForklineError, StorageFullError, UnavailableError
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
@@ -459,7 +460,7 @@ class ArchiveManager:
 
         A volume that returns can hold the batches of archives that only its stand-ins had.
         """
-        batches = self._replica.store.list_batches(stream.stream_id)
+        batches = omit_unfinished_transactions(self._replica.store.list_batches(stream.stream_id))
         if not batches or stream.stream_id in self._mismatched_ids:
             raise UnavailableError(f"no reachable replica has the archive of {stream.stream_id!r}")
         return replace(stream, state="closed", manifest=batches)

@@ -11,6 +11,7 @@ from typing import Literal, NoReturn
 
 from msgspec.structs import replace
 
+from forkline.batch_sets import omit_unfinished_transactions
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
@@ -283,7 +284,7 @@ class Reconciler:
             OpenStream(
                 stream,
                 run.config,
-                store.list_batches(stream.stream_id),
+                omit_unfinished_transactions(store.list_batches(stream.stream_id)),
                 store.get_record_count(stream.stream_id),
                 base_version + store.version,
                 [other for other in run.record_streams if other is not stream],
@@ -294,7 +295,8 @@ class Reconciler:
 
     async def peek_stream(self, request: PeekStream) -> StreamContent:
         store, stream_id = self._replica.store, request.stream_id
-        return StreamContent(store.list_batches(stream_id), store.get_record_count(stream_id))
+        batches = omit_unfinished_transactions(store.list_batches(stream_id))
+        return StreamContent(batches, store.get_record_count(stream_id))
 
     async def report_corruption(self, request: ReportCorruption) -> None:
         run_id = get_run_id(request.stream_id)

@@ -166,7 +166,8 @@ class ClusterService:
             await asyncio.wait_for(
                 context.directory.get_node(context.settings.name), STATUS_TIMEOUT_SECONDS
             )
-        await context.liveness.require_contact([node.name for node in self._list_nodes()])
+        member_names = [node.name for node in self._list_nodes() if node.membership == "member"]
+        await context.liveness.require_contact(member_names)
 
     async def _collect_statuses(self) -> dict[str, ReplicaStatus]:
         context, names = self._context, [node.name for node in self._list_nodes()]

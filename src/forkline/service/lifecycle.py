@@ -14,6 +14,7 @@ from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
 from forkline.documents import convert_document
 from forkline.errors import (
+    ConflictError,
     RunDeletedError,
     RunExistsError,
     RunIncompleteError,
@@ -238,14 +239,22 @@ class Lifecycle:
         return require_live(await self.runs.modify_run(run_id, guard.wrap_change(apply_changes)))
 
     async def delete_run(
-        self, run_id: str, guard: RunRequestGuard | None = None, *, pin_version: int | None = None
+        self,
+        run_id: str,
+        guard: RunRequestGuard | None = None,
+        *,
+        pin_version: int | None = None,
+        is_restore: bool = False,
     ) -> None:
         """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
 
-        With `pin_version`, leave a run that has another.
+        With `pin_version`, leave a run that has another. With `is_restore`, raise `ConflictError`
+        for one that has served a client.
         """
 
         def erase_run(run: Run) -> Run:
+            if is_restore and (run.is_suspended or not run.is_restoring):
+                raise ConflictError(f"run {run_id!r} is in use, so a restore does not delete it")
             if pin_version not in (None, run.pin_version):
                 return run
             streams = tuple(replace(stream, manifest=None) for stream in run.streams)

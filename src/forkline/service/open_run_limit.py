@@ -33,11 +33,11 @@ class OpenRunLimit:
         self._counts = Coalescer(self._count_open_runs)
 
     async def admit_run(self, run_id: str) -> None:
-        is_exact = False
+        is_full = False
         if self._loop.time() > self._counted_at + COUNT_INTERVAL_SECONDS:
-            is_exact = await self._counts.get(None)
-        while self._open_count >= self._limit and not (is_exact or run_id in self._admitted_at):
-            is_exact = await self._counts.get(None)
+            is_full = await self._counts.get(None)
+        while self._open_count >= self._limit and not (is_full or run_id in self._admitted_at):
+            is_full = await self._counts.get(None)
         if run_id in self._admitted_at:
             return
         if self._open_count >= self._limit:
@@ -49,23 +49,32 @@ class OpenRunLimit:
         self._admitted_at[run_id] = self._loop.time()
 
     async def _count_open_runs(self, _: None) -> bool:
-        """Return whether the count is exact."""
+        """Update the bound. Return whether a listing has shown the limit reached at its start."""
         started_at, admitted_at = self._loop.time(), self._admitted_at
         cutoff = started_at - COMMIT_SECONDS
         for run_id in list(itertools.takewhile(lambda i: admitted_at[i] < cutoff, admitted_at)):
             del admitted_at[run_id]
         count = await self._registry.count_active_runs() + len(admitted_at)
-        if is_exact := count >= self._limit:
+        if is_full := count >= self._limit:
             await asyncio.sleep(max(self._listed_until - self._loop.time(), 0))
             started_at = self._loop.time()
-            runs = await self._registry.find_runs(list(admitted_at))
-            runs += (await self._registry.list_active_runs())[0]
+            earlier_ids = list(admitted_at)
+            listed, revision = await self._registry.list_active_runs()
+            runs = listed + await self._registry.find_runs(earlier_ids)
             states = dict.fromkeys(admitted_at, "open") | {run.run_id: run.state for run in runs}
-            count = sum(state in ("open", "sealing") for state in states.values())
+            open_ids = {key for key, state in states.items() if state in ("open", "sealing")}
+            count = len(open_ids)
+            # A later run may have succeeded one that an earlier page showed as open.
+            earlier_ids += (
+                run.run_id
+                for run in listed
+                if min((run.revision, *run.earlier_revisions)) <= revision
+            )
+            is_full = len(open_ids.intersection(earlier_ids)) >= self._limit
             delay_seconds = (self._loop.time() - started_at) / MAX_LISTING_SHARE
             delay_seconds = min(
                 delay_seconds - MIN_LISTING_DELAY_SECONDS, MAX_LISTING_DELAY_SECONDS
             )
             self._listed_until = self._loop.time() + delay_seconds
         self._open_count, self._counted_at = count, max(started_at, self._listed_until)
-        return is_exact
+        return is_full
