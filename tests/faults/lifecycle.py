@@ -79,7 +79,6 @@ def _find_mark_errors(
     }
     # The submissions that may have stored a late record, and the time by which one has.
     submits = [o for o in operations if o.kind == "submit" and o.status != 200]
-    submits = submits if config["expected_workers"] is None else []
     refusals = (o for o in submits if o.status == 409)
     late_by = min(
         (o.ended_at for o in refusals if json.loads(o.response).get("late_record_ids")),
