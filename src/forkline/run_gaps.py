@@ -90,13 +90,18 @@ def describe_run_gap(run: RunInfo) -> str | None:
     return describe_gap(run.run_id, run, run.labels)
 
 
-def build_export_marks(run: RunInfo, is_late: bool, late_record_count: int) -> dict[str, str]:
+def build_export_marks(
+    run: RunInfo, is_late: bool, late_record_count: int | None
+) -> dict[str, str]:
     """Return what the records of `run` do not say, and a gate on its export must know."""
     gap, arguments = describe_gap(run.run_id, run, run.labels, is_late=True), get_run_arguments(run)
     marks = {LATE_EXPORT_FIELD: run.run_id} if is_late else {}
     if all_gaps := describe_gap(run.run_id, run, run.labels, is_late):
-        late_gap = format_late_gap(run.run_id, late_record_count)
-        marks[INCOMPLETE_EXPORT_FIELD] = all_gaps if gap else late_gap
+        marks[INCOMPLETE_EXPORT_FIELD] = (
+            all_gaps
+            if gap or late_record_count is None
+            else format_late_gap(run.run_id, late_record_count)
+        )
     if arguments.get("metric") == DEFAULT_METRIC:
         del arguments["metric"]
     options = MethodOptions(**arguments)

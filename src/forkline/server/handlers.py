@@ -42,6 +42,7 @@ from forkline.service.request_guard import ChangeRequest
 from forkline.service.run_service import RunService
 
 # Below Prometheus's default scrape timeout of 10 s: a scrape must succeed during an outage.
+LATE_COUNT_TIMEOUT_SECONDS = 2.0
 _SCRAPE_STATUS_TIMEOUT_SECONDS = 5.0
 # Clients before 0.3.0 cannot ask for `raw`, and their backups and amendments would store the marks.
 _UNMARKED_EXPORT_USER_AGENT = b"forkline"
@@ -325,8 +326,11 @@ async def _start_export(backend: Backend, request: HttpRequest, is_late: bool) -
     if not request.query.raw and user_agent != _UNMARKED_EXPORT_USER_AGENT:
         # Read before the records: a run that is sealed in between is still marked as open.
         run = await backend.runs.get_run(request.resource_id)
-        omits_late = run.has_late_records and not is_late
-        late_count = await backend.runs.count_late_records(run.run_id) if omits_late else 0
+        late_count = None
+        if run.has_late_records and not is_late:
+            with suppress(ForklineError):  # the export needs neither etcd nor the late records
+                async with limit_duration(LATE_COUNT_TIMEOUT_SECONDS, "the count of late records"):
+                    late_count = await backend.runs.count_late_records(run.run_id)
         marks = build_export_marks(run, is_late, late_count)
     selections = await backend.runs.select_export(request.resource_id, is_late)
     size, max_count = None, MAX_CONCURRENT_EXPORTS + RESERVED_GATE_EXPORTS * request.query.for_gate
