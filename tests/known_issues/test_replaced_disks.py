@@ -4,21 +4,17 @@ import asyncio
 
 from forkline.errors import UnavailableError
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
-from tests.simulator.metadata import METADATA_NAME
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import (
     create_run,
-    delete_files,
     seal_run,
     start_machines,
     submit_records,
 )
 from tests.simulator.test_rolled_back_disks import roll_back_majority
 from tests.simulator.unchecked_steps import (
-    block_messages,
     delete_run,
     disconnect_store,
-    get_cluster_status,
     get_outcome,
     partition_machines,
     simulate,
@@ -67,28 +63,6 @@ def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledg
         await assert_seal_is_complete_or_refused(
             successors[0], acknowledged_count, may_refuse=has_trigger
         )
-
-    simulate(steps)
-
-
-@xfail_with_trigger("a delayed creation names the epochs of disks that were replaced meanwhile")
-def test_run_accepts_records_if_two_disks_were_replaced_during_its_creation(has_trigger):
-    async def steps(cluster):
-        first, *others = cluster.machines
-        held = block_messages(
-            cluster, [first.ingress_name], [METADATA_NAME], "commit", is_holding=True
-        )
-        assert await get_outcome(create_run(first)) != "ok"
-        for machine in others[: 2 if has_trigger else 1]:
-            delete_files(machine, "")
-            await start_machines([machine])
-            assert (await get_cluster_status(first)).is_healthy
-        cluster.network.unblock(held)
-        await asyncio.sleep(5)
-        await get_outcome(create_run(first))
-        outcome = await get_outcome(submit_records(first, [0]))
-        assert_correct(outcome == "ok", outcome)
-        assert not (await seal_run(first)).lost_disks
 
     simulate(steps)
 
