@@ -2,12 +2,14 @@
 
 import os
 
+from forkline.memory_files import create_memory_file
+
 
 class RestartMemory:
     """One value in a memory file. The supervisor creates it, and each child inherits it."""
 
     def __init__(self) -> None:
-        self._fd = os.memfd_create("forkline-restart")
+        self._fd = create_memory_file("forkline-restart")
 
     def read_value(self) -> bytes:
         """Return the value, which is empty if none was written."""

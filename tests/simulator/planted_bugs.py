@@ -265,8 +265,8 @@ def keep_recoveries_in_memory() -> Patch:
 
 @register_bug
 def compact_a_damaged_log() -> Patch:
-    async def compact(original, store, *, may_copy, first_number):
-        await original(store, may_copy=may_copy)
+    async def compact(original, store, *, first_number, **options):
+        await original(store, **options)
 
     return wrap_method(batch_store.BatchStore, "compact", compact)
 

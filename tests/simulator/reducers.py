@@ -20,6 +20,7 @@ from forkline.replication.reducers import Progress, RecordCounts, Selection
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import Handlers
 from forkline.storage.disk import Disk
+from forkline.storage.os_errors import convert_no_space_errors
 from forkline.storage.positions import EXTENT
 from forkline.storage.segment import compute_checksum
 from tests.simulator.disk import File, FileSystem
@@ -145,7 +146,8 @@ class SimulatedReducer:
             self._disk.write(path, 0, [content])
 
         try:
-            await self._disk.run(write_archive)
+            with convert_no_space_errors(path):
+                await self._disk.run(write_archive)
         except OSError as error:
             raise UnavailableError(f"the archiver cannot write {path}: {error}") from error
         return await self.verify_archive(reducer_messages.VerifyArchive(request.path))

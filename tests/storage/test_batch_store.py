@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import errno
 import random
 import shutil
 from pathlib import Path
@@ -69,7 +70,7 @@ def test_compaction_copies_an_open_stream_forward_and_frees_the_rest(tmp_path, m
             await store.log.flush()
             mixed_paths = set(tmp_path.glob("log/*"))
             store.drop_stream("sealed#0")
-            await store.compact(may_copy=True)
+            await store.compact(max_copy_bytes=2**20)
             assert all(path.exists() for path in mixed_paths)
             await store.log.recycle_segments(store.log.released_segments.copy())
             await store.log.remove_recycled_files(is_urgent=True)
@@ -134,3 +135,35 @@ def test_listing_omits_a_file_that_is_renamed_meanwhile(tmp_path, monkeypatch):
     (tmp_path / "identity.json").write_bytes(b"{}")
     monkeypatch.setattr(LocalDisk, "list_names", lambda *_: ["processes.json.tmp", "identity.json"])
     assert LocalDisk(str(tmp_path)).list_files(".") == {"identity.json": 2}
+
+
+def test_urgent_compaction_copies_only_what_fits_and_then_ends(tmp_path):
+    async def compact_log():
+        async with open_store(tmp_path) as (store, _):
+            for batch in [*kept, build_batch("deleted#0", 0)]:
+                store.add(batch)
+            store.log.rotate_segment()
+            store.drop_stream("deleted#0")
+            await store.compact(max_copy_bytes=11_999, is_urgent=True)
+            assert list(store.log.segments) == [1]
+            for _ in range(2):
+                await store.compact(max_copy_bytes=12_000, is_urgent=True)
+                assert list(store.log.segments) == [2]
+                store.log.rotate_segment()
+                await store.log.recycle_segments(store.log.released_segments.copy())
+
+    kept = [build_batch("open#0", sequence) for sequence in range(4)]
+    asyncio.run(compact_log())
+    assert asyncio.run(reopen_and_read(tmp_path, "open#0")) == kept
+
+
+def test_segment_is_rotated_without_space_for_its_index(tmp_path, monkeypatch):
+    def write_unless_index(disk, path, offset, buffers):
+        if path.endswith(".index"):
+            raise OSError(errno.ENOSPC, "no space")
+        write(disk, path, offset, buffers)
+
+    write, batches = LocalDisk.write, [build_batch("a#0", sequence) for sequence in range(20)]
+    monkeypatch.setattr(LocalDisk, "write", write_unless_index)
+    asyncio.run(asyncio.wait_for(write_batches(tmp_path, batches), 30))
+    assert asyncio.run(reopen_and_read(tmp_path, "a#0")) == batches

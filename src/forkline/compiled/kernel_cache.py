@@ -8,6 +8,7 @@ import contextlib
 import functools
 import hashlib
 import os
+import pickle
 import re
 import stat
 import tempfile
@@ -17,28 +18,49 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+from numba.core.caching import FunctionCache
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from forkline\.?([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+_CACHE_FILE_ERRORS = (OSError, EOFError, ValueError, pickle.UnpicklingError)
+_FunctionCache: Any = FunctionCache  # has no type annotations
+
+
+class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
+    """Numba does not fsync its cache, so a power loss can leave a file empty or truncated."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            return super().load_overload(sig, target_context)
+        except _CACHE_FILE_ERRORS:
+            with contextlib.suppress(OSError):
+                self.flush()  # overwrites the index, which `save_overload` reads
+            return None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with contextlib.suppress(*_CACHE_FILE_ERRORS):  # a node must start on a full disk
+            super().save_overload(sig, data)
 
 
 def compile_cached(function: F, **options: Any) -> F:
     """Return `numba.njit(**options)(function)`, cached by all the source that it can depend on."""
     # The qualified name is part of the cache file's name.
     function.__qualname__ += "_" + _hash_sources(Path(function.__code__.co_filename))
+    kernel: Any = numba.njit(**options)(function)
     with contextlib.suppress(RuntimeError):  # raised if none of Numba's directories is writable
-        return cast(F, numba.njit(cache=True, **options)(function))
+        kernel._cache = _BestEffortCache(function)  # `cache=True` sets a `FunctionCache`
+        return cast(F, kernel)
     if directory := _create_fallback_directory():
-        # Numba reads this setting only while it decorates a function.
+        # Numba reads this setting only while it creates a cache.
         configured = vars(numba.config)["CACHE_DIR"]
         vars(numba.config)["CACHE_DIR"] = directory
         try:
-            return cast(F, numba.njit(cache=True, **options)(function))
+            kernel._cache = _BestEffortCache(function)
         finally:
             vars(numba.config)["CACHE_DIR"] = configured
-    return cast(F, numba.njit(**options)(function))
+    return cast(F, kernel)
 
 
 @functools.cache

@@ -50,6 +50,7 @@ class SqliteDatabase:
     def _initialize_file(self, path: Path) -> None:
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
+        self._connection.execute("PRAGMA temp_store = MEMORY")  # needs no temporary directory
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         if version == 0:
             schema = SCHEMA.format(cluster_id=secrets.randbits(63), format_version=FORMAT_VERSION)
@@ -93,8 +94,8 @@ class SqliteDatabase:
             query = "SELECT count(*) FROM entries WHERE key >= ? AND key < ?"
             return EtcdResponse(count=self._connection.execute(query, bounds).fetchone()[0])
         rows = self._connection.execute(
-            "SELECT key, iif(?, x'', value), revision FROM entries WHERE key >= ? AND key < ? "
-            "ORDER BY key LIMIT ?",
+            "SELECT key, CASE WHEN ? THEN x'' ELSE value END, revision FROM entries "
+            "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?",
             (request.keys_only, *bounds, request.limit or -1),
         )
         return EtcdResponse(kvs=[KeyValue(*row) for row in rows])

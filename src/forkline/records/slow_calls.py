@@ -7,12 +7,12 @@ process loads no compiled code, and exits after its one call.
 import pickle
 import subprocess
 import sys
-import tempfile
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from typing import Any
 
 from forkline.errors import ForklineError, build_error
+from forkline.memory_files import create_memory_file
 
 MAX_INLINE_SIZE = 128 * 2**10
 
@@ -27,7 +27,10 @@ class SlowCall:
 
     def run_in_subprocess(self) -> None:
         """Set `outcome`. This blocks, but without the GIL."""
-        with tempfile.TemporaryFile() as request, tempfile.TemporaryFile() as reply:
+        with (
+            open(create_memory_file("forkline-request"), "w+b") as request,
+            open(create_memory_file("forkline-reply"), "w+b") as reply,
+        ):
             pickle.dump((self.function, self.argument), request)
             request.seek(0)
             subprocess.run(

@@ -1,7 +1,6 @@
 """Work that reads whole streams and is never urgent: archives and exports."""
 
 import asyncio
-import errno
 import os
 import secrets
 from collections import Counter
@@ -27,6 +26,8 @@ from forkline.reduce.reducer_messages import (
 )
 from forkline.reduce.stream_reader import StreamReader
 from forkline.replication.reducers import Selection
+from forkline.storage.disk import LocalDisk
+from forkline.storage.os_errors import TRANSIENT_ERRNOS, convert_no_space_errors
 
 MAX_OPEN_EXPORTS = 32
 EXPORT_EXPIRY_SECONDS = 30
@@ -64,22 +65,30 @@ class ArchiveBuilder:
     digest and installed it, and the client of a dropped export opens another.
     """
 
-    def __init__(self, storage: LocalStorage, reader: StreamReader) -> None:
+    def __init__(
+        self, storage: LocalStorage, reader: StreamReader, min_free_bytes: int = 0
+    ) -> None:
+        self._min_free_bytes = min_free_bytes  # that a build leaves on its disk
         self._storage = storage
         self._reader = reader
         # With their expiry timers, by the request that each waits for.
         self._exports: dict[ReadExport, tuple[_Export, asyncio.TimerHandle]] = {}
 
     async def build_archive(self, request: BuildArchive) -> str:
-        def write_file(files: StreamFiles) -> str:
-            try:
-                info = write_archive(
-                    request.path, files.iterate_batch_buffers(), request.description
+        disk = LocalDisk(str(Path(request.path).parent))
+
+        def require_space(size: int) -> None:
+            if (free_bytes := disk.get_free_bytes()) - size < self._min_free_bytes:
+                raise StorageFullError(
+                    f"cannot add {size} bytes to {request.path}: the disk has {free_bytes} bytes "
+                    f"free and reserves {self._min_free_bytes}"
                 )
-            except OSError as error:
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
-                    raise
-                raise StorageFullError(f"cannot write {request.path}: {error}") from None
+
+        def write_file(files: StreamFiles) -> str:
+            with convert_no_space_errors(request.path):
+                info = write_archive(
+                    request.path, files.iterate_batch_buffers(), request.description, require_space
+                )
             return info.record_set_digest
 
         selection = request.selection
@@ -91,7 +100,8 @@ class ArchiveBuilder:
         try:
             info = await asyncio.to_thread(archive.verify_checksums, request.path)
         except OSError as error:
-            raise CorruptDataError(f"cannot read {request.path}: {error}") from None
+            error_type = UnavailableError if error.errno in TRANSIENT_ERRNOS else CorruptDataError
+            raise error_type(f"cannot read {request.path}: {error}") from None
         return info.record_set_digest
 
     async def open_export(self, request: OpenExport) -> bytes:

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from typing import IO
 
 from forkline.errors import StorageFullError
+from forkline.memory_files import create_memory_file
 from forkline.settings import NodeSettings
 
 # A node refuses records below its reserve, and they keep arriving during a copy.
@@ -53,7 +54,7 @@ class CopyFiles:
             self._in_memory.add(copy)
             self._require_memory()
             with copy.file as disk_file:
-                copy.file = os.fdopen(os.memfd_create("stream-copy"), "w+b")
+                copy.file = os.fdopen(create_memory_file("stream-copy"), "w+b")
                 disk_file.seek(0)
                 shutil.copyfileobj(disk_file, copy.file)
         copy.file.write(data)

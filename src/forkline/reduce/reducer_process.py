@@ -22,6 +22,7 @@ from forkline.reduce.scheduling import DeadlineExecutor, ReduceQueues
 from forkline.reduce.stream_reader import StreamReader
 from forkline.reduce.tailer import MIN_POLL_INTERVAL_SECONDS, Tailer
 from forkline.reduce.tree import TreeNode
+from forkline.replication.replica import REPAIR_RESERVE_FRACTION
 from forkline.rpc.liveness import Ping
 from forkline.rpc.transport import ARCHIVER_ROLE, REDUCER_ROLE_PREFIX, Endpoint, Handlers
 
@@ -96,7 +97,9 @@ async def run_archiver(context: NodeContext, listener: socket.socket) -> None:
     """Serve as this node's archiver."""
     _configure_threads(ThreadPoolExecutor(ARCHIVER_THREAD_COUNT))
     storage = LocalStorage(context)
-    archiver = ArchiveBuilder(storage, StreamReader(context, storage, Dispatcher(context)))
+    reader = StreamReader(context, storage, Dispatcher(context))
+    min_free_bytes = int(context.settings.reserved_disk_bytes * REPAIR_RESERVE_FRACTION)
+    archiver = ArchiveBuilder(storage, reader, min_free_bytes)
     handlers: Handlers = {
         Ping: storage.answer_ping,
         reducer_messages.BuildArchive: archiver.build_archive,

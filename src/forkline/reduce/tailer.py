@@ -25,6 +25,7 @@ from forkline.rpc.transport import Endpoint
 MIN_POLL_INTERVAL_SECONDS = 0.01  # only while a run of this reducer is nearly complete, or spread
 BUSY_POLL_INTERVAL_SECONDS = 0.04
 MAX_POLL_INTERVAL_SECONDS = 0.25
+FAILED_POLL_INTERVAL_SECONDS = 1.0  # each failure is logged
 POLL_BACKOFF_FACTOR = 1.5
 # The replica lists every changed stream, so this bounds the share of its time that polls take.
 POLL_DELAY_SECONDS_PER_STREAM = 0.001
@@ -70,7 +71,11 @@ class Tailer:
         """Find out which streams have grown, and start to index those that are due."""
         is_full = time.monotonic() >= self._next_full_listing_at
         request = ListOpenStreams(self._full_listing_version if is_full else self._version)
-        items = await self._storage.call_replica(request, list[OpenStream])
+        try:
+            items = await self._storage.call_replica(request, list[OpenStream])
+        except ForklineError:
+            await asyncio.sleep(FAILED_POLL_INTERVAL_SECONDS)
+            raise
         self._version = max((item.version for item in items), default=self._version)
         if is_full:
             self._next_full_listing_at = time.monotonic() + FULL_LISTING_INTERVAL_SECONDS

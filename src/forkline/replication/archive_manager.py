@@ -15,7 +15,8 @@ from forkline.errors import CorruptDataError, ForklineError, StorageFullError, U
 from forkline.metadata.model import Run, Stream
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_format import HEADER_WITHOUT_DESCRIPTION
-from forkline.replication.archive_placement import get_membership, plan_next_replicas
+from forkline.replication.archive_backoff import ArchiveBackoff
+from forkline.replication.archive_placement import Membership, get_membership, plan_next_replicas
 from forkline.replication.lost_streams import is_stream_lost, set_missing
 from forkline.replication.quorum import Quorums
 from forkline.replication.quorum_reader import select_final
@@ -25,7 +26,9 @@ from forkline.replication.replica_messages import (
     Blocker,
     CheckArchive,
     CopyState,
+    GetLoad,
     InspectCopy,
+    NodeLoad,
     ObtainArchive,
     QuorumReply,
     ReadArchive,
@@ -81,6 +84,7 @@ class ArchiveManager:
         self._quorums = quorums
         self._runs = runs
         self._reducers = reducers
+        self._backoff = ArchiveBackoff(replica)
         self._closed_since: dict[str, float] = {}
         self._attempted_ids: set[str] = set()  # closed streams that this node has begun to archive
         self._archived_ids: set[str] = set()  # those that it has marked as archived in the store
@@ -172,7 +176,8 @@ class ArchiveManager:
             if stream_id in self._replica.store.streams:
                 await require_unlisted(self._replica, self._runs, stream_id)
                 async with self._build_slots:
-                    await salvage_unlisted_stream(self._replica, self._reducers, stream_id)
+                    with self._backoff.guard_write(stream_id):
+                        await salvage_unlisted_stream(self._replica, self._reducers, stream_id)
 
     async def inspect_copy(self, request: InspectCopy) -> CopyState:
         stream_id, archives = request.stream.stream_id, self._archives
@@ -337,12 +342,14 @@ class ArchiveManager:
             run = run.replace_stream(stream.stream_id, is_abandoned=False)
             description = describe_archive(replace(run, sealed_at=None, result=None), stream)
             async with self._build_slots:
-                await salvage_batches(replica, self._reducers, run, stream, description)
+                with self._backoff.guard_write(stream.stream_id):
+                    await salvage_batches(replica, self._reducers, run, stream, description)
 
     def _drop_batches(self, stream: Stream) -> None:
         self._replica.streams.retire(stream)
         self._replica.store.drop_stream(stream.stream_id)
         self._closed_since.pop(stream.stream_id, None)
+        self._backoff.forget_stream(stream.stream_id)
         self._holders.pop(stream.stream_id, None)
         for stream_ids in self._mismatched_ids, self._attempted_ids, self._archived_ids:
             stream_ids.discard(stream.stream_id)
@@ -367,12 +374,13 @@ class ArchiveManager:
         # A build that timed out may still be writing, so no temporary path is used twice.
         suffix = self._context.rng.randbytes(4).hex()
         path = f"{self._archives.get_path(stream.stream_id)}.partial-{suffix}"
-        try:
-            yield path
-            await self._archives.install(stream.stream_id, path)
-        except ForklineError:
-            await self._archives.remove_file(path)
-            raise
+        with self._backoff.guard_write(stream.stream_id):
+            try:
+                yield path
+                await self._archives.install(stream.stream_id, path)
+            except (ForklineError, OSError):
+                await self._archives.remove_file(path)
+                raise
 
     async def _copy_archive(self, stream: Stream, path: str) -> bool:
         """Copy a verified archive from any peer to `path`. Returns whether one had it."""
@@ -502,7 +510,7 @@ class ArchiveManager:
         membership = get_membership(self._context)
         if membership.lacks_replicas(stream):
             self._replicating_ids.add(stream.stream_id)
-        replicas = plan_next_replicas(run, stream, membership)
+        replicas = await self._plan_move(run, stream, membership)
         if len(replicas) <= len(stream.replicas):
             if replicas in ((), stream.replicas) and membership.lacks_replicas(stream):
                 raise UnavailableError(f"no node can take a copy of {stream.stream_id!r} yet")
@@ -512,6 +520,20 @@ class ArchiveManager:
             self._replicating_ids.discard(stream.stream_id)
             return
         await self._commit_move(run.replace_stream(stream.stream_id, replicas=replicas), run)
+
+    async def _plan_move(self, run: Run, stream: Stream, membership: Membership) -> tuple[str, ...]:
+        """Like `plan_next_replicas`, but adds no full node. A roster must follow its records."""
+        replicas = plan_next_replicas(run, stream, membership)
+        while len(replicas) > len(stream.replicas) and stream.kind != "roster":
+            requests = {replicas[-1]: GetLoad()}
+            transport = self._context.transport
+            loads = await call_replicas(transport, requests, NodeLoad, CHECK_TIMEOUT_SECONDS)
+            if not any(load.is_storage_full for load in loads.values()):
+                break
+            nodes = {name: node for name, node in membership.nodes.items() if name not in loads}
+            membership = membership._replace(nodes=nodes)
+            replicas = max(stream.replicas, plan_next_replicas(run, stream, membership), key=len)
+        return replicas
 
     async def _commit_move(self, moved: Run, run: Run) -> None:
         if run.state == "open":  # cached values of the run name the archive's nodes

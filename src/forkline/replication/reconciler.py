@@ -539,6 +539,10 @@ class Reconciler:
         free_bytes = store.log.disk.get_free_bytes()
         # Files that are missing may return, and then match the old checkpoint with the others.
         first_number = store.log.first_new_number if self._has_damaged_streams() else 0
-        may_copy = free_bytes > reserved_bytes * REPAIR_RESERVE_FRACTION
-        await store.compact(may_copy=may_copy, first_number=first_number)
-        await store.log.remove_recycled_files(is_urgent=free_bytes < 2 * reserved_bytes)
+        # Repairs can use all of their share, and a deletion must free space even then.
+        kept_bytes = min(int(reserved_bytes * REPAIR_RESERVE_FRACTION), free_bytes // 2)
+        is_urgent = free_bytes < 2 * reserved_bytes
+        await store.compact(
+            max_copy_bytes=free_bytes - kept_bytes, is_urgent=is_urgent, first_number=first_number
+        )
+        await store.log.remove_recycled_files(is_urgent=is_urgent)

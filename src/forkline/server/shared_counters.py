@@ -4,22 +4,17 @@ Each process writes only its own row, so an increment needs no lock, and whichev
 answers a scrape sums the rows. A restarted process continues its row, so sums never decrease.
 """
 
-import ctypes
 import mmap
 import os
 
-_MFD_CLOEXEC = 1
+from forkline.memory_files import create_memory_file
+
 _COUNTER_SIZE = 8
 
 
 def create_counter_file() -> int:
     """Return the descriptor of an empty in-memory file, to be inherited by each ingress."""
-    # conda-forge's Python is built against an old glibc, and so lacks os.memfd_create.
-    libc = ctypes.CDLL(None, use_errno=True)
-    descriptor: int = libc.memfd_create(b"forkline-counters", _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), "memfd_create failed")
-    return descriptor
+    return create_memory_file("forkline-counters")
 
 
 class SharedCounters:

@@ -1,6 +1,5 @@
 """The archive files of a node. Their content is opaque here."""
 
-import errno
 import functools
 import hashlib
 import logging
@@ -10,6 +9,7 @@ from forkline.call_batching import CallBatcher
 from forkline.concurrency import Coalescer
 from forkline.errors import UnavailableError
 from forkline.storage.disk import Disk
+from forkline.storage.os_errors import NO_SPACE_ERRNOS
 
 ARCHIVE_DIRECTORY = "archives"
 FILES_PER_CHECK = 50
@@ -154,7 +154,7 @@ class ArchiveStore:
         try:
             await self.disk.run(write_markers)
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno not in NO_SPACE_ERRNOS:
                 raise
             logger.warning("cannot store the markers of damaged archives: %s", error)
         else:

@@ -25,6 +25,7 @@ READ_BYTES = 2**20  # appends wait while a group is sent or copied
 # Most runs are archived, and their segments freed without a copy, soon after their last record.
 COMPACTION_DELAY_SECONDS = 20.0
 MIN_LIVE_FRACTION = 0.25
+MAX_URGENT_LIVE_FRACTION = 0.98  # of a segment's batch bytes; bounds the write amplification
 IDLE_SEGMENT_SECONDS = 2.0
 
 
@@ -60,6 +61,7 @@ class BatchStore:
         self.streams: OrderedDict[str, StoredStream] = OrderedDict()  # by ascending `version`
         self.version = 0
         self._live_bytes: Counter[int] = Counter()  # by segment number
+        self._written_bytes: Counter[int] = Counter()  # likewise, with the dropped batches
 
     async def load(self) -> None:
         await self.log.disk.run(functools.partial(self.log.replay, self._index_entries))
@@ -122,9 +124,12 @@ class BatchStore:
         async for _ in self.read_batches(stream_id, self.list_batches(stream_id)):
             pass
 
-    async def compact(self, *, may_copy: bool, first_number: int = 0) -> None:
-        """Release segments without live batches. With `may_copy`, first empty the sparse ones.
+    async def compact(
+        self, *, max_copy_bytes: int, is_urgent: bool = False, first_number: int = 0
+    ) -> None:
+        """Release segments without live batches, and sparse ones that fit in `max_copy_bytes`.
 
+        If that frees nothing and `is_urgent`, release the sparsest segment with dropped batches.
         Segments before `first_number` stay as they are.
         """
         now = asyncio.get_running_loop().time()
@@ -134,10 +139,32 @@ class BatchStore:
             if segment is self.log.active_segment:
                 if not live_bytes and now - segment.changed_at > IDLE_SEGMENT_SECONDS:
                     self.log.rotate_segment()
-            elif live_bytes <= MIN_LIVE_FRACTION * segment.size * may_copy and (
+            elif live_bytes <= min(MIN_LIVE_FRACTION * segment.size, max_copy_bytes) and (
                 now - segment.changed_at >= delay_seconds
             ):
+                max_copy_bytes -= live_bytes
                 await self._empty_segment(segment)
+        # A released segment returns its space only after the next checkpoint.
+        if is_urgent and not self.log.released_segments:
+            await self._empty_sparsest_segment(max_copy_bytes, first_number)
+
+    async def _empty_sparsest_segment(self, max_copy_bytes: int, first_number: int) -> None:
+        now = asyncio.get_running_loop().time()
+        candidates = [
+            (self._live_bytes[number] / self._written_bytes[number], number)
+            for number, segment in self.log.segments.items()
+            if number >= first_number
+            and 0 < self._live_bytes[number] <= max_copy_bytes
+            and (
+                segment is not self.log.active_segment
+                or now - segment.changed_at > IDLE_SEGMENT_SECONDS
+            )
+        ]
+        live_fraction, number = min(candidates, default=(1.0, 0))
+        if live_fraction <= MAX_URGENT_LIVE_FRACTION:
+            if self.log.segments[number] is self.log.active_segment:
+                self.log.rotate_segment()
+            await self._empty_segment(self.log.segments[number])
 
     async def _empty_segment(self, segment: Segment) -> None:
         for stream_id, stream in list(self.streams.items()):
@@ -148,7 +175,7 @@ class BatchStore:
                 for batch in group if self.streams.get(stream_id) is stream else ():
                     self._append_batch(batch)
         if not self._live_bytes[segment.number]:
-            del self._live_bytes[segment.number]
+            del self._live_bytes[segment.number], self._written_bytes[segment.number]
             await self.log.release_segment(segment)
 
     async def _read_positions(
@@ -218,6 +245,7 @@ class BatchStore:
         )
         stream.segment_bytes[segment_number] += size
         self._live_bytes[segment_number] += size
+        self._written_bytes[segment_number] += size
 
 
 _EMPTY_STREAM = StoredStream()

@@ -12,6 +12,8 @@ T = TypeVar("T")
 
 MAX_WRITE_BUFFERS = os.sysconf("SC_IOV_MAX")
 MAX_INLINE_COMMIT_SECONDS = 0.005
+RESERVED_INODE_COUNT = 16  # for markers, checkpoints and the files that are being created
+MAX_BYTES_PER_INODE = 32 * 2**20  # a full segment and its index take two inodes
 
 
 class Disk(Protocol):
@@ -25,7 +27,8 @@ class Disk(Protocol):
 
     def get_absolute_path(self, path: str) -> str: ...
 
-    def get_free_bytes(self) -> int: ...
+    def get_free_bytes(self) -> int:
+        """Return how many more bytes fit, which a lack of inodes limits too."""
 
     def get_size(self, path: str) -> int: ...
 
@@ -76,7 +79,10 @@ class LocalDisk:
 
     def get_free_bytes(self) -> int:
         status = os.statvfs(self._root)
-        return status.f_bavail * status.f_frsize
+        free_bytes = status.f_bavail * status.f_frsize
+        if status.f_files <= 0 or status.f_favail < 0:  # the file system reports no inode limit
+            return free_bytes
+        return min(free_bytes, max(status.f_favail - RESERVED_INODE_COUNT, 0) * MAX_BYTES_PER_INODE)
 
     def get_size(self, path: str) -> int:
         return Path(self._root, path).stat().st_size
@@ -92,7 +98,8 @@ class LocalDisk:
     def list_names(self, directory: str) -> list[str]:
         path = Path(self._root, directory)
         path.mkdir(parents=True, exist_ok=True)
-        self.sync(f"{directory}/..")
+        with contextlib.suppress(PermissionError):  # the data directory's parent may be mode 0711
+            self.sync(f"{directory}/..")
         self.sync(directory)
         with os.scandir(path) as entries:
             return [entry.name for entry in entries if entry.is_file()]
@@ -109,8 +116,10 @@ class LocalDisk:
             for start in range(0, len(buffers), MAX_WRITE_BUFFERS):
                 group = buffers[start : start + MAX_WRITE_BUFFERS]
                 size = sum(map(len, group))
-                if (written_size := os.pwritev(descriptor, group, offset)) != size:
-                    raise OSError(f"wrote {written_size} of {size} bytes to {path}")
+                written_size = os.pwritev(descriptor, group, offset)
+                while written_size < size:  # only the next call reports the errno of a short write
+                    remainder = b"".join(group)[written_size:]
+                    written_size += os.pwrite(descriptor, remainder, offset + written_size)
                 offset += size
             os.fdatasync(descriptor)
 

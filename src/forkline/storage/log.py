@@ -14,6 +14,7 @@ from typing import NoReturn
 
 from forkline.errors import CorruptDataError, UnavailableError
 from forkline.storage.disk import Disk
+from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.positions import CommitMemory, ReplayedSegment, SegmentPosition
 from forkline.storage.segment import (
     PAGE_SIZE,
@@ -195,9 +196,7 @@ class Log:
         self._finish_commit()
         if segment := self.active_segment:
             index = encode_index(self._active_tables)
-            self._queue_operation(
-                functools.partial(self.disk.write, segment.get_path("index"), 0, [index])
-            )
+            self._queue_operation(functools.partial(self._write_index, segment, index))
             self.active_segment = None
             self._active_tables = []
 
@@ -325,6 +324,15 @@ class Log:
         else:
             self.disk.write(segment.get_path(), 0, [])
         self.disk.sync(LOG_DIRECTORY)
+
+    def _write_index(self, segment: Segment, index: bytes) -> None:
+        """Omit an index that does not fit: a start then scans the segment."""
+        try:
+            self.disk.write(segment.get_path("index"), 0, [index])
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS:
+                raise
+            self.disk.remove(segment.get_path("index"))
 
     def _mark_as_recycled(self, segment: Segment) -> None:
         self.disk.remove(segment.get_path("index"))

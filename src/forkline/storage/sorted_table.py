@@ -12,6 +12,7 @@ from typing import Protocol
 import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
+from forkline.storage.os_errors import NO_SPACE_ERRNOS
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 # Free pages in the file, and as much journal, let small writes succeed on a full disk.
@@ -103,7 +104,7 @@ class SqliteTable:
             with Path(f"{self._path}-journal").open("ab") as journal:
                 os.posix_fallocate(journal.fileno(), 0, RESERVED_BYTES)
         except OSError as error:
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno in NO_SPACE_ERRNOS:
                 return
             raise
         with connection:
@@ -135,6 +136,8 @@ class SqliteTable:
             # SQLite takes a damaged frame of a WAL for its end, and drops all later commits.
             connection.execute("PRAGMA journal_mode = PERSIST")
             connection.execute("PRAGMA synchronous = FULL")
+            # Otherwise the journal of a large statement spills to the temporary directory.
+            connection.execute("PRAGMA temp_store = MEMORY")
             # Otherwise the pages that one transaction adds and frees are a hole in the file.
             connection.execute("PRAGMA secure_delete = ON")
             connection.execute(_CREATE)

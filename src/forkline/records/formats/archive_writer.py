@@ -3,7 +3,7 @@
 import os
 import tempfile
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 from typing import Any, BinaryIO
@@ -115,13 +115,17 @@ def _iterate_chunks(batch_buffers: Iterable[Buffer]) -> Iterator[bytes]:
 
 
 def write_archive(
-    path: str | Path, batch_buffers: Iterable[Buffer], description: bytes = b""
+    path: str | Path,
+    batch_buffers: Iterable[Buffer],
+    description: bytes = b"",
+    require_space: Callable[[int], None] = lambda _: None,
 ) -> ArchiveInfo:
     """Write the distinct records of concatenations of batches to `path`, and fsync the file.
 
     It then checks that the file decodes to the batches that were written. The caller passes a
     temporary path, renames the file and fsyncs the directory. `description` is stored with a
-    checksum and is not interpreted.
+    checksum and is not interpreted. `require_space` gets the size of each large write
+    before it, and may raise to end the build.
     """
     try:
         memory = _unused_memories.pop()
@@ -135,18 +139,22 @@ def write_archive(
         synced_size = 0
         for batches in _iterate_chunks(batch_buffers):
             outline = outline_batches(batches)
+            require_space(len(batches))
             copies.add_copies(batches, outline)
             chunk = encoder.encode(batches, outline.entry_spans)
-            archive_format.write_frame(file, compressor.compress(chunk))
+            frame = compressor.compress(chunk)
+            require_space(len(frame))
+            archive_format.write_frame(file, frame)
+            file.flush()  # so that the next check of the space counts it
             if file.tell() - synced_size >= SYNC_SIZE:
                 os.fdatasync(file.fileno())
                 synced_size = file.tell()
         record_ids, superseded = copies.select_copies()
         digest = bytes.fromhex(hash_sorted_ids(record_ids))
         record_count = len(record_ids) // RECORD_ID_SIZE
-        archive_format.write_trailer(
-            file, record_ids, superseded.astype(ORDINAL).tobytes(), record_count, digest
-        )
+        ordinals = superseded.astype(ORDINAL).tobytes()
+        require_space(len(record_ids) + len(ordinals))
+        archive_format.write_trailer(file, record_ids, ordinals, record_count, digest)
         file.flush()
         os.fsync(file.fileno())
     info = archive.verify_batches(path, memory)

@@ -1,7 +1,6 @@
 """A node's last checkpoint on its own disk, which outlasts a loss of the metadata store."""
 
 import asyncio
-import errno
 import functools
 import logging
 import struct
@@ -21,6 +20,7 @@ from forkline.replication.recovery.hosts import (
     has_ended_before_upgrade,
 )
 from forkline.storage.disk import Disk
+from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.positions import CommitMemory, ReplayedSegment, find_lost_entries
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
@@ -203,7 +203,7 @@ class LocalCheckpoint:
         try:
             self._disk.write(path, 0, [content])
         except OSError as error:
-            if error.errno != errno.ENOSPC:
+            if error.errno not in NO_SPACE_ERRNOS:
                 raise
             # The file had to grow, or the file system copies on write. Freeing segments must go
             # on, and an older slot would list them. The store's checkpoint then stands alone.
