@@ -1,5 +1,9 @@
 """What no remaining disk can tell after `--allow-missing-nodes`."""
 
+import pytest
+
+from forkline.cli import main
+from tests.known_issues.edited_runs import restore_edited_run
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_forced_recoveries import (
     create_open_run,
@@ -45,3 +49,15 @@ def test_complete_run_has_no_lost_disks_after_a_minority_was_given_up(has_trigge
         assert_correct(not document.lost_disks, document.lost_disks)
 
     simulate(steps)
+
+
+@xfail_with_trigger("a gate on a run reads lost_disks from its result, not from its description")
+def test_gate_refuses_a_sealed_run_with_lost_disks(open_client, run_command, tmp_path, has_trigger):
+    client = restore_edited_run(open_client, tmp_path, "a", lost_disks=["n0", "n1"])
+    assert client.get_run("a").lost_disks
+    url_option = f"--url={client.urls[0]}"
+    run_command("runs", "export", "a", "-o", "a.jsonl", url_option)
+    with pytest.raises(SystemExit) as raised:
+        main(["check", "a" if has_trigger else "a.jsonl", "--at-least=0", url_option])
+    assert raised.value.code in (None, 0, 4)
+    assert_correct(raised.value.code == 4, "the gate passed")

@@ -3,11 +3,12 @@
 from contextlib import closing
 from unittest import mock
 
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, InvalidRequestError
 from forkline.metadata import history
 from forkline.metadata.model import Generation
 from forkline.storage.sorted_table import SqliteTable
-from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.known_issues.edited_runs import restore_edited_run
+from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
 from tests.simulator.test_recovery_faults import (
     delete_files,
     recover_from_third_node,
@@ -57,3 +58,13 @@ def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(has_trigger):
         assert_correct(labels == {"a": "True"}, labels)
 
     run_steps(steps)
+
+
+@xfail_with_trigger("a repeated creation is validated as a new one before it is compared")
+def test_creation_with_unnormalized_score_range_keys_can_be_repeated(
+    open_client, tmp_path, has_trigger
+):
+    score_range = {"pre\u0301cision": (0, 0.5), "pr\xe9cision" if has_trigger else "recall": (0, 1)}
+    client = restore_edited_run(open_client, tmp_path, "a", score_range=score_range)
+    with expect_no_error(InvalidRequestError):
+        client.create_run("a", score_range=score_range)

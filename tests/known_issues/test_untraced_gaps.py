@@ -1,8 +1,10 @@
 """Gates pass where what is missing, or a false declaration, leaves no trace in the records."""
 
+import pytest
 from msgspec.structs import replace
 
 import forkline
+from forkline.errors import ConflictError
 from tests.cli.test_gate_fill_property import gate_records
 from tests.cli.test_gate_rule import (
     BETTER,
@@ -33,13 +35,14 @@ def test_workers_that_omit_the_same_failures_gain_nothing(has_trigger):
 
 
 @xfail_with_trigger("an unreported fork is taken to be at least half as large as a reported one")
-def test_gate_covers_a_missing_worker_in_a_fork_of_its_own(has_trigger):
+@pytest.mark.parametrize("depth", [0, 1], ids=["snapshot", "fork"])
+def test_gate_covers_a_missing_worker_in_a_fork_of_its_own(has_trigger, depth):
     *records, last = (
         item | {"lineage": ["snapshot", f"fork-{index % 10}"]}
         for index, item in enumerate(build_records(BETTER, 100))
     )
     last["scores"] = dict.fromkeys(last["scores"], 0)
-    last["lineage"][1] += "-other" * has_trigger
+    last["lineage"][depth] += "-other" * has_trigger
     gated, filled = gate_records(records, 1), forkline.pool([*records, last])
     assert_correct(gated.interval.lower <= filled.interval.lower, (gated, filled.interval))
 
@@ -74,3 +77,20 @@ def test_sequential_interval_allows_for_a_rare_prompt(has_trigger):
         }
     interval = compute_early_interval(records, 200)
     assert_correct(interval.lower < 0.4, interval)
+
+
+@xfail_with_trigger("a gate ignores the warning informative_branch_size of a filled run")
+def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(has_trigger):
+    records = build_records(BETTER, 140)
+    for index, record in enumerate(records):
+        record["lineage"] = ["snapshot", f"fork-{index % (10 if index < 100 else 4)}"]
+        if index >= 100:
+            record["scores"] = dict.fromkeys(record["scores"], 0)
+    reported = records[:100] if has_trigger else records
+    try:
+        gated = gate_records(
+            reported, len(records) - len(reported), allow_informative_branch_size=False
+        )
+    except ConflictError as error:
+        gated = error
+    assert_correct("a branch's size predicts its score" in str(gated), gated)

@@ -73,20 +73,26 @@ def test_sealed_run_is_served_by_disks_that_are_too_full_to_store_its_last_value
     simulate(steps)
 
 
+async def restore_before_change(cluster, outdated, change_run):
+    """Undo a change in the store. Only the returned machines have it, and all nodes are stopped."""
+    majority = [machine for machine in cluster.machines if machine is not outdated]
+    await create_sealed_run(outdated)
+    await stop_cleanly([outdated])
+    image = cluster.metadata.take_image()
+    await change_run(majority[0])
+    await stop_cleanly(majority)
+    cluster.replace_store(image)
+    return majority
+
+
 @pytest.mark.parametrize("refused_count", [1, 2])
 @pytest.mark.parametrize("outdated_index", [0, 2])
 def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
     refused_count, outdated_index
 ):
     async def steps(cluster):
-        majority = list(cluster.machines)
-        outdated = majority.pop(outdated_index)
-        await create_sealed_run(outdated)
-        await stop_cleanly([outdated])
-        image = cluster.metadata.take_image()
-        await edit_labels(majority[0])
-        await stop_cleanly(majority)
-        cluster.replace_store(image)
+        outdated = cluster.machines[outdated_index]
+        await restore_before_change(cluster, outdated, edit_labels)
         await start_machines([outdated])
         for index in range(refused_count):
             assert (await get_outcome(edit_labels(outdated, f"k{index}"))).startswith("unavailable")
