@@ -33,7 +33,7 @@ Left as they are:
 
 - `records` and `pooling` have their own kernel decorators. They differ in the error model and in how
   they inline, so merging them would change hot machine code and needs its own measurement.
-- `server/connection.py`, `scan_record` and the dictionary encoder are over the usual size. Each is
+- `server/http/server_connection.py`, `scan_record` and the dictionary encoder are over the usual size. Each is
   one state machine or kernel on the hot path.
 - `encode_record` and `decode_record` serve only tests and benchmarks, as the pure Python reference.
 - The fault injector, the reducers' harness and the benchmarks keep their own polling loops, which

@@ -17,7 +17,7 @@ the package.
 | A late record is stored, outside the result | `durability`, `contract` | `simulator/` |
 | A created run and its configuration persist | `durability`, `contract` | `cluster/test_api_contract.py` |
 | The sealed statistics ignore order, tree shape, retries and reducer failures, and equal `forkline.pool` | `determinism`, for provisional results too. Runs use 4 partition settings; 15% of records are copies | `pooling/test_pool.py`, `reduce/test_reducers.py`, `cluster/test_reproducibility.py` |
-| No evidence ID counts twice; no interval is below the floor | `evidence`, computed without the package | `pooling/method/test_properties.py` |
+| No evidence ID counts twice; no interval is below the floor | `evidence`, computed without the package | `pooling/means/test_properties.py` |
 | A provisional read is labelled, and never goes backward | `monotonic_reads`, for exports and explanations too | `simulator/` |
 | A run is sealed once, with the same bytes on every node | `single_seal` | `simulator/` |
 | A deleted run is never sealed or created again | `single_seal` | `cluster/test_maintenance.py` |
@@ -30,7 +30,7 @@ the package.
 | `auto_seal` does seal a complete run | No | `simulator/progress.py`, `cluster/test_api_contract.py` |
 | One invalid record rejects the request; limits; ID spellings; `metadata` is no part of the ID | No: the driver sends only valid, normalized records | `cluster/test_api_contract.py`, `server/test_limits.py`, `records/test_record.py` |
 | The record ID is the SHA-256 of the documented encoding | No: the checker uses the package | `records/test_formats.py` |
-| Clones and re-executions add no weight; intervals have their coverage | Only through equality with `forkline.pool` | `pooling/method/test_properties.py`, `test_calibration.py` |
+| Clones and re-executions add no weight; intervals have their coverage | Only through equality with `forkline.pool` | `pooling/means/test_properties.py`, `test_calibration.py` |
 | An import gives the same bits; a rolling restart fails no call; drain, removal, scrub, retention, full disk, etcd's quota | No | `cluster/` |
 | Tokens and TLS | No | `server/test_access.py`, `cluster/test_security.py` |
 
