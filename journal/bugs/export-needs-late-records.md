@@ -6,7 +6,8 @@
 
 **Cause.** The export's mark names the number of late records, and counting them needs etcd and the late streams.
 
-**Fix.** After 2 s the mark omits the number.
+**Fix.** After 2 s the mark omits the number. An independent tester (a model) found the same count in `runs export`, which
+now gives up after one `--timeout`.
 
 **Cost.** Such an export stays incomplete for a gate, even beside the export of the late records.
 

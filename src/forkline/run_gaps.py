@@ -85,9 +85,9 @@ def describe_gap(
     return f"run {run_id!r} {' and '.join(gaps)}" if gaps else None
 
 
-def describe_run_gap(run: RunInfo) -> str | None:
+def describe_run_gap(run: RunInfo, is_late: bool) -> str | None:
     """Return a sentence on what an export of `run` lacks, if anything."""
-    return describe_gap(run.run_id, run, run.labels)
+    return describe_gap(run.run_id, run, run.labels, is_late)
 
 
 def build_export_marks(

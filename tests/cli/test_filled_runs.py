@@ -31,6 +31,14 @@ def test_gate_covers_few_omitted_failures_near_a_perfect_score():
     assert_covers_omitted_failures([30, 2], 200, 3, rate=0.99)
 
 
+def test_flat_evidence_beside_scores_hides_no_omitted_attempt():
+    records = build_seeds(5, None)
+    expected = gate_records(records, expected_worker_tests=400).missing_parts
+    for item in records:
+        item["evidence"] = [f"output-{item['worker_id']}-{n}" for n in range(100)]
+    assert gate_records(records, expected_worker_tests=400).missing_parts == expected
+
+
 def test_gate_follows_a_change_of_the_method(monkeypatch):
     """This method is far wider once a run has 1,000 tests, which no margin can foresee."""
     compute_square = sample_fit.compute_square
@@ -90,6 +98,18 @@ def test_designed_overlap_has_no_omitted_attempts(list_tests):
     assert not gate_records(records).missing_parts
 
 
+def test_baseline_may_send_its_suite_in_several_records():
+    baseline = [
+        {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(part, 400, 2)}}
+        for seed in range(5)
+        for part in range(2)
+    ]
+    comparison = forkline.compare(build_seeds(5, None), baseline)
+    assert comparison.verdict == "inconclusive"
+    assert "attempts" in comparison.verdict_reason
+    assert forkline.compare(build_seeds(5, 1), baseline).verdict == "a_higher"
+
+
 def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
     baseline = [
         {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}
@@ -102,7 +122,6 @@ def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
         assert "attempts" in item.verdict_reason
     run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", exit_code=3)
     run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0", "--allow-different-tests")
-    assert forkline.compare(records, baseline[:1]).verdict == "a_higher"
 
 
 @pytest.mark.parametrize("has_same_overlap", [False, True])
@@ -119,6 +138,36 @@ def test_short_worker_lacks_private_tests_unless_the_overlap_is_declared(has_sam
     assert "lacks 40 attempts" in gated.missing_parts[0].description
     expected = min(filled.interval.lower, gated.present_interval.lower)
     assert gated.interval.lower == pytest.approx(expected)
+
+
+def test_declared_overlap_does_not_merge_the_omitted_tests_of_shards():
+    records = build_records(BASELINE)
+    filled = forkline.pool(records, score_range=(0, 1))
+    for item in records:
+        item["scores"] = {test: score for test, score in item["scores"].items() if score}
+    gated = gate_records(records, expected_worker_tests=50, assume_same_overlap=True)
+    assert gated.interval.lower <= filled.interval.lower + 1e-9
+
+
+def test_slice_is_pooled_with_the_attempts_outside_it_filled_in(run_command, write_records):
+    records, kept_records = [], []
+    for worker in range(40):
+        rng = random.Random(worker)
+        scores = {n: int(rng.random() < 0.6) for n in range(100)}
+        kept = {n: score for n, score in scores.items() if score or rng.random() < 0.3}
+        for target, items in (records, scores), (kept_records, kept):
+            target.append(
+                {
+                    "worker_id": f"w{worker}",
+                    "lineage": ["snapshot", f"fork-{worker % 16}", f"subfork-{worker // 16 % 2}"],
+                    "scores": {f"s-{n}": score for n, score in items.items()},
+                    "tags": {f"s-{n}": {"language": "py" if n % 3 else "go"} for n in items},
+                }
+            )
+    filled = forkline.pool(records, where={"language": "go"})
+    options = "--at-least=0.5", "--expected-worker-tests=100", "--where=language=go", "--json"
+    document = run_command("check", write_records(kept_records), *options).parse_json()
+    assert document["gate_interval"]["lower"] == pytest.approx(filled.interval.lower)
 
 
 def test_gate_refuses_to_fill_in_too_many_scores(monkeypatch):

@@ -81,14 +81,15 @@ def test_late_records_cancel_no_stored_mark(client, run_on_cluster, run_id):
     run_on_cluster("check", "-", "--at-least=0.5", stdin=export, exit_code=4)
 
 
-def test_split_export_fills_a_run_that_expects_its_workers(client, run_on_cluster, run_id):
+def test_split_export_is_submitted_only_with_its_last_part(client, run_on_cluster, run_id):
     expected = create_run(client, run_id, build_records(BETTER))
     lines = b"".join(client.export_ndjson(run_id)).splitlines(keepends=True)
-    for worker_count, exit_code in (None, 4), (12, 4), (20, 0):
+    for worker_count in None, 12, 20:
         client.create_run(copy_id := f"{run_id}-{worker_count}", expected_workers=worker_count)
-        run_on_cluster(
-            "runs", "submit", copy_id, "-", stdin=b"".join(lines[:12]), exit_code=exit_code
-        )
-    run_on_cluster("runs", "submit", copy_id, "-", "--seal", stdin=b"".join(lines[12:]))
+        run_on_cluster("runs", "submit", copy_id, "-", stdin=b"".join(lines[:12]), exit_code=4)
+    Path("first.jsonl").write_bytes(b"".join(lines[:12]))
+    run_on_cluster(
+        "runs", "submit", copy_id, "first.jsonl", "-", "--seal", stdin=b"".join(lines[12:])
+    )
     assert client.get_result(copy_id).record_set_digest == expected.record_set_digest
     run_on_cluster("check", copy_id, "--at-least=0.7")

@@ -1,5 +1,8 @@
 """The export of a sealed run needs neither etcd nor the run's late records."""
 
+import subprocess
+import sys
+
 from tests.cluster.helpers import generate_records, send_request
 
 
@@ -14,3 +17,5 @@ def test_sealed_run_with_late_records_is_exported_in_an_etcd_outage(start_cluste
     etcd.kill()
     [line] = send_request(node, "GET", "/v1/runs/r/records").raise_for_status().text.splitlines()
     assert "omits late records" in line
+    command = [sys.executable, "-m", "forkline", "runs", "export", "r", "--timeout=3"]
+    assert "omits late records" in subprocess.check_output([*command, "--url", node.url], text=True)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 import forkline
 from forkline.errors import ConflictError
+from tests.cli.test_filled_runs import build_seeds
 from tests.cli.test_gate_fill_property import gate_records
 from tests.cli.test_gate_rule import (
     BETTER,
@@ -94,3 +95,13 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
     except ConflictError as error:
         gated = error
     assert_correct("a branch's size predicts its score" in str(gated), gated)
+
+
+@xfail_with_trigger("a baseline of one worker does not show that each worker should hold the suite")
+def test_omitted_failures_do_not_beat_a_baseline_of_one_worker(has_trigger):
+    baseline = [
+        {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}
+        for seed in range(1 if has_trigger else 5)
+    ]
+    verdict = forkline.compare(build_seeds(5, None), baseline).verdict
+    assert_correct(verdict == "inconclusive", verdict)

@@ -28,6 +28,7 @@ from forkline.cli.text import format_count, print_diagnostic
 from forkline.errors import (
     ConflictError,
     ForbiddenError,
+    ForklineError,
     InvalidRequestError,
     RunExistsError,
     RunNotFoundError,
@@ -90,12 +91,7 @@ def submit_files(
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
         may_auto_seal = run.auto_seal if run else is_existing_run
-        worker_ids: set[str] = set()
-        if expected_workers := run and run.expected_workers:
-            records = _collect_worker_ids(records, worker_ids)
         record_count, batches = stack.enter_context(spool_records(records, may_auto_seal))
-        # The run counts the workers of an export's other parts as missing until they arrive.
-        source.files.allows_cut_exports = len(worker_ids) < (expected_workers or 0)
         source.files.allows_late_gaps = True  # The stored records keep that mark.
         source.check_complete(allow_incomplete)
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
@@ -116,15 +112,6 @@ def submit_files(
             print_result(client.seal(run_id, allow_incomplete=allow_incomplete), as_json)
         else:
             print_outcome(message, {"run_id": run_id, "record_ids": record_ids}, as_json)
-
-
-def _collect_worker_ids(records: Iterable[bytes], worker_ids: set[str]) -> Iterator[bytes]:
-    """Yield the stored `records`, and add their workers to `worker_ids`."""
-    from forkline.records.canonical import read_path
-
-    for stored in records:
-        worker_ids.add(read_path(stored)[-1])
-        yield stored
 
 
 def _find_target_run(client: "Client", run_id: str, create: bool) -> "RunInfo | None":
@@ -268,7 +255,7 @@ def export_run(
 
     with connection.open_client() as client:
         run = client.get_run(run_id)
-        if gap := describe_run_gap(run):
+        if gap := describe_run_gap(run, late):
             print_diagnostic(f"{gap}, so the export is marked as incomplete")
         if run.has_late_records and not late:
             print_diagnostic(f"run {run_id} also has late records; export them with --late")
@@ -291,7 +278,10 @@ def _download_export(client: "Client", run: "RunInfo", late: bool) -> Iterator[l
     from forkline.records.export_mark import add_export_marks
     from forkline.run_gaps import build_export_marks
 
-    late_count = client.count_late_records(run.run_id) if run.has_late_records and not late else 0
+    late_count = None
+    if run.has_late_records and not late:
+        with contextlib.suppress(ForklineError):  # The export needs neither etcd nor late records.
+            late_count = client.count_late_records(run.run_id)
     marks = build_export_marks(run, late, late_count)
     for lines in download_ndjson(client, run, late=late):
         yield [add_export_marks(line, marks) for line in lines]

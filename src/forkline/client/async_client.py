@@ -371,7 +371,7 @@ class AsyncClient:
     async def count_late_records(self, run_id: str) -> int:
         """Return the number of distinct records that arrived after the seal."""
         path = build_run_path(run_id, "/late_records/count")
-        request = ApiRequest("GET", path, run_id=run_id, is_long=True)
+        request = ApiRequest("GET", path, run_id=run_id)
         return (await self._fetch_document(request, dict[str, int]))["record_count"]
 
     async def compare(

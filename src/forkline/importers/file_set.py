@@ -101,7 +101,7 @@ class FileSet:
         # The distinct marks that `iterate_records` has read. Each late record has its own entry.
         self._marks: dict[tuple[object, ...], dict[str, str]] = {}
         # Set if the records go to a run, on which a gate finds these gaps until they are closed.
-        self.allows_cut_exports = self.allows_late_gaps = False
+        self.allows_late_gaps = False
         self._open_export_counts: dict[str, int] = {}  # by file name
         self.empty_file_names: list[str] = []  # known once `iterate_records` has ended
         # Of the record files; known once `iterate_records` has ended.
@@ -148,7 +148,7 @@ class FileSet:
         gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
         marked = list_marked_gaps(self._marks.values())
         gaps += [gap for gap in marked if not (self.allows_late_gaps and is_late_gap(gap))]
-        if sum((counts := self._open_export_counts).values()) > 0 and not self.allows_cut_exports:
+        if sum((counts := self._open_export_counts).values()) > 0:
             name = max(counts, key=counts.__getitem__)
             gaps.append(f"{name} has the first record of an export, and no file has its last")
         return gaps

@@ -39,8 +39,15 @@ def _include_bounds(gated: GateInterval, bounds: Sequence[float]) -> GateInterva
 def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
     """Return whether all workers of `other` hold one suite, and those of `run` most of its size."""
     worker_count, suite_size = run.result.worker_count, other.survey.min_worker_test_count
+    has_suite = other.survey.has_equal_tests
+    if not has_suite and other.result.distinct_evidence:  # Its workers may send several records.
+        suite_size = other.result.distinct_evidence.count
+        has_suite = (
+            other.survey.total_test_count >= other.result.worker_count * suite_size
+            and run.survey.total_test_count < worker_count * suite_size
+        )
     return (
-        other.survey.has_equal_tests
+        has_suite
         and not run.survey.has_equal_tests
         and 1 < (run.result.expected_workers or worker_count) == other.result.worker_count
         and run.survey.min_worker_test_count < suite_size

@@ -17,8 +17,10 @@ def list_suite_omissions(
 ) -> dict[int, list[AbsentTest]]:
     """Return, by worker index, the tests of `run` that a worker holds only in `other`.
 
-    All workers of `other` hold one suite. A run with other workers or tests has another design.
+    All workers of `other` must hold one suite. Other workers or tests in `run` are another design.
     """
+    if min(other.sizes) < len(np.unique(np.concatenate(other.test_hashes))):
+        return {}
     own_ids, other_ids = ({item.worker_id for item in side.workers} for side in (run, other))
     hashes = np.unique(np.concatenate(run.test_hashes))
     is_replicated = 2 * sum(run.sizes) > len(run.workers) * len(hashes)
@@ -32,8 +34,8 @@ def list_omitted_attempts(
 ) -> dict[int, list[AbsentTest]]:
     """Return, by worker index, the tests with which a worker has `expected_count`.
 
-    They are its own. With `has_same_overlap`, or if the run has no more tests than one worker
-    should, they are first the tests of the run that it lacks, the most widely held first.
+    They are its own. If the run has no more tests than one worker should, they are first the tests
+    of the run that it lacks. With `has_same_overlap`, they are first those that most workers hold.
 
     Raises:
         LimitExceededError: They are too many to fill in.
@@ -41,15 +43,22 @@ def list_omitted_attempts(
     counts = {n: expected_count - size for n, size in enumerate(run.sizes) if size < expected_count}
     check_filled_count(sum(counts.values()))
     hashes, holder_counts = np.unique(np.concatenate(run.test_hashes), return_counts=True)
-    candidate_count = expected_count if has_same_overlap or len(hashes) <= expected_count else 0
+    is_one_suite = len(hashes) <= expected_count
+    common_count = int((2 * holder_counts > len(run.workers)).sum()) if has_same_overlap else 0
+    candidate_count = expected_count if is_one_suite else min(common_count, expected_count)
     candidates = hashes[np.argsort(-holder_counts, kind="stable")[:candidate_count]]
     named = run.describe_tests(candidates, options.where, range(len(run.workers)))
-    tags, omitted = build_unknown_tags(options), {}
+    # Unequal repeats outside the slice would change the method of the filled run.
+    all_named = (
+        run.describe_tests(candidates, {}, range(len(run.workers))) if options.where else named
+    )
+    tags, omitted, affects_slice = build_unknown_tags(options), {}, False
+    is_shared = has_same_overlap and is_one_suite
     for index, count in counts.items():
         values = candidates[~np.isin(candidates, run.test_hashes[index])][:count].tolist()
-        prefix = "missing test" if has_same_overlap else f"missing test of worker {index}:"
-        tests = [named[value][0] for value in values if value in named]
+        prefix = "missing test" if is_shared else f"missing test of worker {index}:"
+        tests = [all_named[value][0] for value in values]
         tests += [AbsentTest(f"{prefix} {n}", tags) for n in range(count - len(values))]
-        if tests:
-            omitted[index] = tests
-    return omitted
+        omitted[index] = tests
+        affects_slice |= len(values) < count or not named.keys().isdisjoint(values)
+    return omitted if affects_slice else {}

@@ -61,7 +61,8 @@ class ReportedRun:
             if len(sections) > 1:
                 hashes, indexes = np.unique(hashes, return_index=True)
                 masks = masks[indexes]
-            is_test = masks & (TEST_CASE_MASK | UNSPECIFIED_KIND_MASK) > 0
+            if not (is_test := masks & TEST_CASE_MASK > 0).any():
+                is_test = masks & UNSPECIFIED_KIND_MASK > 0
             tests.append(hashes[is_test])
             contexts.append(hashes[~is_test])
             means.append(sum(item.estimate for item in sections) / len(sections))
@@ -69,7 +70,7 @@ class ReportedRun:
 
     @property
     def test_hashes(self) -> list[Array]:
-        """The distinct tests of each worker. An ID of a flat list is a test."""
+        """The distinct tests of each worker, or else the IDs of its flat lists."""
         return self._columns[0]
 
     @property
