@@ -502,6 +502,7 @@ def trust_old_disk() -> Iterator[None]:
     with (
         wrap_method(LocalCheckpoint, "load", load),
         mock.patch.object(LocalCheckpoint, "has_missed_epoch", return_value=False),
+        mock.patch.object(metadata_recovery, "is_copied_directory", return_value=False),
     ):
         yield
 
@@ -641,6 +642,7 @@ def ignore_restored_checkpoints() -> Iterator[None]:
     with (
         wrap_method(startup._Start, "_load_history", load_history),
         mock.patch.object(LocalCheckpoint, "has_missed_epoch", return_value=False),
+        mock.patch.object(metadata_recovery, "is_copied_directory", return_value=False),
     ):
         yield
 

@@ -53,7 +53,9 @@ from forkline.metadata.registry import (
 )
 from forkline.metadata.store import Entry
 from forkline.replication.recovery.blockers import advise_start
+from forkline.replication.recovery.hosts import ProcessIdentity
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
+from forkline.replication.witness.copied_directory import is_copied_directory
 from forkline.replication.witness.forced_recovery import force_generation, merge_returning_copy
 from forkline.replication.witness.missing_disks import (
     JoiningDisk,
@@ -102,6 +104,7 @@ async def open_witness(
     archives: ArchiveStore,
     local_checkpoint: LocalCheckpoint,
     serve: Serve,
+    process: ProcessIdentity,
 ) -> Witness:
     """Return the node's witness, once the store includes everything on its disk.
 
@@ -128,7 +131,11 @@ async def open_witness(
         copies.header = replace(copies.header, completeness="partial", write_count=write_count)
     copies.write_listeners.append(local_checkpoint.record_witness_write)
     witness = Witness(context, copies, archives)
-    recovery = _Recovery(context, node, witness, batches, archives, local_checkpoint, serve)
+    disk = archives.disk
+    is_copy = await disk.run(functools.partial(is_copied_directory, disk, process))
+    recovery = _Recovery(
+        context, node, witness, batches, archives, local_checkpoint, serve, is_copy=is_copy
+    )
     await retry_until_available(recovery.admit_store)
     return witness
 
@@ -148,7 +155,11 @@ class _Recovery:
         archives: ArchiveStore,
         local_checkpoint: LocalCheckpoint,
         serve: Serve,
+        *,
+        is_copy: bool,
     ) -> None:
+        # A store that needs a recovery cannot show whether the original has run a later epoch.
+        self._may_be_old_copy = is_copy and not local_checkpoint.is_continuous
         self._local_checkpoint = local_checkpoint
         self._context = context
         self._registry = context.registry
@@ -337,7 +348,7 @@ class _Recovery:
         revision = None if self._local_checkpoint.is_continuous else header.voted_revision
         return CopyPage(
             runs,
-            self._get_completeness(),
+            "partial" if self._may_be_old_copy else self._get_completeness(),
             header.layout,
             header.generation,
             revision,
@@ -560,6 +571,7 @@ class _Recovery:
             was_replaced=node is not None
             and (node.membership == "removed" or local.is_old_disk(node.epoch)),
             is_intact=completeness == "complete"
+            and not self._may_be_old_copy
             and local.is_log_intact(self._batches.log.replayed_segments)
             and not self._copies.nodes.get(name, self._node).damaged_before_epoch,
             is_current=local.is_continuous and local.is_caught_up,

@@ -27,7 +27,7 @@ class JoiningDisk:
     # The other nodes whose complete disks of the same history took part in the recovery.
     complete_names: Collection[str]
     was_replaced: bool  # its node has been removed, or has run on another disk
-    is_intact: bool  # nothing shows that it has lost a write
+    is_intact: bool  # it is no copy that may be old, and nothing shows that it has lost a write
     is_current: bool  # its machine's memory proves that it has all that the node has confirmed
     has_reached_epoch: Callable[[int], bool]
     list_batches: Callable[[str], BatchSet]
@@ -65,7 +65,7 @@ def mark_other_disks(run: Run, disk: JoiningDisk) -> Run:
         epochs = {
             name: max(disk.node_epochs.get(name, 0), min_epochs.get(name, 0))
             for name in names
-            if name != disk.node_name
+            if name != disk.node_name or not disk.is_intact
         }
         return MissingDisks(generation_number=disk.last_forced_number + 1, epochs=epochs)
 

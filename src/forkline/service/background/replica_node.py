@@ -64,7 +64,16 @@ async def run_replica_node(
     node = replace(node, directory_id=directory_id)
     local_checkpoint = LocalCheckpoint(log.disk)
     await local_checkpoint.load(host)
-    opening = open_witness(context, node, witness_table, store, archives, local_checkpoint, serve)
+    opening = open_witness(
+        context,
+        node,
+        witness_table,
+        store,
+        archives,
+        local_checkpoint,
+        serve,
+        host.identify_process(),
+    )
     if (witness := await wait_unless_stopped(opening, stop)) is None:
         return
     replica, checkpointer = await begin_epoch(
