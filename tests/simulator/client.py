@@ -171,7 +171,7 @@ class RunClient:
         self, machine: Machine, operation: Operation, detail: object = ""
     ) -> asyncio.Future[str]:
         async def run_request(ingress: Ingress) -> str:
-            before = get_client_view(self._cluster, self.run_id)
+            before = get_client_view(self._cluster, machine, self.run_id)
             try:
                 await operation(ingress.runs, before)
             except RunSealedError as error:
@@ -190,10 +190,10 @@ class RunClient:
         return start_request(self._cluster, machine, run_attributed, name, description)
 
 
-def get_client_view(cluster: Cluster, run_id: str) -> ClientView:
-    """Return what a request that starts now must reflect."""
+def get_client_view(cluster: Cluster, machine: Machine, run_id: str) -> ClientView:
+    """Return what a request that starts now at `machine` must reflect."""
     known = cluster.checker.runs[run_id].known
-    if (known.is_deleted or known.is_pinned) and cluster.has_replaced_quorum(run_id):
+    if (known.is_deleted or known.is_pinned) and cluster.has_replaced_quorum(machine, run_id):
         # They cannot tell their partition from an outage of the store and of a minority.
         return dataclasses.replace(known, is_deleted=False, is_pinned=False)
     return known

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import random
+import re
 import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
@@ -16,8 +17,8 @@ from forkline.context import NodeContext, format_peer_namespace
 from forkline.errors import ConfigurationError, CorruptDataError, SupersededError
 from forkline.metadata.directory import NodeDirectory
 from forkline.metadata.group_layout import HomeGroup, Layout, build_initial_layout
-from forkline.metadata.model import Node, NodeRestartError, decode_value
-from forkline.metadata.registry import LAYOUT_KEY, Registry
+from forkline.metadata.model import Node, NodeRestartError, Run, decode_value
+from forkline.metadata.registry import LAYOUT_KEY, RUNS_PREFIX, Registry
 from forkline.metadata.store import Entry
 from forkline.reduce.client import ReducerClient
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
@@ -97,6 +98,8 @@ class Cluster:
         self.operator_step: asyncio.Task[None] | None = None  # the last of `give_up_lost_data`
         self.volume_labels: list[str] = []  # of each replica process, by its ID
         self.event_counts: Counter[str] = Counter()
+        self.conflicting_run_ids: list[str] = []  # one for each undecidable recovery
+        self.copy_holders: dict[str, set[str]] = {}  # each run's homes and replicas in any history
         self.trace_digest = 0
         self._is_verbose = is_verbose
 
@@ -147,11 +150,14 @@ class Cluster:
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
-    def has_replaced_quorum(self, run_id: str) -> bool:
-        """Whether replaced machines that still run are a quorum of the run by themselves."""
-        replaced = (m for m in self.machines if self.nodes.get(m.node_name) is not m)
-        names = {machine.node_name for machine in replaced if machine.replica_loop}
-        if not (names and (run := self.checker.runs[run_id].stored)):
+    def has_replaced_quorum(self, target: "Machine", run_id: str) -> bool:
+        """Whether `target` is replaced, and partitioned, replaced replicas are a run's quorum."""
+        replaced = [m for m in self.machines if self.nodes.get(m.node_name) is not m]
+        blocked_names = {name for b in self.network.blockages for name in b.sources | b.targets}
+        names = {
+            m.node_name for m in replaced if m.replica_loop and m.replica_name in blocked_names
+        }
+        if not (target in replaced and names and (run := self.checker.runs[run_id].stored)):
             return False
         groups = [(home.names, home.quorum_size) for home in self.list_homes(run_id)]
         groups += [(s.replicas, s.majority) for s in run.streams if not s.is_final]
@@ -177,12 +183,26 @@ class Cluster:
         self.event_counts[kind] += 1
         self._add_to_trace(f"{kind} {detail}", b"")
 
+    def record_conflict(self, message: str) -> None:
+        """Note the run of which a recovery says in `message` that the nodes disagree about it."""
+        [run_id] = re.findall("disagree about run '(.+?)'", message)
+        self.conflicting_run_ids.append(run_id)
+        self.record_event("undecidable_recovery", run_id)
+
     def list_loops(self) -> list[ProcessLoop]:
         return [*(loop for m in self.machines for loop in m.list_loops()), self.controller]
 
     def _observe_writes(self, writes: Writes, replaced: Mapping[str, Entry]) -> None:
         self.old_disks.observe_writes(writes, replaced)
         self.checker.check_metadata_writes(writes)
+        for key, value in writes.items():
+            if value and key.startswith(RUNS_PREFIX):
+                run = decode_value(value, Run)
+                names = self.copy_holders.setdefault(run.run_id, set())
+                names.update(*(stream.replicas for stream in run.streams))
+        for run_id, names in self.copy_holders.items():
+            if LAYOUT_KEY in writes or RUNS_PREFIX + run_id in writes:
+                names.update(*(home.names for home in self.list_homes(run_id)))
 
     def _record_message(self, source: str, target: str, kind: str, body: bytes) -> None:
         self._add_to_trace(f"  {source} > {target} {kind}", body)
@@ -436,7 +456,7 @@ class Machine:
             self.exit_error = error
             self.kill_replica()
             if isinstance(error, ConfigurationError) and "disagree" in str(error):
-                self._cluster.record_event("undecidable_recovery", self.host)
+                self._cluster.record_conflict(str(error))
             if _has_error(error, NodeRestartError | ConfigurationError):
                 self.kill_ingress()
                 self.kill_reducer()

@@ -23,7 +23,7 @@ class ClusterClient:
         self, machine: Machine, run_filter: RunFilter = DEFAULT_FILTER, limit: int = 100
     ) -> asyncio.Future[str]:
         async def list_runs(ingress: Ingress) -> str:
-            await self._read_list(ingress.runs, run_filter, limit)
+            await self._read_list(machine, ingress.runs, run_filter, limit)
             return "ok"
 
         return self._start_request(machine, list_runs)
@@ -32,8 +32,8 @@ class ClusterClient:
         """Send the requests of `forkline cluster backup`, and check what it would have stored."""
 
         async def write_backup(ingress: Ingress) -> str:
-            before, run_ids = self._get_client_view(), set()
-            for info in await self._read_list(ingress.runs, DEFAULT_FILTER, 100):
+            before, run_ids = self._get_client_view(machine), set()
+            for info in await self._read_list(machine, ingress.runs, DEFAULT_FILTER, 100):
                 known = before.get(info.run_id, ClientView())
                 try:
                     await self._save_run(ingress.runs, info, known)
@@ -42,7 +42,7 @@ class ClusterClient:
                     if isinstance(error, RunDeletedError):
                         continue
                 run_ids.add(info.run_id)  # stored, or named as a failure
-            deleted = await self._read_list(ingress.runs, RunFilter(state="deleted"), 100)
+            deleted = await self._read_list(machine, ingress.runs, RunFilter(state="deleted"), 100)
             run_ids.update(info.run_id for info in deleted)
             for run_id, known in before.items():
                 is_due = known.implies_creation()
@@ -66,9 +66,9 @@ class ClusterClient:
         return self._start_request(machine, get_status)
 
     async def _read_list(
-        self, runs: RunService, run_filter: RunFilter, limit: int
+        self, machine: Machine, runs: RunService, run_filter: RunFilter, limit: int
     ) -> list[RunInfo]:
-        before = self._get_client_view()
+        before = self._get_client_view(machine)
         page = await runs.list_runs(run_filter, limit, None)
         infos = list(page.runs)
         while page.next_cursor:
@@ -89,9 +89,10 @@ class ClusterClient:
         late_records = await read_export(runs, run_id, late=True) if info.has_late_records else []
         checker.check_late_export(before, late_records)
 
-    def _get_client_view(self) -> dict[str, ClientView]:
+    def _get_client_view(self, machine: Machine) -> dict[str, ClientView]:
         return {
-            run_id: get_client_view(self._cluster, run_id) for run_id in self._cluster.checker.runs
+            run_id: get_client_view(self._cluster, machine, run_id)
+            for run_id in self._cluster.checker.runs
         }
 
     def _start_request(

@@ -123,7 +123,7 @@ class MissingNodesOperator:
         await asyncio.gather(*(client.accept_loss(machine) for client in self._workload.clients))
         await asyncio.sleep(1)
         await self._repeat_jobs()
-        await progress.stop_machines(machines)
+        await progress.stop_machines(machines, is_reboot=self._cluster.rng.random() < 0.5)
         for machine, volume in zip(machines, volumes, strict=True):
             machine.file_system.mount_volume(volume)
 

@@ -42,7 +42,7 @@ async def wait_for_starts(cluster: Cluster) -> None:
     await wait_until_resolved(find_unfinished_start)
 
 
-async def stop_machines(machines: list[Machine]) -> None:
+async def stop_machines(machines: list[Machine], *, is_reboot: bool = True) -> None:
     """Stop the machines cleanly, and keep them offline."""
     for machine in machines:
         machine.is_offline = True
@@ -52,6 +52,8 @@ async def stop_machines(machines: list[Machine]) -> None:
     )
     for machine in machines:
         machine.kill_node()
+        if is_reboot:
+            machine.kernel.reboot()
         machine.file_system.lose_power()  # a clean stop relies on no unsynced write
 
 
@@ -67,7 +69,7 @@ async def retire_node(cluster: Cluster, machine: Machine) -> None:
         lambda: f"{name} keeps its archives" if machine.get_status().archive_count else None
     )
     await wait_for_status(cluster)
-    await stop_machines([machine])
+    await stop_machines([machine], is_reboot=cluster.rng.random() < 0.5)
     machine.is_offline = False
     del cluster.nodes[name]
     cluster.record_event("retired", machine.host)

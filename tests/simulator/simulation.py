@@ -218,7 +218,7 @@ def _observe_recovery_log(cluster: Cluster) -> contextlib.AbstractContextManager
 
     def log_warning(message: str, *arguments: object) -> None:
         if "disagree" in message % arguments:
-            cluster.record_event("undecidable_recovery")
+            cluster.record_conflict(message % arguments)
         logger.log(logging.WARNING, message, *arguments)
 
     return mock.patch.object(logger, "warning", log_warning)

@@ -258,16 +258,14 @@ async def recover_store(cluster: Cluster, damaged_names: Collection[str] = ()) -
             restart_to_recover(machine)
     missing_names = list_missing_names(cluster, damaged_names)
     may_lack_majority = len(missing_names) > cluster.options.replication_factor // 2
-    has_reboot = not all(
-        machine.kernel.has_admitted_process() for machine in cluster.nodes.values()
-    )
-    may_lack_vote = bool(missing_names) or has_reboot
-    earlier_conflict_count = cluster.event_counts["undecidable_recovery"]
+    rebooted_names = {n for n, m in cluster.nodes.items() if not m.kernel.has_admitted_process()}
+    earlier_conflict_count = len(cluster.conflicting_run_ids)
     deadline = cluster.scheduler.now + metadata_recovery.JOIN_SECONDS + QUIET_SECONDS
 
     def is_refused() -> bool:
-        if may_lack_vote and cluster.event_counts["undecidable_recovery"] > earlier_conflict_count:
-            return True
+        for run_id in cluster.conflicting_run_ids[earlier_conflict_count:]:
+            if missing_names or rebooted_names & cluster.copy_holders[run_id]:
+                return True
         return (may_lack_majority or _has_silent_node(cluster)) and cluster.scheduler.now > deadline
 
     await progress.wait_until_resolved(

@@ -48,7 +48,7 @@ async def take_provably_old_copy(machine: Machine, *, has_missed_epoch: bool) ->
     """Return a copy of the block device from before a restart, or else of the running files."""
     if not has_missed_epoch:
         return copy_volume(machine, is_block_copy=False)
-    await progress.stop_machines([machine])
+    await progress.stop_machines([machine], is_reboot=False)
     volume = copy_volume(machine, is_block_copy=True)
     bring_online([machine])
     await asyncio.sleep(0.035)  # ends before the new epoch compacts the log

@@ -99,7 +99,7 @@ def test_status_names_a_run_that_counts_on_a_removed_node(is_sealed):
 def test_status_waits_for_the_records_that_a_stopped_node_has_missed():
     async def steps(script: Script) -> None:
         stopped, other, _ = script.list_replicas()
-        await progress.stop_machines([stopped])
+        await progress.stop_machines([stopped], is_reboot=False)
         assert await script.client.submit(other, [RECORD]) == "ok"
         fetches = script.block("FetchBatches")
         start_machines([stopped])

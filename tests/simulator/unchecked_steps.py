@@ -132,7 +132,7 @@ def partition_machines(cluster: Cluster, left: list[Machine], right: list[Machin
 
 
 async def stop_cleanly(machines: list[Machine]) -> None:
-    await progress.stop_machines(machines)
+    await progress.stop_machines(machines, is_reboot=False)
     for machine in machines:
         machine.is_offline = False
 
