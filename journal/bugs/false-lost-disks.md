@@ -8,7 +8,8 @@ the other replicas were current, or if every disk returned.
 **Cause.** The recovery stored its suspicion as an accepted loss, which only grows.
 
 **Fix.** The suspicion is `Stream.missing_disks`, and becomes an accepted loss only when the stream closes. Each disk from before the recovery
-gives its evidence at its first start on the recovered store, before it serves (`witness/missing_disks.py`). It counts only if its copy of the
+gives its evidence at its first start on the recovered store, before it serves (`witness/missing_disks.py`). It counts only if it is no
+[file copy](old-backups-clear-lost-disks.md), its copy of the
 metadata is complete, its log reaches its own checkpoint, and it has reached the last epoch that the recovery knew of its node.
 
 | Evidence | Why no acknowledged record can be missing |

@@ -21,9 +21,10 @@ now stays in the index of all runs, so the first list stores it on a majority.
 
 **Cost.** Deleting an open run gets 503 while a majority of its nodes is down. It takes effect when they return, also on empty directories.
 
-**What cannot be fixed.** If a majority of a run's nodes is replaced, and their old processes reach only each other, they go on serving it. They see
-what two nodes see while etcd and the third are down, when they must serve. Their successors see what they would after a loss of two disks, when
-the run must be deletable. The simulator excuses a request only while replaced processes are a quorum by themselves; 1 of 400 seeds with
+**What is open.** If a majority of a run's nodes is replaced, and their old processes reach only each other, they go on serving it. They see
+what two nodes see while etcd and the third are down, when they must serve. Cloned successors cannot tell either. Successors on empty disks
+[could refuse the deletion](../indistinguishable-disks.md#old-processes-beside-successors-on-empty-disks), and do not. The simulator excuses only a request to a replaced
+machine, while partitioned replaced processes are a quorum by themselves; 1 of 400 seeds with
 `--fault delete_behind_partition` needed that.
 
 **Test.** `tests/simulator/test_deletions.py`, and the checkers of the simulator and the fault test. On six real nodes, with a group paused and cut off from etcd, 0.3.0

@@ -1,0 +1,26 @@
+# Old backups cleared a true `lost_disks`
+
+**Found by** an independent tester (a model). The fix for [false marks](false-lost-disks.md) had caused it.
+
+**How it showed.** A and B are copied after a clean stop. With C down, they then confirm five more records and a pin, and lose their disks and etcd. C recovers
+with `--allow-missing-nodes`, and A and B start on the copies, on new machines. The seal had 5 of 10 records and no `lost_disks`; 0.3.0
+named both nodes. A recovery from those copies without the option lost the records silently in both releases.
+
+**Cause.** A copy from a clean stop counted as the disk itself. At an ordinary start that is right, since etcd has the node's last epoch and
+exposes an old copy. A lost store has only the epochs that the remaining disks saw.
+
+**Fix.** In a recovery, and at its first start after one, a directory whose last checkpoint was written under another inode proves nothing
+(`witness/copied_directory.py`), unless its machine remembers that checkpoint's process as the node's last. It contributes its runs and records,
+counts as missing, and removes no mark. A run that reaches the store only through such a disk, or a damaged one, is marked with that
+disk too; it used to name only the others.
+
+**Cost.** A recovery from a majority of copies needs `--allow-missing-nodes`, and `accept-loss` for their open runs. Those runs report `lost_disks` even if the copies were current.
+A copy is the node's disk once it has begun an epoch.
+
+**Why that false mark stays.** Compare the case above with one in which A and B never start again after the copies are taken. The copies,
+C's disk, the empty store and the new machines' memory have the same bits in both. So both runs are marked or neither is, and the first has lost records.
+`tests/known_issues/test_recovery_from_current_copies.py` shows the false mark.
+
+**Not detected.** A copy of the block device keeps its inodes, so after a reboot it [passes for the disk](../indistinguishable-disks.md) and removes its marks.
+
+**Test.** `tests/simulator/test_recovery_from_backups.py`.
