@@ -31,11 +31,7 @@ def measure_power(design: ScoreDesign, trial_count: int, seed: int) -> tuple[Mea
         records = design.draw_records(rng, design.draw_test_effects(rng))
         past = forkline.explain(records, **design.options)
         plan = forkline.plan(
-            past,
-            design.rate - design.other_rate,
-            power=POWER,
-            correlation=correlation,
-            noise_share=0,
+            past, design.rate - design.other_rate, power=POWER, correlation=correlation
         )
         size = plan.sizes[rng.integers(len(plan.sizes))]
         branch_count = size.branch_count or 1

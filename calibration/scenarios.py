@@ -179,7 +179,7 @@ FAMILIES: dict[str, dict[str, Callable[[], Scenario]]] = {
         "one_large_worker_noisy": lambda: Scenario(
             build_independent(1, 5000) + build_independent(20, 10),
             worker_stddev=0.2,
-            max_width_ratio=3.2,
+            max_width_ratio=2.3,
         ),
         "one_large_worker_weak_noise": lambda: Scenario(
             build_independent(1, 5000) + build_independent(20, 10),

@@ -17,7 +17,7 @@ workers if they move the mean significantly.
 | Chains of 48 and 12 workers | 19.7%, 58.0% | 100% |
 
 **Cost.** Batches take a second fit. A run of over 2,000 records omits it if at most 6% are further batches with other private
-IDs only, and then pays two queries and no round. The estimate still gives a worker one record's weight. Four width bounds were raised, that of
+IDs only, and then pays two queries and no round. The estimate still gives a worker one record's weight. Three width bounds were raised, that of
 `costs_by_repository` by a tenth. Widths over
 the oracle's, in 200 trials, and in 60 with the option:
 
@@ -25,6 +25,5 @@ the oracle's, in 200 trials, and in 60 with the option:
 |---|--:|--:|--:|
 | `shards_by_repository` | 3.44 | 4.95 | 1.02, `branch_depth=0` |
 | `shards_by_length` | 2.53 | 5.25 | 1.04, `branch_depth=0` |
-| `one_large_worker_noisy` | 1.96 | 2.66 | 1.05, even workers |
 
 **Test.** `tests/pooling/means/test_worker_batches.py`.

@@ -29,4 +29,8 @@ about 0.1 s for 40,000.
 only 7% of the last row, and had findings in 38% to 100% of several sound designs. Covering the extremes without a test made three sound runs with
 shared tests 1.8, 7.5 and 8.0 times as wide as in 0.3.0.
 
+**Open: few flaky tests.** The limit is the number of tests on which attempts differ. A tester measured 15% for eight seeds on shards of 100 tests that pass
+90%, and 6% for 200 that pass 95%. In 30 trials of the first, a threshold of 0 bits covered 23%, as 10 bits did. One of −20 bits covered all, but also had a
+finding in every run without carrying, whose mean width rose from 0.028 to 0.138.
+
 **Tests.** `tests/pooling/scores/test_carried_scores.py`, and `tests/known_issues/test_score_model_limits.py` for what is open.

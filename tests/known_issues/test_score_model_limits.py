@@ -6,7 +6,7 @@ from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
-from tests.pooling.scores.test_carried_scores import draw_carried_scores
+from tests.pooling.scores.test_carried_scores import build_shard_records, draw_carried_scores
 
 
 @xfail_with_trigger("scattered failures hide that a fork can fail whole")
@@ -45,24 +45,17 @@ def test_lowering_a_score_does_not_raise_the_lower_bound(has_trigger):
     assert_correct(bounds[0] <= bounds[1], bounds)
 
 
-@xfail_with_trigger("among tool outputs, settings must divide nine tenths of the records")
-def test_environments_of_most_workers_among_tool_outputs_are_covered(has_trigger):
-    def draw_record(rng, index, effect):
-        ids = sorted({f"output-{value}" for value in rng.integers(100, size=15)})
-        has_environment = index >= 15 * has_trigger
-        scores = name_scores(rng.normal(effect * has_environment, 1, 20).tolist(), 20 * index)
-        evidence = {"observation": ids + [f"environment-{index % 5}"] * has_environment}
-        return build_record(index, scores, "s", f"f{index // 5}", evidence=evidence)
-
-    def draw_records(rng):
-        effects = rng.normal(0, 0.4, 5)
-        return [draw_record(rng, index, effects[index % 5]) for index in range(60)]
-
-    assert_coverage(draw_records, 0)
-
-
 @xfail_with_trigger("independent workers on few tests often keep all passes of another")
 def test_passes_that_several_seeds_carry_over_in_short_shards_are_covered(has_trigger):
     shape = (25, 8, 2, 20) if has_trigger else (5, 8, 2, 100)
 
     assert_coverage(lambda rng: draw_carried_scores(rng, shape), 0.5)
+
+
+@xfail_with_trigger("independent workers with few flaky tests often keep all passes of another")
+def test_passes_that_several_seeds_carry_over_at_a_high_pass_rate_are_covered(has_trigger):
+    def draw_records(rng):
+        latent = rng.normal(rng.normal(size=(10, 1, 1, 100)), 0.5, (10, 8, 1 + has_trigger, 100))
+        return build_shard_records(np.logical_or.accumulate(latent / 1.25**0.5 < 1.28155, 2))
+
+    assert_coverage(draw_records, 0.9)

@@ -128,7 +128,7 @@ def test_shards_that_recur_exactly_in_every_branch_are_independent() -> None:
         for branch in range(10)
     ]
 
-    assert get_half_width(forkline.pool(copies)) == pytest.approx(
+    assert get_half_width(forkline.pool(copies, branch_depth=1)) == pytest.approx(
         get_half_width(forkline.pool(shards))
     )
 

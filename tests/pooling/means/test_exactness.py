@@ -15,7 +15,7 @@ from forkline.results import METHOD_VERSION
 from tests.pooling.means.builders import build_record
 
 EXPECTED_DIGESTS = {
-    "forkline/4": "f1b8f792c472b196e20439f6c3bd1f63f604eb0522a40d1f9606fa3c3df21783"
+    "forkline/4": "c3a408c7279e127fc9f7c09d2fbdcf49bc9acf3ba62e839ef7f0346b27ab7b8f"
 }
 
 

@@ -18,6 +18,7 @@ from forkline.pooling.means.branches import (
     is_declared_fork,
     list_branchings,
 )
+from forkline.pooling.means.cloned_forks import assign_ranges, find_cloned_forks
 from forkline.pooling.means.copies import list_readings
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.discount import compute_discounts
@@ -31,7 +32,7 @@ from forkline.pooling.means.effects import (
 from forkline.pooling.means.leveling import level_branches
 from forkline.pooling.means.merged_attempts import bound_merged_attempts
 from forkline.pooling.means.moments import Design, Moments, compute_moments
-from forkline.pooling.means.retries import bound_retries
+from forkline.pooling.means.retries import bound_carried_scores, bound_retries
 from forkline.pooling.means.score_model import (
     NamedModel,
     ScoreVariances,
@@ -121,6 +122,11 @@ def _fit_readings(
             columns.node_indexes[units.rows], parents, depth, units.sample_counts
         )
     ]
+    if depth is None and len(readings) > 1:
+        forks, units = find_cloned_forks(columns, columns.estimates), readings[0]
+        if len(forks) and np.ptp(units.estimates):
+            nodes = forks[assign_ranges(units.estimates, len(forks))]
+            tasks.append(_fit_units(columns, units, nodes, options))
     return (yield from gather_rounds(tasks))
 
 
@@ -206,8 +212,9 @@ def _fit_units(
         forks=forks,
         siblings=siblings,
         equal_workers=equal_workers,
-        attempt_shifts=(
-            bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights)
+        attempt_shifts=np.maximum(
+            bound_retries(columns, units, weights) + bound_merged_attempts(columns, units, weights),
+            bound_carried_scores(columns, units, weights),
         ).tolist(),
     )
 

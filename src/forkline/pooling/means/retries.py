@@ -17,6 +17,9 @@ from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, Integers, RecordColumns
 
 _CONFIDENCE = 0.999
+# Between these shares of the weight in differing records, `bound_carried_scores` rises from 0 to
+# all. Below them, the workers with one record give `bound_retries` its comparison.
+_MIN_REPEATED_SHARE, _FULL_REPEATED_SHARE = 0.1, 0.2
 
 
 def bound_retries(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
@@ -32,6 +35,22 @@ def bound_retries(columns: RecordColumns, units: Units, weights: Floats) -> Floa
         attempts = weights[workers] * shares, columns.estimates[rows], sizes
         shifts += _bound_groups(workers, units.test_sets[rows], *attempts)
     return shifts
+
+
+def bound_carried_scores(columns: RecordColumns, units: Units, weights: Floats) -> Floats:
+    """Return the shifts of `bound_retries` if a worker's records may keep each other's good scores.
+
+    Means cannot distinguish that from independent attempts, so each of a path's records on the same
+    tests may be the first.
+    """
+    if len(rows := units.records) == len(units.rows):
+        return np.zeros(2)
+    sets, estimates = units.test_sets[rows], columns.estimates[rows]
+    _, groups = np.unique(columns.node_indexes[rows] * (sets.max() + 1) + sets, return_inverse=True)
+    weights = weights[units.record_units] * units.record_shares
+    share = sum_ordered(weights * np.less(*find_group_extremes(groups, estimates)))
+    ratio = (share - _MIN_REPEATED_SHARE) / (_FULL_REPEATED_SHARE - _MIN_REPEATED_SHARE)
+    return min(1.0, max(0.0, ratio)) * compute_extreme_shifts(groups, weights, estimates)
 
 
 def _bound_groups(

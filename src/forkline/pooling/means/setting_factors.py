@@ -101,6 +101,10 @@ def find_setting_factors(
                 is_replaced = len(holders) < int(holder_count)
             else:
                 is_replaced = _has_private_setting(holders, private_counts, sample_id_counts)
+            if kind == UNSPECIFIED_KIND_MASK and set_id_counts[order[index]] < MIN_SAMPLE_ID_COUNT:
+                is_replaced |= _may_hide_private_setting(
+                    holders, private_counts, id_counts, sample_counts
+                )
             if is_replaced and count < _MAX_FACTOR_COUNT:
                 factors[count] = np.arange(len(rows))
                 factors[count, holders] = holders[0]
@@ -124,6 +128,18 @@ def _has_private_setting(
         excess_counts[holders].max() < excess_counts.max()
         and (excess_counts.max() > 0 or private_counts[holders].max() < private_counts.max())
     )
+
+
+def _may_hide_private_setting(
+    holders: Integers, private_counts: Floats, id_counts: Integers, sample_counts: Integers
+) -> bool:
+    """Return whether the private IDs of flat lists vary too much in number to show a setting."""
+    excess_counts = private_counts - sample_counts
+    # A unit that has shared samples, and fewer samples than usual, may only lack one of them.
+    is_partial = id_counts - private_counts >= MIN_SAMPLE_ID_COUNT
+    is_partial &= sample_counts < np.median(sample_counts[holders])
+    may_have_setting = np.delete((excess_counts > 0) & ~is_partial, holders)
+    return bool(np.ptp(excess_counts[holders]) > 0 and may_have_setting.any())
 
 
 def _select_sets(sets: KeyedSums, keys: Integers, unit_count: int) -> tuple[Integers, Integers]:

@@ -14,6 +14,12 @@ from forkline.pooling.means.arithmetic import (
 )
 from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, Integers
+from forkline.pooling.scores.fork_sizes import (
+    WEAK_TREND_CONFIDENCE,
+    correlate_sizes,
+    has_many_uneven_sizes,
+    is_correlation_significant,
+)
 
 _CONFIDENCE = 0.9
 
@@ -33,11 +39,24 @@ def fit_equal_workers(workers: Integers, units: Units, weights: Floats) -> Equal
         return None
     equal_weights = normalize_weights(weights / sizes)
     residuals = units.estimates - compute_mean(weights, units.estimates)
+    # A dominant worker sets the mean, so only its distance from the others shows its variance.
+    other_weights = np.maximum(1e-9, 1 - sum_by_group(workers, weights)[workers])
     error, equal_error, shift_error = (
         math.sqrt(sum_ordered(np.square(sum_by_group(workers, each * residuals))))
-        for each in (weights, equal_weights, equal_weights - weights)
+        for each in (weights, equal_weights, (equal_weights - weights) / other_weights)
     )
     shift = sum_ordered(equal_weights * residuals)
-    if abs(shift) <= compute_critical_value(_CONFIDENCE) * shift_error:
+    is_significant = abs(shift) > compute_critical_value(_CONFIDENCE) * shift_error
+    if not (is_significant or _has_weak_trend(workers, units.sample_counts, residuals)):
         return None
     return EqualWorkers(shift, max(0.0, equal_error * equal_error - error * error))
+
+
+def _has_weak_trend(workers: Integers, sample_counts: Floats, residuals: Floats) -> bool:
+    """Apply the t test with weights by size, which has the most power if noise dominates."""
+    groups = np.unique(workers, return_inverse=True)[1]
+    if not has_many_uneven_sizes(sizes := sum_by_group(groups, sample_counts)):
+        return False
+    means = sum_by_group(groups, sample_counts * residuals) / sizes
+    _, correlation = correlate_sizes(np.zeros(len(sizes), np.int64), sizes, means)
+    return is_correlation_significant(correlation, len(sizes) - 2, WEAK_TREND_CONFIDENCE)

@@ -74,10 +74,19 @@ def _test_groups(
     is_successor = (
         (kept_counts > 0) & (lost_counts == 0) & (means[:, None] > reference_means[groups])
     )
+    forks = factor.records.columns.node_parents[factor.records.columns.node_indexes[positions]]
+    is_successor &= ~_find_independent_forks(
+        groups, forks[order], forks[references], lost_counts > 0
+    )
     # The next attempt gains on average at most as many good scores as it keeps. A reference without
     # such a successor is a broken worker.
     is_next = gained_counts <= 3 * (kept_counts + 1)
     is_successor &= np.logical_or.reduceat(is_successor & is_next, starts)[groups]
+    # Effects explain a successor in another fork, unless most references have one each.
+    has_successor = np.logical_or.reduceat(is_successor, starts) & is_used
+    successor_counts = np.bincount(groups, is_successor.any(axis=1))
+    is_common = 2 * np.minimum(has_successor.sum(axis=1), successor_counts) > counts
+    is_successor &= is_common[groups, None] | (forks[order, None] == forks[references][groups])
     bits = _compute_evidence_bits(answer, is_successor, sizes, is_used)
     if not lost_counts[:, 0].any():  # Each group has one first attempt, so a sign test applies.
         mean_gains = np.add.reduceat((gained_counts * is_successor)[:, 0], starts) // sizes
@@ -88,6 +97,21 @@ def _test_groups(
         bool(successor_counts.sum() > 1 and bits.sum() >= _MIN_EVIDENCE_BITS),
         (successor_counts > 1) & (bits >= _MIN_EVIDENCE_BITS + len(sizes).bit_length()),
     )
+
+
+def _find_independent_forks(
+    groups: Integers, forks: Integers, reference_forks: Integers, has_loss: Array
+) -> Array:
+    """Return, for each record and reference, whether they are in two forks that carry nothing over.
+
+    A fork's effect recurs in every group, so a strong fork often keeps all good scores of a weak
+    one. It is independent if, in any group, all of its records lose one.
+    """
+    stride = int(forks.max()) + 1
+    _, cells = np.unique(groups * stride + forks, return_inverse=True)
+    is_refuted = np.column_stack([np.bincount(cells, ~row)[cells] == 0 for row in has_loss.T])
+    pairs = forks[:, None] * stride + reference_forks[groups]
+    return np.isin(pairs, pairs[is_refuted & (forks[:, None] != reference_forks[groups])])
 
 
 def _compute_evidence_bits(

@@ -29,7 +29,8 @@ from forkline.records.record_layout import KIND_MASKS, TEST_CASE_MASK, UNSPECIFI
 
 _CONTEXT_KINDS = sorted({*KIND_MASKS.values(), UNSPECIFIED_KIND_MASK} - {TEST_CASE_MASK})
 # Among observations that are listed by test, a setting is one that divides nearly all records.
-_MIN_DIVIDED_SHARE = 0.9
+# If none does, but the records differ by more than their tests explain, fewer records suffice.
+_MIN_DIVIDED_SHARE, _MIN_DIFFERING_SHARE = 0.9, 0.4
 # The search for divisions reads this many sets of each record, or more within the limit for all.
 _MIN_SEARCHED_SET_COUNT, _MAX_SEARCHED_SET_COUNT, _MAX_MEMBER_COUNT = 32, 512, 2**18
 
@@ -59,9 +60,13 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
         partial_rows = _arrange_sets(labels * (shares < FULL_CONTEXT_SHARE))
         rows += filter(_divides_records, partial_rows)
         if labels[:, 1].any():
-            for cover in (yield from _find_covers(records, query, setting_labels, labels)):
+            covers = yield from _find_covers(records, query, setting_labels, labels)
+            for cover in covers:
                 if not any(_have_equal_groups(cover, row) for row in rows):
                     rows.append(cover)
+            has_full_cover = any(np.bincount(cover)[cover].min() > 1 for cover in covers)
+            if not has_full_cover and _select_differing(records, metric, [np.arange(len(labels))]):
+                rows += filter(_divides_some_records, partial_rows)
     factors, has_local_setting = [], None
     for row in rows:
         # An ID that only a few records lack is common to the run, unless they have another one.
@@ -119,6 +124,12 @@ def _divides_records(row: Integers) -> bool:
     """Return whether the sets of a factor hold nearly all records, and none does so alone."""
     sizes = np.bincount(row)[1:]
     return bool(sizes.max() < _MIN_DIVIDED_SHARE * len(row) <= sizes.sum())
+
+
+def _divides_some_records(row: Integers) -> bool:
+    """Return whether a factor has several sets, with too few records for `_divides_records`."""
+    share = np.count_nonzero(row) / len(row)
+    return bool(_MIN_DIFFERING_SHARE <= share < _MIN_DIVIDED_SHARE and np.ptp(row[row > 0]))
 
 
 def _arrange_ambiguous_sets(

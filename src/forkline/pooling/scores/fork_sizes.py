@@ -16,6 +16,9 @@ from forkline.pooling.queries import Floats, Integers
 # Siblings whose weights are within this fraction of their mean count as even. No ratio of small
 # integers equals it, so rounding does not decide.
 _MAX_EVEN_DEVIATION = 0.1 + 1e-9
+# Among this many uneven workers, a trend that is below the noise can exceed the estimate's standard
+# error. Its test therefore has a low confidence.
+_MIN_UNEVEN_WORKER_COUNT, WEAK_TREND_CONFIDENCE = 20, 0.7
 
 
 @dataclass(frozen=True)
@@ -42,6 +45,12 @@ def is_correlation_significant(r: float, degrees_of_freedom: int, confidence: fl
     """Apply the two-sided t test to the correlation `r`."""
     value = compute_critical_value(confidence, max(1, degrees_of_freedom))
     return degrees_of_freedom > 0 and r * r * (degrees_of_freedom + value * value) > value * value
+
+
+def has_many_uneven_sizes(sizes: Floats) -> bool:
+    """Return whether enough `sizes` differ from their median for `WEAK_TREND_CONFIDENCE`."""
+    is_uneven = np.abs(sizes / np.median(sizes) - 1) > _MAX_EVEN_DEVIATION
+    return bool(np.count_nonzero(is_uneven) >= _MIN_UNEVEN_WORKER_COUNT)
 
 
 def correlate_sizes(groups: Integers, sizes: Floats, means: Floats) -> list[float]:

@@ -1,4 +1,4 @@
-"""Reconstructs the forks of a run in which each fork holds a clone of every record.
+"""Reconstructs the forks of a run in which each fork holds clones of most records.
 
 Such records no longer show which fork each worker ran in, so the interval allows for
 forks that separate the workers by their means.
@@ -6,13 +6,15 @@ forks that separate the workers by their means.
 
 import numpy as np
 
+from forkline.pooling.means.cloned_forks import assign_ranges, find_cloned_forks
 from forkline.pooling.scores.factors import Factor, RecordSet
 
 
 def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) -> list[list[Factor]]:
     """Return, for each of `readings`, the factor that groups its records by their means, or none.
 
-    There is one only if no reading without copies spans two branches of `run`.
+    There is one only if `find_cloned_forks` finds forks, or if no reading without copies spans two
+    branches of `run`.
     """
     branches, factors = run.tree_factors[0], [list[Factor]() for _ in readings]
     reduced = [
@@ -20,11 +22,14 @@ def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) ->
     ]
     if run.branch_depth is not None or branches.is_flat or len(branches.labels) < 2:
         return factors
-    if any(np.ptp(branches.record_groups[item.positions]) for _, item in reduced):
-        return factors
+    spans_branches = any(np.ptp(branches.record_groups[item.positions]) for _, item in reduced)
     sizes = np.sort(np.bincount(branches.record_groups, run.test_counts))
-    if all(2 * sizes[-2] <= item.test_counts.sum() for _, item in reduced):
-        return factors  # most records have no clone, so they show their fork
+    # If most records have no clone, they show their fork.
+    if spans_branches or all(2 * sizes[-2] <= item.test_counts.sum() for _, item in reduced):
+        has_clones = run.clone_branch_counts.max() > 1
+        if not (has_clones and len(find_cloned_forks(run.columns, run.fingerprints))):
+            return factors
+        reduced = reduced or [(0, readings[0])]
     column, fork_count = run.columns.metrics.by_name[metric], len(branches.labels)
     for index, records in reduced:
         _, rows, column_rows = np.intersect1d(
@@ -33,8 +38,6 @@ def find_hidden_forks(run: RecordSet, readings: list[RecordSet], metric: str) ->
         means = column.compute_estimates()[column_rows]
         if len(np.unique(means)) > 1:
             labels = np.zeros_like(records.positions)
-            labels[rows] = 1 + np.minimum(
-                fork_count - 1, (means - means.min()) / np.ptp(means) * fork_count
-            )
+            labels[rows] = 1 + assign_ranges(means, fork_count)
             factors[index].append(records.build_factor("fork", labels))
     return factors

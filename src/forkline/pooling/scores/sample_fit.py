@@ -23,7 +23,12 @@ from forkline.pooling.means.cluster_design import compute_cluster_design
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import Factor
-from forkline.pooling.scores.fork_sizes import fit_forked_branches, fit_siblings
+from forkline.pooling.scores.fork_sizes import (
+    WEAK_TREND_CONFIDENCE,
+    fit_forked_branches,
+    fit_siblings,
+    has_many_uneven_sizes,
+)
 from forkline.pooling.scores.group_spread import compute_relevance, estimate_group_spread
 from forkline.pooling.scores.score_queries import MomentsQuery, Sample, ScoreMoments, Totals
 
@@ -343,12 +348,18 @@ def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats
     parents, margin = factor.records.columns.node_parents, math.sqrt(fit.total_square) * fit.unit
     columns = factor.labels[groups], weights[groups], lineages.deviations[groups]
     estimates = [(0.0, margin)]  # the shift and the margin of each
-    sibling_fits = [fit_siblings(parents, *columns)]
+    predictive_fits = []
     if factor.is_flat:  # The groups are workers, and the other fits are of their lineages.
+        workers, is_queue = fit_siblings(parents, *columns), has_many_uneven_sizes(columns[1])
+        confidence = WEAK_TREND_CONFIDENCE if is_queue else _SIZE_WIDENING_CONFIDENCE
+        # Without weights, the noise of one small worker would pass the test.
+        if workers.is_size_predictive(confidence, is_weighted=True):
+            predictive_fits.append(workers)
         nodes, indexes = np.unique(parents[columns[0]], return_inverse=True)
         totals = sum_by_group(indexes, columns[1])
         columns = nodes, totals, sum_by_group(indexes, columns[1] * columns[2]) / totals
-        sibling_fits.append(fit_siblings(parents, *columns))
+    if (siblings := fit_siblings(parents, *columns)).is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
+        predictive_fits.append(siblings)
     if forks := fit_forked_branches(parents, fit.branches.factor.labels, *columns):
         variance = forks.variance * (unit / fit.unit) * (unit / fit.unit)
         square = compute_square(fit.confidence, variance, forks.degrees_of_freedom)
@@ -356,10 +367,9 @@ def _cover_equal_weights(fit: SampleFit, lineages: GroupEffects, weights: Floats
         square -= forks.share * max(_compute_squares(fit, fit.branches, fit.branches.exposures))
         square = max(fit.evidence_square, fit.total_square + square)
         estimates.append((forks.shift * unit, math.sqrt(square) * fit.unit))
-    for siblings in sibling_fits:
-        if siblings.is_size_predictive(_SIZE_WIDENING_CONFIDENCE):
-            square = compute_square(fit.confidence, siblings.variance, siblings.degrees_of_freedom)
-            estimates.append((siblings.shift * unit, max(margin, math.sqrt(square) * unit)))
+    for item in predictive_fits:
+        square = compute_square(fit.confidence, item.variance, item.degrees_of_freedom)
+        estimates.append((item.shift * unit, max(margin, math.sqrt(square) * unit)))
     is_certain = siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE)
     is_certain &= siblings.is_size_predictive(_SIZE_WARNING_CONFIDENCE, is_weighted=True)
     return replace(

@@ -174,7 +174,7 @@ def _list_recommendations(pooled: PooledRun, branch_count: int) -> list[Recommen
     context_square = fit.evidence_square - fit.cluster_square
     context_share = 0.0 if pooled.result.cluster_count or fit.mean_cluster_size > 1 else other_share
     cluster_advice = f"Add tests with new values of the tag {pooled.run.options.cluster_by}."
-    if tags := pooled.run.cluster_tags[pooled.run.metric]:
+    if tags := pooled.run.cluster_tags[pooled.run.metric].names:
         cluster_advice = (
             f"Add tests with new values of the tag {tags[0]}, which may mark clusters. If the run"
             f" measures these values and no others, declare cluster_by={NO_CLUSTERS}."

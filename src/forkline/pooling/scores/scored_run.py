@@ -31,7 +31,7 @@ from forkline.pooling.scores.sample_fit import (
 )
 from forkline.pooling.scores.score_queries import KeyedSums, Sample
 from forkline.pooling.scores.score_scale import ScoreScale, choose_scale, has_equal_values
-from forkline.pooling.scores.tag_clusters import cover_clusters, find_cluster_tags
+from forkline.pooling.scores.tag_clusters import ClusterTags, cover_clusters, find_cluster_tags
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD
 from forkline.results import (
     NO_CLUSTERS,
@@ -66,7 +66,7 @@ class ScoredRun:
     # Of each metric: the factors of the run, and then of each reading of its copies and retries.
     factors: dict[str, list[list[Factor]]]
     repeat_limits: dict[str, int]  # of each metric; see `Grouping`
-    cluster_tags: dict[str, list[str]]  # of each metric; see `tag_clusters.py`
+    cluster_tags: dict[str, ClusterTags]  # of each metric; see `tag_clusters.py`
 
     @property
     def may_have_retries(self) -> bool:
@@ -96,7 +96,7 @@ class ScoredRun:
 
     def split_samples(self, samples: list[Sample]) -> list[list[Sample]]:
         """Return `samples` in batches whose fits can be in memory together."""
-        fit_count = 1 + len(self.cluster_tags[self.metric])
+        fit_count = 1 + len(self.cluster_tags[self.metric].names)
         size = max(1, _MAX_FITTED_RECORD_COUNT // (fit_count * len(self.columns.estimates)))
         return [samples[start : start + size] for start in range(0, len(samples), size)]
 
@@ -107,7 +107,10 @@ class ScoredRun:
         metric, count = samples[0].metric if samples else self.metric, len(samples)
         confidence, fits_by_rule = confidence or self.options.confidence, []
         tags = self.cluster_tags[metric]
-        samples = [*samples, *(replace(item, cluster_by=tag) for tag in tags for item in samples)]
+        samples = [
+            *samples,
+            *(replace(item, cluster_by=tag) for tag in tags.names for item in samples),
+        ]
         for _, rows in groupby(self.factors[metric], lambda row: id(row[0].records.attempt_rule)):
             fits = []
             for factors in rows:
@@ -115,7 +118,7 @@ class ScoredRun:
                 fits.append((yield from gather_rounds(map(_cover_own_factors, row))))
             fits_by_rule.append(list(map(apply_readings, *fits)))
         row = list(map(cover_alternatives, *fits_by_rule))
-        return [cover_clusters(*row[index::count]) for index in range(count)]
+        return [cover_clusters(tags, *row[index::count]) for index in range(count)]
 
 
 def _cover_own_factors(fit: SampleFit | None) -> Rounds[SampleFit | None]:

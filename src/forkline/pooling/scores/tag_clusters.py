@@ -2,47 +2,73 @@
 
 import math
 import sys
-from dataclasses import replace
+from dataclasses import dataclass, replace
 
+from forkline.pooling.means.arithmetic import compute_chi_squared_ratio
 from forkline.pooling.queries import Rounds
 from forkline.pooling.scores.metric_columns import MetricColumn
 from forkline.pooling.scores.sample_fit import SampleFit, compute_square
 from forkline.pooling.scores.score_queries import Sample, SliceSumsQuery, get_fixed_point_scale
 
-# By Kish's formula. Fewer values are taken for the fixed parts of a suite.
+# A tag with at most this many values is taken for the fixed parts of a suite.
 _MAX_FIXED_VALUE_COUNT = 7
-_MAX_VALUE_COUNT = 1024
-_MAX_TAG_COUNT = 2
+_MAX_VALUE_COUNT = 1024  # that are read to rank a tag
+_MAX_TAG_COUNT = 2  # in each ranking
+_TEST_LEVEL = 0.5  # divided among the candidates
 
 
-def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[list[str]]:
+@dataclass(frozen=True)
+class ClusterTags:
+    """The tags to fit, and the number of candidates that they were selected from."""
+
+    names: list[str]
+    candidate_count: int
+
+
+def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTags]:
     """Return the tags with many values whose clusters would widen the interval of `sample` most."""
     if sample.cluster_by is not None:
-        return []
+        return ClusterTags([], 0)
     magnitude = max(map(abs, column.observed_range)) or 1.0
     scale = float(get_fixed_point_scale(column.test_counts.sum())) / magnitude
     [sums] = yield [SliceSumsQuery(sample, min(scale, sys.float_info.max), _MAX_VALUE_COUNT)]
-    candidates = []
+    # The squares of truncated and of very uneven tags are not comparable with the others.
+    rankings: dict[tuple[bool, bool], list[tuple[float, int, str]]] = {}
     for tag, values in sums.items():
         test_count, total = map(sum, zip((0, 0), *values.values(), strict=True))
         size_squares = sum(count * count for count, _ in values.values())
-        has_clusters = len(values) <= _MAX_VALUE_COUNT and test_count < size_squares
-        if has_clusters and size_squares < test_count * test_count / _MAX_FIXED_VALUE_COUNT:
+        if test_count < size_squares and len(values) > _MAX_FIXED_VALUE_COUNT:
             residuals = [part - count * total / test_count for count, part in values.values()]
             effective_count = test_count * test_count / size_squares
             variance = math.fsum(item * item for item in residuals) / (1 - 1 / effective_count)
-            square = compute_square(0.95, variance, effective_count - 1)
-            candidates.append((-square, -size_squares, tag))
-    return [tag for *_, tag in sorted(candidates)[:_MAX_TAG_COUNT]]
+            square = compute_square(0.95, variance, max(1.0, effective_count - 1))
+            key = len(values) > _MAX_VALUE_COUNT, effective_count <= _MAX_FIXED_VALUE_COUNT
+            rankings.setdefault(key, []).append((-square, -size_squares, tag))
+    names = [tag for key in sorted(rankings) for *_, tag in sorted(rankings[key])[:_MAX_TAG_COUNT]]
+    return ClusterTags(names, sum(map(len, rankings.values())))
 
 
-def cover_clusters(fit: SampleFit | None, *clustered_fits: SampleFit | None) -> SampleFit | None:
-    """Raise the clusters' square of `fit`, so that its margin is that of the widest fit."""
+def cover_clusters(
+    tags: ClusterTags, fit: SampleFit | None, *clustered_fits: SampleFit | None
+) -> SampleFit | None:
+    """Raise the clusters' square of `fit`, so that its margin is that of the widest fit.
+
+    The widest of several tags without an effect is wide by chance, so each must pass a test.
+    """
     if not fit or not (fits := [item for item in clustered_fits if item]):
         return fit
-    excess = max(0.0, *(item.total_square - fit.total_square for item in fits))
+    level = _TEST_LEVEL / tags.candidate_count
+    squares = [item.total_square for item in fits if _do_clusters_differ(item, level)]
+    excess = max([fit.total_square, *squares]) - fit.total_square
     return replace(
         fit,
         cluster_square=fit.cluster_square + excess,
         mean_cluster_size=max(item.mean_cluster_size for item in fits),
     )
+
+
+def _do_clusters_differ(fit: SampleFit, level: float) -> bool:
+    """Apply the chi-squared test at `level` to the clusters' variance over that of the tests."""
+    degrees_of_freedom = fit.cluster_degrees_of_freedom
+    limit = fit.test_variance * compute_chi_squared_ratio(1 - level, degrees_of_freedom)
+    return fit.cluster_square > compute_square(fit.confidence, limit, degrees_of_freedom)
