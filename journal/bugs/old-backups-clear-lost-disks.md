@@ -14,7 +14,7 @@ exposes an old copy. A lost store has only the epochs that the remaining disks s
 counts as missing, and removes no mark. A run that reaches the store only through such a disk, or a damaged one, is marked with that
 disk too; it used to name only the others.
 
-**Cost.** A recovery from a majority of copies needs `--allow-missing-nodes`, and `accept-loss` for their open runs. Those runs report `lost_disks` even if the copies were current.
+**Cost.** A recovery from a majority of copies needs `--allow-missing-nodes`. Their runs then report `lost_disks` even if the copies were current.
 A copy is the node's disk once it has begun an epoch.
 
 **Why that false mark stays.** Compare the case above with one in which A and B never start again after the copies are taken. The copies,
@@ -22,5 +22,7 @@ C's disk, the empty store and the new machines' memory have the same bits in bot
 `tests/known_issues/test_recovery_from_current_copies.py` shows the false mark.
 
 **Not detected.** A copy of the block device keeps its inodes, so after a reboot it [passes for the disk](../indistinguishable-disks.md) and removes its marks.
+If etcd is restored to the same clean stop as the copies, and C has been down since, no recovery begins. All bits are those after a move of A and B to
+new machines, which must serve unmarked (`tests/known_issues/test_backups_with_restored_store.py`).
 
 **Test.** `tests/simulator/test_recovery_from_backups.py`.
