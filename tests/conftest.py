@@ -10,6 +10,7 @@ import pytest
 import trustme
 
 from forkline.node import local_process
+from forkline.node.linux_host import remove_memory_files_on_exit
 from forkline.node.local_cluster import LocalCluster
 from forkline.settings import TlsSettings
 from tests.node_fork_server import fork_or_spawn_process
@@ -45,6 +46,20 @@ def start_cluster(tmp_path: Path) -> Iterator[Callable[..., LocalCluster]]:
             return stack.enter_context(LocalCluster(node_count=node_count, **options))
 
         yield start
+
+
+@pytest.fixture(scope="session", autouse=True)
+def remove_memory_files(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Leave no file in /dev/shm for the data directories of shared fixtures."""
+    with remove_memory_files_on_exit(tmp_path_factory.getbasetemp()):
+        yield
+
+
+@pytest.fixture
+def tmp_path(tmp_path: Path) -> Iterator[Path]:
+    """The same for one test's data directories, which pytest may delete before the session ends."""
+    with remove_memory_files_on_exit(tmp_path):
+        yield tmp_path
 
 
 @pytest.fixture

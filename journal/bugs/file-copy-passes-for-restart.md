@@ -21,7 +21,7 @@ cluster and node: two clusters from one backup would condemn each other. A renam
 looked restored after a power loss; renames now set the mtime.
 
 **Cost.** 4 KiB of `/dev/shm` for each directory, until a reboot. After a crash and a reboot, a current copy counts as damaged, and so do
-files whose owner or mode was changed. So do the disks of a whole cluster that is put back, store included, without a reboot. A process of
+files whose owner or mode was changed [after the crash](current-disks-counted-as-old.md). A process of
 0.3.0 or earlier left no memory, so the first start after it follows the old rule; otherwise the copy of a killed cluster could not be upgraded.
 [A block device across a reboot](../indistinguishable-disks.md) stays open.
 

@@ -1,5 +1,6 @@
 """A machine's kernel and supervisor, as a starting replica sees them."""
 
+import asyncio
 import zlib
 
 from forkline.replication.recovery.hosts import CpuTimes, ProcessIdentity
@@ -57,6 +58,10 @@ class SimulatedHost:
 
     def detect_restored_files(self, process: ProcessIdentity) -> None:
         """A simulated copy of files always has another inode."""
+
+    async def wait_for_attribute_change(self, restored_at_ns: int) -> int:
+        """Simulated files have no attributes, so this never returns."""
+        return await asyncio.Future[int]()
 
     def _derive_memory_name(self) -> str:
         identity = self._file_system.files[IDENTITY_PATH].cached

@@ -144,9 +144,11 @@ def run_demo(
     """Simulate a run on a temporary cluster that loses a node."""
     import asyncio
     import tempfile
+    from pathlib import Path
 
     from forkline.cli.progress_bar import show_progress
     from forkline.client import AsyncClient
+    from forkline.node.linux_host import remove_memory_files_on_exit
     from forkline.node.local_cluster import LocalCluster
     from forkline.synthetic import demo
     from forkline.synthetic.sandbox import SandboxJob
@@ -162,6 +164,7 @@ def run_demo(
     print_diagnostic(f"starting {DEMO_NODE_COUNT} nodes (the first start compiles kernels)", "demo")
     with (
         tempfile.TemporaryDirectory(prefix="forkline-demo-") as directory,
+        remove_memory_files_on_exit(Path(directory)),
         LocalCluster(directory, DEMO_NODE_COUNT, metadata=metadata.value) as cluster,
     ):
         job = SandboxJob(urls=cluster.urls, run_id="demo", workload=workload, traffic=traffic)

@@ -1,11 +1,13 @@
 """`Host` on Linux: process and directory identity from /proc and the file system."""
 
+import asyncio
 import contextlib
 import fcntl
 import logging
 import mmap
 import os
 import secrets
+from collections.abc import Iterator
 from pathlib import Path
 
 from xxhash import xxh3_128_hexdigest
@@ -24,6 +26,7 @@ STATE_FIELD, START_TICKS_FIELD = 0, 19  # of /proc/PID/stat, counted after the c
 CPU_TICK_FIELDS, IDLE_TICK_FIELDS = slice(1, 9), slice(3, 5)
 MEMORY_DIRECTORY = Path("/dev/shm")
 MEMORY_NAME_PREFIX = "forkline-1-"  # with the version of the layout of `CommitMemory`
+ATTRIBUTE_POLL_INTERVAL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +94,12 @@ class LinuxHost:
             write_file_atomically(path, path.read_bytes())
             LocalDisk(str(self._directory)).sync(".")
 
+    async def wait_for_attribute_change(self, restored_at_ns: int) -> int:
+        while True:
+            await asyncio.sleep(ATTRIBUTE_POLL_INTERVAL_SECONDS)
+            if (changed_at_ns := await asyncio.to_thread(self._find_restore_time)) > restored_at_ns:
+                return changed_at_ns
+
     def read_cpu_times(self) -> CpuTimes:
         labels = {f"cpu{index}" for index in os.sched_getaffinity(0)}
         rows = map(str.split, Path("/proc/stat").read_text().splitlines())
@@ -99,8 +108,7 @@ class LinuxHost:
         return CpuTimes(total_ticks - sum(sum(row[IDLE_TICK_FIELDS]) for row in ticks), total_ticks)
 
     def _derive_memory_name(self) -> str:
-        path = self._directory / IDENTITY_PATH
-        return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(bytes(path) + path.read_bytes())
+        return _derive_memory_name(self._directory / IDENTITY_PATH)
 
     def _find_restore_time(self) -> int:
         """Return the latest ctime that no write of a running replica explains.
@@ -116,6 +124,25 @@ class LinuxHost:
                 if status.st_ctime_ns != status.st_mtime_ns or path.name == IDENTITY_PATH:
                     times.append(status.st_ctime_ns)
         return max(times)
+
+
+@contextlib.contextmanager
+def remove_memory_files_on_exit(root: Path) -> Iterator[None]:
+    """Remove the published memory of each data directory under `root`, which is then discarded.
+
+    A clean stop keeps the file: it proves that the directory was not rolled back afterwards.
+    """
+    try:
+        yield
+    finally:
+        for identity_path in root.resolve().rglob(IDENTITY_PATH):
+            with contextlib.suppress(OSError):  # the node may not have published any
+                (MEMORY_DIRECTORY / _derive_memory_name(identity_path)).unlink()
+
+
+def _derive_memory_name(identity_path: Path) -> str:
+    content = bytes(identity_path) + identity_path.read_bytes()
+    return MEMORY_NAME_PREFIX + xxh3_128_hexdigest(content)
 
 
 def _create_memory_file() -> int:

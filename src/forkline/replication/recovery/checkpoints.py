@@ -13,6 +13,7 @@ from forkline.errors import UnavailableError
 from forkline.metadata.model import encode_value
 from forkline.metadata.registry import Registry
 from forkline.replication.recovery.disk_history import Checkpoint, DiskHistory
+from forkline.replication.recovery.hosts import Host
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.streams import StreamTable
 from forkline.storage.log import Log
@@ -89,6 +90,15 @@ class Checkpointer:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(INTERVAL_SECONDS - MIN_INTERVAL_SECONDS):
                     await self._streams.has_recoveries.wait()
+
+    async def record_attribute_changes(self, host: Host) -> NoReturn:
+        """Store the ctimes that chown, chmod or a new hard link sets while the replica runs."""
+        assert self._checkpoint.process is not None
+        ctime_ns = self._checkpoint.process.restored_at_ns
+        while True:
+            ctime_ns = await host.wait_for_attribute_change(ctime_ns)
+            self._log.has_changed.set()  # the current positions expose files that were overwritten
+            await self._local_checkpoint.record_attribute_change(ctime_ns)
 
     async def write_checkpoint(self, *, is_final: bool) -> None:
         released_segments = self._log.released_segments.copy()

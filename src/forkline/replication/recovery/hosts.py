@@ -44,7 +44,14 @@ class Host(Protocol):
         """Return a copy of the memory that was last published as `name`, or an empty one."""
 
     def detect_restored_files(self, process: ProcessIdentity) -> None:
-        """Change `directory_inode` if files were restored in place after `process` had started."""
+        """Change `directory_inode` if files were restored in place after `process` had started.
+
+        Raises:
+            OSError: they were, and the disk has no space for that change.
+        """
+
+    async def wait_for_attribute_change(self, restored_at_ns: int) -> int:
+        """Return the directory's `restored_at_ns` once it exceeds the given one, as after chown."""
 
     def read_cpu_times(self) -> CpuTimes:
         """Return the counters of the CPUs that the calling process may use."""

@@ -41,6 +41,8 @@ class CheckpointSlot(msgspec.Struct, frozen=True):
     lost_batches: dict[str, BatchSet] = {}  # as in `DiskHistory`
     # `WitnessHeader.write_count` as of the node's last vote. None: the epoch preceded 0.4.0.
     witness_write_count: int | None = None
+    # The latest ctime that the checkpoint's process saw while it ran, which is thus no restore.
+    observed_ctime_ns: int = 0
 
 
 class LocalCheckpoint:
@@ -60,6 +62,9 @@ class LocalCheckpoint:
         self.is_caught_up = False  # as in that process's `CommitMemory`
         self.witness_write_count: int | None = None  # as in `CheckpointSlot`
         self._memory: CommitMemory | None = None  # from the beginning of the epoch
+        self._observed_ctime_ns = 0  # as in `CheckpointSlot`
+        # Files were restored in place, and the disk had no space to change `directory_inode`.
+        self.has_unmarked_restore = False
         self._write_lock = asyncio.Lock()
         # The next write stores these, since its positions no longer count them.
         self.lost_batches: dict[str, BatchSet] = {}
@@ -74,6 +79,7 @@ class LocalCheckpoint:
             return
         self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
         self._verified_processes = slot.verified_processes
+        self._observed_ctime_ns = slot.observed_ctime_ns
         memory = find_final_memory(host, process)
         names = {process.memory_name, host.identify_process().memory_name}
         last_epoch = max(m.get_epoch() for m in (memory, *map(host.read_memory, names)) if m)
@@ -88,9 +94,10 @@ class LocalCheckpoint:
             )
             self._slot = replace(slot, checkpoint=slot.checkpoint.finalize(memory))
             return
-        host.detect_restored_files(process)
+        self._detect_restored_files(host, process)
         if not (slot.checkpoint.is_final or has_ended_before_upgrade(host, process)):
             is_copy = process.directory_inode != host.identify_process().directory_inode
+            is_copy |= self.has_unmarked_restore
             self.original = process if is_copy else None
 
     async def begin_epoch(
@@ -98,8 +105,21 @@ class LocalCheckpoint:
     ) -> None:
         """Write the epoch's first checkpoint, and keep `memory` current from now on."""
         self._memory, self.witness_write_count = memory, witness_write_count
+        self._observed_ctime_ns = 0
         memory.set_witness_write_count(witness_write_count)
         await self.write(checkpoint)
+
+    def has_stopped_cleanly(self, stored: Checkpoint) -> bool:
+        """Whether the disk's checkpoint is the final one of the process that wrote `stored`."""
+        if self._slot is None or not (own := self._slot.checkpoint).is_final:
+            return False
+        return (own.epoch, own.process) == (stored.epoch, stored.process)
+
+    async def record_attribute_change(self, ctime_ns: int) -> None:
+        """Keep the next start from taking the ctimes up to `ctime_ns` for a restore."""
+        self._observed_ctime_ns = ctime_ns
+        if self._slot:
+            await self.write(self._slot.checkpoint)
 
     async def record_witness_write(self, write_count: int) -> None:
         """Call it after the table's fsync, and before any reply that depends on that."""
@@ -182,6 +202,15 @@ class LocalCheckpoint:
             return last
         return replace(last, positions=list(dict.fromkeys([*last.positions, *own.positions])))
 
+    def _detect_restored_files(self, host: Host, process: ProcessIdentity) -> None:
+        restored_at_ns = max(process.restored_at_ns, self._observed_ctime_ns)
+        try:
+            host.detect_restored_files(replace(process, restored_at_ns=restored_at_ns))
+        except OSError as error:
+            if error.errno not in NO_SPACE_ERRNOS:
+                raise
+            self.has_unmarked_restore = True
+
     async def _write_slot(self, checkpoint: Checkpoint, claimed_epoch: int) -> None:
         self._slot = CheckpointSlot(
             self._slot.sequence if self._slot else -1,
@@ -190,6 +219,7 @@ class LocalCheckpoint:
             self._verified_processes,
             self.lost_batches,
             self.witness_write_count,
+            self._observed_ctime_ns,
         )
         async with self._write_lock:  # concurrent writes could tear both files
             self._slot = replace(self._slot, sequence=self._slot.sequence + 1)

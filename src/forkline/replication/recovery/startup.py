@@ -197,6 +197,10 @@ class _Start:
         local = self._local_checkpoint
         if last.process and (memory := find_final_memory(self._host, last.process)):
             last = last.finalize(memory)
+        if local.has_stopped_cleanly(last):  # the store may have been down at that stop
+            last = replace(last, is_final=True)
+        if local.has_unmarked_restore and last.process and not last.is_final:
+            return replace(last, directory_id=UNKNOWN_DIRECTORY_ID)  # the store keeps the verdict
         if local.is_behind_memory and not local.has_missed_epoch(last.epoch, last.epoch):
             return replace(last, directory_id=UNKNOWN_DIRECTORY_ID)  # the store lacks that epoch
         return last

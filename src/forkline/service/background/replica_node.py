@@ -14,6 +14,7 @@ from forkline.metadata.model import Node, NodeRestartError
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.reconciler import Reconciler
 from forkline.replication.recovery.checkpoints import Checkpointer
+from forkline.replication.recovery.cluster_restore import detect_cluster_restore
 from forkline.replication.recovery.hosts import Host
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.startup import begin_epoch, load_storage, mark_superseded
@@ -64,6 +65,10 @@ async def run_replica_node(
     node = replace(node, directory_id=directory_id)
     local_checkpoint = LocalCheckpoint(log.disk)
     await local_checkpoint.load(host)
+    if local_checkpoint.is_behind_memory:
+        await wait_unless_stopped(detect_cluster_restore(context, local_checkpoint), stop)
+        if stop.is_set():
+            return
     opening = open_witness(
         context,
         node,
@@ -84,6 +89,7 @@ async def run_replica_node(
             writer = group.create_task(log.run_writer())
             workers = [
                 group.create_task(checkpointer.run()),
+                group.create_task(checkpointer.record_attribute_changes(host)),
                 group.create_task(_serve_and_maintain(replica, host, witness, reducers, serve)),
             ]
             await stop.wait()
