@@ -12,7 +12,7 @@ The client got status 200, no error, and 351 of 8,000 lines.
 | Option | Outcome |
 |---|---|
 | Refuse HTTP/1.0 | Breaks every export behind a default nginx |
-| Set `SO_LINGER` to 0 beforehand, so that a death resets the connection | Free, but it depends on every hop passing the reset on. Not built |
+| Set `SO_LINGER` to 0 beforehand, so that a death resets the connection | Free, but it depends on every hop passing the reset on, which nginx does not over TLS |
 | A header or trailer line in the file | Every line of an export is a record, and programs rely on that |
 | Mark each line but the last with white space | `head` or `grep` of an export would be refused as broken |
 | A header with the record count | Only our client would check it, and an open run's export would depend on its index |
@@ -28,4 +28,4 @@ metadata. The node still counts what it sends, and resets the connection if the 
 
 A transfer that breaks inside a write can end exactly between two lines, with a probability of about 2
 in the length of a line. The HTTP client still reports the error, and [delimiters](bugs/export-cut-between-lines.md) in the saved file
-show it. The node sends nothing while it measures, so [a long export uses `SO_LINGER` instead](bugs/export-silent-behind-proxy.md).
+show it. The node sends nothing while it measures, so [a long export can time out](bugs/export-silent-behind-proxy.md).

@@ -1,6 +1,5 @@
 """The body of an export: its marks, its chunks and its size."""
 
-import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 
@@ -8,18 +7,14 @@ from forkline.errors import UnavailableError
 from forkline.records.export_delimiters import ExportDelimiters
 from forkline.records.export_mark import add_export_marks
 
-# A proxy receives nothing meanwhile, and has a read timeout.
-MAX_MEASURING_SECONDS = 1.0
 _CHUNK_BYTES = 2**20
 _RECORD_END = b"}\n"
 
 
-async def measure_export(chunks: AsyncGenerator[bytes, None]) -> int | None:
-    """Return the size of `chunks`, or None if they take longer than MAX_MEASURING_SECONDS."""
-    with contextlib.suppress(TimeoutError):
-        async with contextlib.aclosing(chunks), asyncio.timeout(MAX_MEASURING_SECONDS):
-            return sum([len(chunk) async for chunk in chunks])
-    return None
+async def measure_export(chunks: AsyncGenerator[bytes, None]) -> int:
+    """Return the total size of `chunks`."""
+    async with contextlib.aclosing(chunks):
+        return sum([len(chunk) async for chunk in chunks])
 
 
 async def iterate_export_chunks(

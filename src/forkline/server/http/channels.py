@@ -15,6 +15,7 @@ from forkline.server.http.server_connection import HttpConnection
 from forkline.server.http.transports import SocketTransport, duplicate_socket
 
 _MAX_WRITTEN_BUFFERS = 64
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
 class ChannelPoller(Protocol):
@@ -59,8 +60,6 @@ class SocketChannel:
         self._is_writing_paused = False
         self._is_eof_unsent = False
         self._is_detached = False
-        self._resets_on_close = False
-        self._is_output_complete = False
         self._unsent: deque[memoryview] = deque()
 
     def handle_events(self, mask: int) -> None:
@@ -141,15 +140,10 @@ class SocketChannel:
             self._detach_socket()
 
     def reset(self) -> None:
-        self.begin_unframed_output()
-        self._detach_socket()
-
-    def begin_unframed_output(self) -> None:
-        self._is_output_complete = False
-        self._set_reset_on_close(True)
-
-    def end_unframed_output(self) -> None:
-        self._is_output_complete = True
+        if not self._is_detached:
+            with contextlib.suppress(OSError), duplicate_socket(self.descriptor) as duplicate:
+                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self._detach_socket()
 
     def release(self) -> bool:
         if self._unsent or self.is_closing or self._has_input:
@@ -157,12 +151,6 @@ class SocketChannel:
         self.is_closing = self._is_detached = True
         self._poller.release_channel(self, self._is_readable)
         return True
-
-    def _set_reset_on_close(self, is_enabled: bool) -> None:
-        if not self._is_detached:
-            self._resets_on_close, linger = is_enabled, struct.pack("ii", is_enabled, 0)
-            with contextlib.suppress(OSError), duplicate_socket(self.descriptor) as duplicate:
-                duplicate.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def _should_read(self) -> bool:
         return self._is_readable and not (
@@ -212,10 +200,6 @@ class SocketChannel:
 
     def _detach_socket(self) -> None:
         if not self._is_detached:
-            if self._is_output_complete and not self._unsent:
-                self._set_reset_on_close(False)
-            if self._resets_on_close:
-                self._poller.transport.abort_session(self.descriptor)
             self.is_closing = self._is_detached = True
             self._unsent.clear()
             self.unsent_size = 0

@@ -80,12 +80,6 @@ class ByteChannel(Protocol):
     def reset(self) -> None:
         """Close now, so that no client takes a partial response for a whole one."""
 
-    def begin_unframed_output(self) -> None:
-        """Make every close a reset, also that by the kernel when the process dies."""
-
-    def end_unframed_output(self) -> None:
-        """Let the connection close normally once the buffered bytes are sent."""
-
     def release(self) -> bool:
         """Return the socket to the fast path if possible. It then calls the connection no more."""
 
@@ -301,9 +295,6 @@ class HttpConnection:
 
     async def _send_stream(self, head: RequestHead, response: Response, is_last: bool) -> None:
         assert response.stream is not None
-        is_unframed = head.is_http_10 and response.stream_size is None
-        if is_unframed:
-            self._channel.begin_unframed_output()
         try:
             async with contextlib.aclosing(response.stream):
                 async for parts in encode_stream(
@@ -313,9 +304,6 @@ class HttpConnection:
                         break
                     self._write_response(parts)
                     await (self._write_waiter or asyncio.sleep(0))
-                else:
-                    if is_unframed:
-                        self._channel.end_unframed_output()
         except Exception:
             logger.exception("response stream failed", extra={"path": head.path})
             self._server.metrics.count_failed_stream()

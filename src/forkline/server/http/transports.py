@@ -29,9 +29,6 @@ class SocketTransport(Protocol):
     def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
         """Return the size written. After `BlockingIOError`, pass the same bytes first again."""
 
-    def abort_session(self, descriptor: int) -> None:
-        """Have the descriptor's close send nothing that marks an orderly end."""
-
 
 class PlainTransport:
     can_write_eof = True
@@ -41,9 +38,6 @@ class PlainTransport:
 
     def write_buffers(self, descriptor: int, buffers: Sequence[bytes | memoryview]) -> int:
         return os.writev(descriptor, buffers)
-
-    def abort_session(self, descriptor: int) -> None:
-        pass
 
 
 @dataclass(slots=True)
@@ -108,9 +102,6 @@ class TlsTransport:
         self._send_ciphertext(descriptor, session)
         size, session.encrypted_size = session.encrypted_size, 0
         return size
-
-    def abort_session(self, descriptor: int) -> None:
-        self._sessions.pop(descriptor, None)
 
     def end_session(self, descriptor: int) -> None:
         """Send close_notify. The client's own need not be awaited (RFC 8446, section 6.1)."""

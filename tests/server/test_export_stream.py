@@ -1,17 +1,15 @@
-"""A slow export over HTTP/1.0 outlives a proxy's read timeout, and shows if it is cut."""
+"""The body of an export shows if it is cut, and its chunks are bounded."""
 
 import asyncio
+import http.client
+import itertools
 import json
-import socket
-import ssl
-import struct
 import threading
 
 import pytest
 
 from forkline.errors import UnavailableError
 from forkline.server import export_stream
-from forkline.server.http.transports import duplicate_socket
 from forkline.settings import MIB
 from tests.server.harness import encode_get, run_server
 from tests.server.test_tls import SERVER_CONTEXT, create_client_context
@@ -21,37 +19,37 @@ LINES = b'{"a":1}\n' * 100_000
 
 @pytest.mark.parametrize("has_tls", [False, True])
 @pytest.mark.parametrize("is_cut", [False, True])
-def test_slow_export_begins_at_once_and_ends_normally_only_if_whole(monkeypatch, has_tls, is_cut):
+def test_slow_export_over_http_10_declares_its_whole_size(has_tls, is_cut):
+    """A proxy can take a reset for the end of the body, so only the size shows a cut."""
+
     async def export_records(selections):
+        is_measuring = next(call_indexes) == 0
         yield LINES
-        await asyncio.to_thread(may_continue.wait, 60)
-        if is_cut:
-            raise UnavailableError("replica lost")
+        if is_measuring:
+            await asyncio.sleep(1.5)
+        else:
+            await asyncio.to_thread(has_read_head.wait, 60)
+            if is_cut:
+                raise UnavailableError("replica lost")
         yield LINES
 
-    monkeypatch.setattr(export_stream, "MAX_MEASURING_SECONDS", 0.01)
-    may_continue = threading.Event()
+    call_indexes, has_read_head = itertools.count(), threading.Event()
     with run_server(tls_context=SERVER_CONTEXT if has_tls else None) as server:
         server.services.export_chunks, server.services.export_records = [], export_records
         client = server.connect()
         if has_tls:
-            client.socket = create_client_context().wrap_socket(
-                client.socket, server_hostname="localhost", suppress_ragged_eofs=False
-            )
+            context = create_client_context()
+            client.socket = context.wrap_socket(client.socket, server_hostname="localhost")
         client.socket.sendall(encode_get(b"/v1/runs/r1/records").replace(b"1.1", b"1.0"))
-        with client.socket.makefile("rb") as reader:
-            assert reader.readline() == b"HTTP/1.1 200 OK\r\n"
-            # The kernel would reset the connection if the process died now.
-            [connection] = server.http.connections
-            with duplicate_socket(connection._channel.descriptor) as duplicate:
-                linger = duplicate.getsockopt(socket.SOL_SOCKET, socket.SO_LINGER, 8)
-            assert struct.unpack("ii", linger) == (1, 0)
-            may_continue.set()
+        with http.client.HTTPResponse(client.socket) as response:
+            response.begin()
+            has_read_head.set()
+            assert response.length == 2 * len(LINES)
             if is_cut:
-                with pytest.raises((ConnectionResetError, ssl.SSLEOFError)):
-                    reader.read()
+                with pytest.raises((ConnectionResetError, http.client.IncompleteRead)):
+                    response.read()
             else:
-                assert reader.read().partition(b"\r\n\r\n")[2] == LINES * 2
+                assert response.read() == LINES * 2
 
 
 def collect_chunks(pages, marks):
