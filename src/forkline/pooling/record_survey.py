@@ -43,6 +43,7 @@ class RecordSurvey:
         self._rows: dict[bytes, _Row] = {}
         self._estimates: dict[bytes, float] = {}  # of each worker's first record, in that order
         self.size_bytes = 0  # copies included
+        self.key_count = 0  # of the distinct records
         self._first_keys, self._has_equal_tests = b"", True
         self._first_tests: set[tuple[bytes]] = set()
         for stored in records:
@@ -62,6 +63,8 @@ class RecordSurvey:
         elif self._has_equal_tests and sections.keys != self._first_keys:
             tests = _read_test_keys(sections.keys, sections.masks)
             self._has_equal_tests = tests == self._first_tests
+        if record_id not in self._rows:
+            self.key_count += len(sections.keys) // KEY_SIZE
         if record_id not in self._rows or rank < self._rows[record_id].metadata_rank:
             self._rows[record_id] = _Row(
                 sections.path,

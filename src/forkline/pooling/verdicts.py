@@ -32,7 +32,8 @@ def apply_default_gate(
     assumptions = Assumptions(
         metric=options.metric, score_range=options.score_range, cluster_by=options.cluster_by
     )
-    return apply_gate_rule(comparison, FilledGate(runs, options, assumptions, read_records, pause))
+    gate = FilledGate(runs, options, assumptions, read_records, pause, stops_at_zero=True)
+    return apply_gate_rule(comparison, gate)
 
 
 def build_gate_inputs(

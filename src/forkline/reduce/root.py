@@ -193,12 +193,9 @@ class Root:
     async def _decide_verdicts(
         self, comparison: Comparison, request: CompareSelections
     ) -> Comparison:
-        is_small = max(comparison.a.record_count, comparison.b.record_count) < SMALL_RECORD_COUNT
-        stream_id = request.a.stream.stream_id
-        async with self._queues.admit(
-            "comparison", "small" if is_small else "unindexed", stream_id
-        ):
-            return await decide_verdicts(comparison, request, self._read_buffers, self._cache)
+        return await decide_verdicts(
+            comparison, request, self._read_buffers, self._cache, self._queues
+        )
 
     async def survey_selection(self, request: SurveySelection) -> bytes:
         selection = request.selection

@@ -4,18 +4,19 @@ import asyncio
 import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any, NoReturn
 
 from forkline.errors import RunIncompleteError
+from forkline.pooling.gate_intervals import GateInput
 from forkline.pooling.record_survey import RecordSurvey
 from forkline.pooling.verdicts import apply_default_gate, build_gate_inputs
 from forkline.records.encoding import split_records
 from forkline.records.record_layout import KEY_SIZE
-from forkline.reduce.index_cache import MIN_INDEX_LIMIT_BYTES, IndexCache
+from forkline.reduce.index_cache import MIN_INDEX_LIMIT_BYTES, SMALL_RECORD_COUNT, IndexCache
 from forkline.reduce.reducer_messages import CompareSelections
-from forkline.reduce.scheduling import pause_for_urgent_work
+from forkline.reduce.scheduling import CostClass, ReduceQueues, pause_for_urgent_work
 from forkline.replication.reducers import Selection
 from forkline.results import Comparison
 
@@ -23,6 +24,33 @@ from forkline.results import Comparison
 _BYTES_PER_STORED_BYTE, _BYTES_PER_DISTINCT_ID = 2, 200
 # Of the indexes' budget. The gate also has as much as that budget outside it.
 _MAX_BORROWED_FRACTION = 0.5
+# Each fill pools the runs again, so the time is bounded by the IDs of both filled runs' records.
+# The limit is lower if a run is open, because each poll of it needs a new verdict.
+MAX_SEALED_FILL_ID_COUNT, MAX_OPEN_FILL_ID_COUNT = 2_000_000, 500_000
+_IDS_PER_RECORD = 20  # the fixed cost of a record
+
+_BufferReader = Callable[[Selection, Callable[[Iterator[memoryview]], Any]], Awaitable[Any]]
+
+
+@dataclass
+class _FillCost:
+    """The estimated memory and work of filling in two runs, and their limits."""
+
+    max_bytes: float
+    max_id_count: int
+    size_bytes: int = 0
+    id_count: int = 0
+
+    def check_limits(self) -> None:
+        if self.size_bytes > self.max_bytes:
+            excess = f"takes about {self.size_bytes:,} bytes, more than the node's memory budget"
+        elif self.id_count > self.max_id_count:
+            excess = f"exceeds a node's limit of {self.max_id_count:,} IDs"
+        else:
+            return
+        raise RunIncompleteError(
+            f"the runs may lack scores, and filling them in {excess}; use `forkline compare`"
+        )
 
 
 class _RecordsNotLoadedError(Exception):
@@ -48,10 +76,43 @@ def _load_records(max_bytes: float, buffers: Iterator[memoryview]) -> list[bytes
 async def decide_verdicts(
     comparison: Comparison,
     request: CompareSelections,
-    read_buffers: Callable[[Selection, Callable[[Iterator[memoryview]], Any]], Awaitable[Any]],
+    read_buffers: _BufferReader,
     cache: IndexCache,
+    queues: ReduceQueues,
 ) -> Comparison:
     """Return `comparison` with the verdicts of a gate. Most runs are only streamed, and once."""
+    is_small = max(comparison.a.record_count, comparison.b.record_count) < SMALL_RECORD_COUNT
+    cost_class: CostClass = "small" if is_small else "unindexed"
+    stream_id = request.a.stream.stream_id
+    budget_bytes = max(cache.budget_bytes, MIN_INDEX_LIMIT_BYTES)
+    is_sealed = comparison.a.state == comparison.b.state == "sealed"
+    cost = _FillCost(
+        max_bytes=(1 + _MAX_BORROWED_FRACTION) * budget_bytes,
+        max_id_count=MAX_SEALED_FILL_ID_COUNT if is_sealed else MAX_OPEN_FILL_ID_COUNT,
+    )
+
+    def request_records(side: int) -> NoReturn:
+        cost.check_limits()
+        raise _RecordsNotLoadedError
+
+    async with queues.admit("verdict", cost_class, stream_id):
+        runs = await _read_gate_inputs(comparison, request, read_buffers, cost)
+        decide = partial(
+            apply_default_gate, comparison, request.options, runs, pause=pause_for_urgent_work
+        )
+        with contextlib.suppress(_RecordsNotLoadedError):
+            return await asyncio.to_thread(decide, request_records)
+    async with queues.admit("fill", cost_class, stream_id):
+        with cache.borrow_memory(max(0, cost.size_bytes - budget_bytes)):
+            load = partial(_load_records, math.inf)
+            records = [await read_buffers(item, load) for item in (request.a, request.b)]
+            return await asyncio.to_thread(decide, records.__getitem__)
+
+
+async def _read_gate_inputs(
+    comparison: Comparison, request: CompareSelections, read_buffers: _BufferReader, cost: _FillCost
+) -> list[GateInput]:
+    """Return both sides with their late records, and add what filling them in takes to `cost`."""
     selections, options = (request.a, request.b), request.options
     surveys: list[RecordSurvey] = [
         await read_buffers(item, lambda buffers: RecordSurvey(_iterate_records(buffers)))
@@ -59,39 +120,25 @@ async def decide_verdicts(
     ]
     metrics = [item.config.get_pooling_options().metric for item in selections]
     runs = await asyncio.to_thread(build_gate_inputs, comparison, options, surveys, metrics)
-    budget_bytes = max(cache.budget_bytes, MIN_INDEX_LIMIT_BYTES)
-    max_bytes = (1 + _MAX_BORROWED_FRACTION) * budget_bytes
-    size = _BYTES_PER_STORED_BYTE * sum(survey.size_bytes for survey in surveys)
+    cost.size_bytes += _BYTES_PER_STORED_BYTE * sum(survey.size_bytes for survey in surveys)
     for evidence in filter(None, (run.result.distinct_evidence for run in runs)):
-        size += _BYTES_PER_DISTINCT_ID * evidence.count
+        cost.size_bytes += _BYTES_PER_DISTINCT_ID * evidence.count
     # Any key of a late record or a missing worker may be a further distinct ID.
     added_factor = _BYTES_PER_STORED_BYTE + _BYTES_PER_DISTINCT_ID // KEY_SIZE
     for result, survey in zip((comparison.a, comparison.b), surveys, strict=True):
         lacking_count = (result.expected_workers or 0) - result.worker_count
         missing_count = max(result.missing_worker_count or 0, lacking_count)
-        largest_bytes = survey.size_bytes / result.worker_count * (result.max_sample_ratio or 1)
-        size += int(added_factor * missing_count * largest_bytes)
+        missing_fraction = missing_count / result.worker_count * (result.max_sample_ratio or 1)
+        cost.size_bytes += int(added_factor * missing_fraction * survey.size_bytes)
+        id_count = survey.key_count + _IDS_PER_RECORD * result.record_count
+        cost.id_count += int((1 + missing_fraction) * id_count)
     for late in request.late:
-        load = partial(_load_records, (max_bytes - size) / added_factor)
+        load = partial(_load_records, (cost.max_bytes - cost.size_bytes) / added_factor)
         late_records = await read_buffers(late, load)
-        size += added_factor * sum(map(len, late_records))
+        cost.size_bytes += added_factor * sum(map(len, late_records))
+        cost.id_count += sum(map(len, set(late_records))) // KEY_SIZE
         for side, selection in enumerate(selections):
             if late.run_id == selection.run_id:
                 all_late = [*runs[side].late_records, *late_records]
                 runs[side] = replace(runs[side], late_records=all_late)
-    decide = partial(apply_default_gate, comparison, options, runs, pause=pause_for_urgent_work)
-
-    def request_records(side: int) -> NoReturn:
-        if size > max_bytes:
-            raise RunIncompleteError(
-                f"the runs may lack scores, and filling them in takes about {size:,} bytes, which "
-                "exceeds the node's memory budget; use `forkline compare`"
-            )
-        raise _RecordsNotLoadedError
-
-    with contextlib.suppress(_RecordsNotLoadedError):
-        return await asyncio.to_thread(decide, request_records)
-    with cache.borrow_memory(max(0, size - budget_bytes)):
-        load = partial(_load_records, math.inf)
-        records = [await read_buffers(item, load) for item in selections]
-        return await asyncio.to_thread(decide, records.__getitem__)
+    return runs

@@ -64,6 +64,7 @@ class FilledGate:
     assumptions: Assumptions
     read_records: Callable[[int], Iterable[bytes]]  # takes an index into `inputs`
     pause: Callable[[], object] = lambda: None  # lets a reducer do more urgent work
+    stops_at_zero: bool = False  # for a verdict alone: a bound past 0 need not be the worst
     _estimates: dict[int, list[FilledEstimate]] = field(default_factory=dict)  # by end
     _amended_stages: "tuple[GateInterval, FilledGate] | None" = None
 
@@ -223,7 +224,9 @@ class FilledGate:
                 )
                 for side, run in enumerate(self.inputs)
             ]
-            estimates = pool_filled_runs(runs, end, self.options, self.assumptions, self.pause)
+            estimates = pool_filled_runs(
+                runs, end, self.options, self.assumptions, self.pause, self.stops_at_zero
+            )
         except (InvalidRecordError, LimitExceededError) as error:
             raise RunIncompleteError(
                 f"{parts[0].description}, which cannot be filled in ({error}); pass "

@@ -162,11 +162,13 @@ def pool_filled_runs(
     options: PoolingOptions,
     assumptions: Assumptions,
     pause: Callable[[], object],
+    stops_at_zero: bool = False,
 ) -> list[FilledEstimate]:
     """Return the score of one run, or the difference of two, under each fill toward `end`.
 
     If several things are missing, each is placed in turn, with the earlier ones at their worst.
-    `pause` is called before each pooling.
+    `pause` is called before each pooling. With `stops_at_zero`, the last fill is the first whose
+    bound reaches 0.
     """
     estimates: list[FilledEstimate] = []
     indexed: dict[int, tuple[_Fill, list[bytes], LocalReduction]] = {}  # the latest of each side
@@ -197,6 +199,8 @@ def pool_filled_runs(
             others = positions[side][1:] if runs[side].is_small else []
             changes += [{"has_same_overlap": flag, "positions": item} for item in others]
         for change in changes:
+            if stops_at_zero and worst_bound >= 0:
+                return estimates
             fills = [*worst[:side], worst[side]._replace(**change), *worst[side + 1 :]]
             if (bound := measure_bound(fills)) > worst_bound:
                 worst, worst_bound = fills, bound
