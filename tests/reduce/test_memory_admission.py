@@ -69,6 +69,13 @@ def test_run_of_few_large_records_waits_for_memory_and_a_tiny_run_does_not(clust
     asyncio.run(read_runs())
 
 
+def test_small_run_does_not_wait_for_the_admission_of_a_large_one(cluster, cache):
+    small = build_reduction(cluster, "a", 30, {ORIGINS[0]: [0, 6]})
+    cache._admission.require_admission("large run", cache.budget_bytes)
+    read = cache.read_indexes(small, 0, count_workers)
+    assert asyncio.run(asyncio.wait_for(read, 30)) == [30]
+
+
 def test_build_that_waits_for_its_records_blocks_no_other(cluster, cache):
     blocked, other = (build_reduction(cluster, name, 10_000) for name in ("unreachable", "b"))
 

@@ -40,6 +40,8 @@ IDLE_SECONDS = 60
 MAX_EAGER_BUDGET_FRACTION = 0.75
 # An operation on a small or an indexed run needs admission only once it has added this much.
 MAX_UNADMITTED_BUDGET_FRACTION = 1 / 32
+# Small runs are admitted separately, up to this much, so that they wait for no large run.
+SMALL_RUN_BUDGET_FRACTION = 1 / 4
 SMALL_RECORD_COUNT = 5000  # these are indexed in about 0.1 s
 MIN_INDEX_LIMIT_BYTES = 64 * 2**20  # one index may take this much under any budget
 # An evicted index of an open run goes to disk, if its size is in this range. A smaller index is
@@ -84,6 +86,7 @@ class IndexCache:
         self._limit_bytes = max(budget_bytes, MIN_INDEX_LIMIT_BYTES)
         self._borrowed_bytes = 0
         self._admission = MemoryAdmission(self._limit_bytes)
+        self._small_admission = MemoryAdmission(int(SMALL_RUN_BUDGET_FRACTION * self._limit_bytes))
         self._use_counts: Counter[IndexKey] = Counter()
         self._settings = settings
         self._spills: dict[StreamIndex, asyncio.Task[None]] = {}  # in progress
@@ -338,7 +341,8 @@ class IndexCache:
         read: Callable[[StreamIndex, Sequence[Selection]], list[T]],
     ) -> AsyncIterator[list[T]]:
         """Yield the values of `read`, which runs in a thread once an index has its selections."""
-        operation = _Growth(self._admission, self._limit_bytes)
+        small_admission = self._small_admission if record_count < SMALL_RECORD_COUNT else None
+        operation = _Growth(self._admission, small_admission, self._limit_bytes)
 
         async def read_index(key: IndexKey, selections: Sequence[Selection]) -> list[T]:
             entry = self._get_entry(key)
@@ -358,14 +362,14 @@ class IndexCache:
                     try:
                         values = await _gather_values(itertools.starmap(read_index, sources))
                     except AdmissionRequiredError as error:
-                        size_bytes = error.size_bytes
+                        admission, size_bytes = error.admission, error.size_bytes
                     else:
                         yield values
                         return
-                self._admission.end_admission(operation)
-                await self._admission.wait_for_admission(operation, size_bytes)
+                operation.end_admissions()
+                await admission.wait_for_admission(operation, size_bytes)
         finally:
-            self._admission.end_admission(operation)
+            operation.end_admissions()
 
     async def _free_memory(self, needed_bytes: int) -> None:
         """Evict other indexes before a build or a load. A large load waits for their spills."""
@@ -392,10 +396,17 @@ class IndexCache:
 class _Growth:
     """The memory that one operation adds to its one or two indexes."""
 
-    def __init__(self, admission: MemoryAdmission, limit_bytes: int) -> None:
-        self._admission = admission
+    def __init__(
+        self, admission: MemoryAdmission, small_admission: MemoryAdmission | None, limit_bytes: int
+    ) -> None:
+        self._general_admission = admission
+        self._admission = self._first_admission = small_admission or admission
         self._limit_bytes = limit_bytes
         self._added_bytes: dict[StreamIndex, float] = {}  # projected
+
+    def end_admissions(self) -> None:
+        self._first_admission.end_admission(self)
+        self._general_admission.end_admission(self)
 
     @contextlib.contextmanager
     def watch_index(self, key: IndexKey, entry: StreamIndex, is_large: bool) -> Iterator[None]:
@@ -406,7 +417,10 @@ class _Growth:
         def admit_growth(size_bytes: int, projected_bytes: float) -> None:
             self._added_bytes[entry] = projected_bytes - initial_bytes
             if size_bytes - initial_bytes > exempt_bytes:
-                self._admission.require_admission(self, sum(self._added_bytes.copy().values()))
+                added_bytes = sum(self._added_bytes.copy().values())
+                if added_bytes > SMALL_RUN_BUDGET_FRACTION * self._limit_bytes:
+                    self._admission = self._general_admission
+                self._admission.require_admission(self, added_bytes)
 
         def check_growth(projected_bytes: float) -> None:
             total_bytes = sum(item.size_bytes for item in self._added_bytes.copy())

@@ -8,9 +8,10 @@ CHECK_INTERVAL_SECONDS = 0.005
 
 
 class AdmissionRequiredError(Exception):
-    """The operation must release its locks, wait until `size_bytes` are admitted, and restart."""
+    """The operation must release its locks, wait for `admission` of `size_bytes`, and restart."""
 
-    def __init__(self, size_bytes: float) -> None:
+    def __init__(self, admission: "MemoryAdmission", size_bytes: float) -> None:
+        self.admission = admission
         self.size_bytes = size_bytes
 
 
@@ -27,7 +28,7 @@ class MemoryAdmission:
     def require_admission(self, operation: Hashable, size_bytes: float) -> None:
         """Admit `operation`, update its size, or raise `AdmissionRequiredError`. Thread-safe."""
         if not self._try_admission(operation, size_bytes, is_first=not self._waiting_count):
-            raise AdmissionRequiredError(size_bytes)
+            raise AdmissionRequiredError(self, size_bytes)
 
     async def wait_for_admission(self, operation: Hashable, size_bytes: float) -> None:
         """The caller must hold no lock that an admitted operation may need."""
