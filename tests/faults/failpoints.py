@@ -67,6 +67,16 @@ def install_failpoints(directory: Path) -> None:
     )
 
 
+def remove_partition_limit() -> None:
+    """Give a small run its whole `partition_count`, so that one reducer has several partitions."""
+    from forkline.reduce import index_cache
+    from forkline.reduce.partition_placement import plan_partition_count
+
+    index_cache.limit_partition_count = lambda config, stream, record_count, _: (
+        plan_partition_count(config, stream, record_count)
+    )
+
+
 def shift_clock(directory: Path) -> None:
     [name] = (item.removeprefix("--name=") for item in sys.argv if item.startswith("--name="))
     with contextlib.suppress(FileNotFoundError):
@@ -80,5 +90,6 @@ if __name__ == "__main__":
 
     os.environ.update(dict.fromkeys(BLAS_THREAD_VARIABLES, "1"))  # the supervisor would be too late
     shift_clock(Path(sys.argv[1]))
+    remove_partition_limit()
     install_failpoints(Path(sys.argv.pop(1)))
     main()
