@@ -12,7 +12,7 @@ from msgspec.structs import replace
 import forkline
 from forkline.pooling.filling import filled_runs
 from forkline.pooling.pool import encode_records
-from forkline.reduce import run_verdicts
+from forkline.reduce import dispatch, run_verdicts
 from forkline.results import Interval
 from tests.reduce.harness import ORIGINS, STREAM, ReduceCluster, wait_until
 
@@ -67,6 +67,7 @@ def test_complete_runs_are_compared_during_a_fill(cluster, monkeypatch):
     has_started, may_continue = (multiprocessing.RawValue("b", False) for _ in range(2))
     pool_filled_runs = filled_runs.pool_filled_runs
     monkeypatch.setattr(filled_runs, "pool_filled_runs", block_fill)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 120)  # another node would answer
 
     async def compare_concurrently():
         async with cluster.start() as client:
