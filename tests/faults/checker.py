@@ -159,11 +159,9 @@ class RunChecker:
         """Equal IDs would hide a field that the package's encoding drops."""
         sent = self.records[self._ids_by_line[line]]
         fields = json.loads(line)
-        if fields.get("metadata", {}).keys() in (
-            {"forkline_incomplete"},
-            {"forkline_options"},
-            {"forkline_incomplete", "forkline_options"},
-        ):  # `find_lifecycle_errors` checks which exports have these marks
+        # `find_lifecycle_errors` checks which exports have these marks.
+        marks = {"forkline_incomplete", "forkline_options", "forkline_late_records"}
+        if fields.get("metadata") and fields["metadata"].keys() <= marks:
             del fields["metadata"]
         return normalize_record(fields) != normalize_record(sent.fields)
 

@@ -104,6 +104,14 @@ def _find_mark_errors(
             yield "contract", operation, "a record of a complete run is marked as incomplete"
         if any(_read_options(line) != options for line in operation.response.splitlines()):
             yield "contract", operation, f"a record is not marked with the options {options}"
+        own_mark = {operation.run_id} if is_late_export else set()
+        if _read_late_marks(operation.response) - own_mark:
+            yield "contract", operation, "a record is wrongly marked as late"
+
+
+def _read_late_marks(export: str) -> set[str]:
+    lines = (line for line in export.splitlines() if '"forkline_late_records"' in line)
+    return {json.loads(line)["metadata"]["forkline_late_records"] for line in lines}
 
 
 def _read_options(line: str) -> Any:

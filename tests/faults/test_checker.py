@@ -264,6 +264,11 @@ VIOLATIONS = {
         "export_without_late",
         lambda: {"response": "\n".join(SEALED)},
     ),
+    "late_export_marked_for_other_run": (
+        "contract",
+        "late_export",
+        lambda: {"response": encode_marked_export([LATE]).replace("incomplete", "late_records")},
+    ),
     "late_export_marked": (
         "contract",
         "late_export",
