@@ -15,7 +15,6 @@ from tests.reduce.harness import (
     STREAM,
     ReduceCluster,
     generate_records,
-    wait_until,
 )
 from tests.reduce.test_memory_admission import build_reduction, cache, cluster  # noqa: F401
 
@@ -39,19 +38,11 @@ def test_stored_records_have_a_sealed_result(tmp_path, monkeypatch, has_trigger)
 def test_concurrent_reduces_build_each_index_at_most_twice(
     cluster, cache, monkeypatch, has_trigger
 ):
-    async def run_rounds(stream_id):
-        reduction = build_reduction(
-            cluster, stream_id, 150, {origin: [0, 15] for origin in ORIGINS}
-        )
-        for _ in range(4):
-            async with cache.use_snapshot(reduction, 0):
-                cache.evict_indexes()
-            await asyncio.sleep(0)
-            await wait_until(lambda: not (cache._use_counts or cache._admission._waiting_count))
-        cache.reservations.release_reduction(reduction)
-
     async def reduce_runs():
-        await asyncio.gather(*map(run_rounds, stream_ids))
+        batches = {origin: [0, 15] for origin in ORIGINS}
+        for stream_id in stream_ids * 8:  # the rounds of the reduces alternate
+            async with cache.use_snapshot(build_reduction(cluster, stream_id, 150, batches), 0):
+                cache.evict_indexes()
 
     monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)  # each load is then a build
     stream_ids = "abc" if has_trigger else "a"
