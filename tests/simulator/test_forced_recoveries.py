@@ -411,3 +411,24 @@ def test_store_from_before_the_removal_of_a_home_majority_is_refused(monkeypatch
         assert not cluster.metadata.is_in_order()
 
     simulate(steps, node_count=6)
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_retention_resumes_once_a_current_disk_returns_after_its_replacement(is_pinned):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_sealed_run(first)
+        third.kill_node()
+        if is_pinned:
+            await pin_run(first)
+        await recover_without_others(cluster, [third])
+        volume = first.file_system.export_volume()
+        first.file_system.restore_snapshot({})
+        await replace_disks(cluster, [second])
+        first.kill_node()
+        first.file_system.mount_volume(volume)
+        await start_machines([first])
+        await asyncio.sleep(60)
+        assert get_stored_run(cluster).is_deleted != is_pinned
+
+    simulate(steps, retention_seconds=30)

@@ -149,7 +149,8 @@ def _unmark_witness(run: Run, disk: JoiningDisk) -> Run:
     missing, name, home = run.missing_witnesses, disk.node_name, _get_home(run, disk.layout)
     if not (missing and name in missing.epochs and _is_awaited(missing, disk)):
         return run
-    missing = _remove_disk(missing, disk)
+    # A replacement after the recovery has cast none of the votes that the store may lack.
+    missing = _remove_disk(missing, disk, is_current=disk.is_current)
     has_other_home = not missing.epochs.keys() <= set(home.names)
     return replace(
         run,
@@ -159,9 +160,9 @@ def _unmark_witness(run: Run, disk: JoiningDisk) -> Run:
     )
 
 
-def _remove_disk(missing: MissingDisks, disk: JoiningDisk) -> MissingDisks:
+def _remove_disk(missing: MissingDisks, disk: JoiningDisk, *, is_current: bool) -> MissingDisks:
     epochs = {name: epoch for name, epoch in missing.epochs.items() if name != disk.node_name}
-    names = {disk.node_name} if disk.is_current and not disk.was_replaced else set()
+    names = {disk.node_name} if is_current else set()
     return replace(
         missing, epochs=epochs, current_names=tuple(sorted({*missing.current_names, *names}))
     )
@@ -193,7 +194,7 @@ def _unmark_replica(
     has_waited = is_blocked(stream) and not stream.accepted_losses
     if disk.was_replaced and not has_waited and subtract_batches(batches, missing.batches):
         return missing  # the stream may have served without those batches
-    missing = _remove_disk(missing, disk)
+    missing = _remove_disk(missing, disk, is_current=disk.is_current and not disk.was_replaced)
     unproven_names = set(stream.replicas).difference(missing.current_names)
     if not missing.epochs or len(unproven_names) < stream.majority:
         return None
