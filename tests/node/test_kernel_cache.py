@@ -68,3 +68,17 @@ def test_read_only_installation_caches_elsewhere_or_warns(tmp_path: Path) -> Non
     assert [run_kernel(), run_kernel()] == [("1 0", False), ("1 1", False)]
     (tmp_path / f"forkline-kernels-{os.getuid()}").chmod(0o777)
     assert run_kernel() == ("1 0", True)
+
+
+def test_kernel_with_zeroed_machine_code_is_cached_again(tmp_path: Path) -> None:
+    (create_package(tmp_path) / "constants.py").write_text("VALUE = 1")
+    command = [sys.executable, "-B", "-c", "import forkline.kernel"]
+    environment = os.environ | {"PYTHONPATH": str(tmp_path), "NUMBA_CACHE_DIR": str(tmp_path)}
+    subprocess.run(command, env=environment, check=True)
+    [path] = tmp_path.rglob("*.nbc")
+    content = bytearray(path.read_bytes())
+    offset = content.index(b"\x7fELF") + 64  # the code follows the ELF header
+    content[offset : offset + 64] = bytes(64)
+    path.write_bytes(content)
+    outputs = [subprocess.check_output(command, env=environment, text=True) for _ in range(2)]
+    assert outputs == ["1 0\n", "1 1\n"]  # the result, and the number of cache hits

@@ -18,23 +18,47 @@ from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
-from numba.core.caching import FunctionCache
+from numba.core.caching import FunctionCache, IndexDataCacheFile
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 _PACKAGE_DIRECTORY = Path(__file__).parents[1]
 _IMPORT_PATTERN = re.compile(r"^from forkline\.?([\w.]*) import (\([^)]*\)|.*)", re.MULTILINE)
+_CHECKSUM_SIZE = hashlib.sha256().digest_size
 _CACHE_FILE_ERRORS = (OSError, EOFError, ValueError, pickle.UnpicklingError)
 _FunctionCache: Any = FunctionCache  # has no type annotations
+_IndexDataCacheFile: Any = IndexDataCacheFile
+
+
+class _VerifiedCacheFile(_IndexDataCacheFile):  # type: ignore[misc]
+    """Stores each kernel with its key and a checksum: damaged machine code still unpickles."""
+
+    def save(self, key: Any, data: Any) -> None:
+        payload = self._dump((key, data))
+        super().save(key, hashlib.sha256(payload).digest() + payload)
+
+    def load(self, key: Any) -> Any:
+        if (content := super().load(key)) is None:
+            return None
+        checksum, payload = content[:_CHECKSUM_SIZE], content[_CHECKSUM_SIZE:]
+        if hashlib.sha256(payload).digest() != checksum:
+            return None
+        # Numba saves the index first, so after a failed save it can name another signature's file.
+        stored_key, data = pickle.loads(payload)
+        return data if stored_key == key else None
 
 
 class _BestEffortCache(_FunctionCache):  # type: ignore[misc]
-    """Numba does not fsync its cache, so a power loss can leave a file empty or truncated."""
+    """Numba does not fsync its cache, so a power loss can truncate a file or zero its blocks."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self._cache_file.__class__ = _VerifiedCacheFile
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         try:
             return super().load_overload(sig, target_context)
-        except _CACHE_FILE_ERRORS:
+        except Exception:  # unpickling a damaged index can raise any type
             with contextlib.suppress(OSError):
                 self.flush()  # overwrites the index, which `save_overload` reads
             return None
