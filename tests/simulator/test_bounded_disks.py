@@ -3,10 +3,13 @@
 import asyncio
 import errno
 import itertools
+import logging
 
 import msgspec
 import pytest
 
+from forkline.replication import reconciler
+from forkline.replication.archive_manager import ArchiveManager
 from tests.simulator import cluster as simulated_cluster
 from tests.simulator.disk import FileSystem, InjectedDiskError, SimulatedDisk
 from tests.simulator.reducers import SimulatedReducer
@@ -95,6 +98,7 @@ def test_archive_that_does_not_fit_is_built_again_only_with_more_space(monkeypat
         await asyncio.sleep(60)
         assert not list_paths(first, ".archive")
         assert len(written_paths) == len(cluster.machines)
+        assert log_levels.count(logging.WARNING) == len(cluster.machines)
         monkeypatch.setitem(globals(), "CAPACITY_BYTES", 3 * CAPACITY_BYTES)
         for machine in cluster.machines:
             machine.file_system.free_bytes = CAPACITY_BYTES
@@ -111,6 +115,8 @@ def test_archive_that_does_not_fit_is_built_again_only_with_more_space(monkeypat
         SimulatedReducer.compute_document,
         [],
     )
+    log_levels = []
+    monkeypatch.setattr(reconciler.logger, "log", lambda level, *_: log_levels.append(level))
     monkeypatch.setattr(SimulatedReducer, "compute_document", compute_small_document)
     monkeypatch.setattr(SimulatedDisk, "write", write_and_record)
     simulate(steps)
@@ -146,3 +152,25 @@ def test_drain_moves_an_archive_to_the_node_that_has_space(full_index):
         assert new_holders == {*holders[1:], *others}
 
     simulate(steps, node_count=5)
+
+
+@pytest.mark.parametrize("node_count", [4, 5])
+def test_drain_replaces_a_node_that_fills_after_it_was_chosen(monkeypatch, node_count):
+    async def steps(cluster):
+        async def fill_disk_and_commit(manager, moved, run):
+            if not full_machines:
+                name = moved.primary_stream.replicas[-1]
+                full_machines.extend(item for item in cluster.machines if item.host == name)
+                full_machines[0].file_system.free_bytes = RESERVED_BYTES // 10
+            await commit_move(manager, moved, run)
+
+        await create_sealed_run(cluster.machines[0])
+        holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
+        commit_move, full_machines = ArchiveManager._commit_move, []
+        monkeypatch.setattr(ArchiveManager, "_commit_move", fill_disk_and_commit)
+        await drain_node(cluster, holders[0])
+        await asyncio.sleep(30)
+        expected = {*cluster.machines} - {*full_machines, *holders[: node_count - 4]}
+        assert {item for item in cluster.machines if list_paths(item, ".archive")} == expected
+
+    simulate(steps, node_count=node_count)

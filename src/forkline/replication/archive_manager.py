@@ -511,6 +511,8 @@ class ArchiveManager:
         if membership.lacks_replicas(stream):
             self._replicating_ids.add(stream.stream_id)
         replicas = await self._plan_move(run, stream, membership)
+        if len(replicas) < len(stream.replicas) and membership.lacks_replicas(stream):
+            replicas = await self._replace_full_replicas(run, stream, membership, replicas)
         if len(replicas) <= len(stream.replicas):
             if replicas in ((), stream.replicas) and membership.lacks_replicas(stream):
                 raise UnavailableError(f"no node can take a copy of {stream.stream_id!r} yet")
@@ -534,6 +536,30 @@ class ArchiveManager:
             membership = membership._replace(nodes=nodes)
             replicas = max(stream.replicas, plan_next_replicas(run, stream, membership), key=len)
         return replicas
+
+    async def _replace_full_replicas(
+        self, run: Run, stream: Stream, membership: Membership, staying: tuple[str, ...]
+    ) -> tuple[str, ...]:
+        """Plan again as if those of `staying` that are full and lack the archive were draining.
+
+        Concurrent moves all choose a node before their copies fill it.
+        """
+        if stream.kind == "roster":
+            return staying
+        holders = {self._replica.name, *await self._find_holders(stream)}
+        members = membership.list_members(stream.replicas)
+        requests = {name: GetLoad() for name in members if name not in holders}
+        transport = self._context.transport
+        loads = await call_replicas(transport, requests, NodeLoad, CHECK_TIMEOUT_SECONDS)
+        full_nodes = {
+            name: replace(membership.nodes[name], membership="draining")
+            for name, load in loads.items()
+            if load.is_storage_full and name in membership.nodes
+        }
+        membership = membership._replace(nodes={**membership.nodes, **full_nodes})
+        replicas = await self._plan_move(run, stream, membership)
+        has_replacements = len(replicas) >= len(staying) and replicas != stream.replicas
+        return replicas if has_replacements else staying
 
     async def _commit_move(self, moved: Run, run: Run) -> None:
         if run.state == "open":  # cached values of the run name the archive's nodes

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from forkline.batch_sets import omit_unfinished_transactions
 from forkline.concurrency import Jobs, repeat_forever
-from forkline.errors import ForklineError, RunNotFoundError, UnavailableError
+from forkline.errors import ForklineError, RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.archive_placement import get_membership
@@ -98,6 +98,7 @@ class Reconciler:
             set()
         )  # those of `_pending_versions` that lack stored records
         self._reported_runs: set[str] = set()  # those of `_missing_archives` that were logged
+        self._storage_full_run_ids: set[str] = set()  # whose lack of disk space was logged
         self._inactive_stream_ids: dict[str, list[str]] = {}  # of the replayed log, by run ID
         self._has_swept = False
         # The damage may have interrupted a scrub, and is a reason for one in any case.
@@ -457,6 +458,9 @@ class Reconciler:
                 await self._runs.read_run(run_id)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
+            if isinstance(error, StorageFullError):
+                level = logging.DEBUG if run_id in self._storage_full_run_ids else level
+                self._storage_full_run_ids.add(run_id)
             logger.log(level, "run %s is not reconciled: %s", run_id, error)
             self._pending_versions[run_id] = self._pending_versions.pop(
                 run_id
@@ -472,6 +476,7 @@ class Reconciler:
                 self._pending_versions[run_id] = version
             self._missing_archives.discard(run_id)
             self._reported_runs.discard(run_id)
+            self._storage_full_run_ids.discard(run_id)
             self._mark_if_pending(run)
         finally:
             self._reconcile_events.pop(run_id).set()
