@@ -15,3 +15,18 @@ served the offered rate and sealed 10 runs.
 Acknowledgements are unchanged. The median seal takes 1.6 times as long for means, and 2.4 times for scores. The fixes were timed
 together, not alone. Those on a seal's path are the [check against the stored records](bugs/spilled-index-counts-twice.md), the
 witness's rollback journal, and the further readings of both methods. Higher rates were not measured.
+
+## With the fixes for old disks, restored stores and memory budgets
+
+The same method, with c33b77c as the candidate. The second candidate trial waited longest for the host's CPUs.
+
+| Figure | Means, 0.3.0 | Means, c33b77c | Scores, 0.3.0 | Scores, c33b77c |
+|---|---|---|---|---|
+| Ack p99, ms | (122.0) 29.1, 32.8, 29.4 | (28.8) 30.3, 31.5, 28.8 | (42.5) 30.0, 30.6, 30.6 | (48.8) 30.3, 31.2, 31.5 |
+| Median seal, ms | (92) 79, 93, 70 | (147) 152, 160, 142 | (112) 87, 86, 85 | (213) 211, 217, 205 |
+| Slowest seal, ms | (133) 110, 116, 104 | (175) 176, 183, 164 | (553) 115, 117, 131 | (357) 391, 305, 250 |
+| Read p99, ms | (90) 68, 82, 70 | (105) 166, 171, 153 | (454) 106, 96, 133 | (247) 211, 314, 201 |
+| CPU a record, us | (123) 89, 101, 90 | (97) 100, 105, 90 | (139) 117, 121, 117 | (141) 126, 129, 128 |
+
+The median seal now takes 1.9 times as long as in 0.3.0 for means, and 2.4 times for scores. New on its path are a second fsync
+for each write of a witness, and further readings of both methods.
