@@ -6,8 +6,8 @@
 
 **Cause.** The gate took the union of the filled runs and the amended run.
 
-**Fix.** Both stages also run on the amended records. A new worker among them lowers the missing count, except with a roster, which it may be
-outside. A test that only a late record names is not missing from the other side of a comparison, unless tests are missing already: one surplus
+**Fix.** Both stages also run on the amended records. A new worker among them lowers the missing count, if it is on the
+roster or the run has none. A test that only a late record names is not missing from the other side of a comparison, unless tests are missing already: one surplus
 worker would otherwise make a gate refuse two complete runs without a range.
 
 **Cost.** A run with late records and missing workers is filled twice.

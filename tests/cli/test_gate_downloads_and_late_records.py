@@ -93,3 +93,16 @@ def test_split_export_is_submitted_only_with_its_last_part(client, run_on_cluste
     )
     assert client.get_result(copy_id).record_set_digest == expected.record_set_digest
     run_on_cluster("check", copy_id, "--at-least=0.7")
+
+
+@pytest.mark.parametrize(("first_late_index", "exit_code"), [(90, 0), (100, 3)])
+def test_late_workers_replace_missing_ones_only_if_they_are_on_the_roster(
+    client, run_on_cluster, run_id, first_late_index, exit_code
+):
+    roster = [f"w{index}" for index in range(100)]
+    create_run(client, run_id, build_workers(range(90), "a", 9), roster=roster)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(
+            run_id, build_workers(range(first_late_index, first_late_index + 10), "a", 0)
+        )
+    run_on_cluster("check", run_id, "--at-least=0.7", exit_code=exit_code)

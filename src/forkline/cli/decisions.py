@@ -190,6 +190,15 @@ def _build_filled_gate(
         for source, result in zip(sources, results, strict=True)
         for survey in [source.survey]
     ]
+    for side, source in enumerate(sources):
+        if (
+            runs[side].late_records
+            and isinstance(source, RunSource)
+            and results[side].missing_worker_count
+        ):
+            runs[side] = dataclasses.replace(
+                runs[side], roster=source.client.get_roster(source.name)
+            )
     options = build_local_options(sources, arguments)
     return FilledGate(runs, options, assumptions, lambda side: sources[side].reread_records())
 

@@ -44,6 +44,7 @@ class GateInput:
     survey: SurveySummary = field(default_factory=SurveySummary)  # for the second stage
     conflict: str | None = None  # why its imported scores are not one measurement
     late_records: Sequence[bytes] = ()  # stored; of a run with expected workers
+    roster: Sequence[str] = ()  # read only for a run with `late_records`
 
 
 @dataclass(frozen=True)

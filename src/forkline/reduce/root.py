@@ -194,7 +194,12 @@ class Root:
         self, comparison: Comparison, request: CompareSelections
     ) -> Comparison:
         return await decide_verdicts(
-            comparison, request, self._read_buffers, self._cache, self._queues
+            comparison,
+            request,
+            self._read_buffers,
+            self._reader.read_roster,
+            self._cache,
+            self._queues,
         )
 
     async def survey_selection(self, request: SurveySelection) -> bytes:

@@ -77,6 +77,7 @@ async def decide_verdicts(
     comparison: Comparison,
     request: CompareSelections,
     read_buffers: _BufferReader,
+    read_roster: Callable[[Selection], Awaitable[list[str] | None]],
     cache: IndexCache,
     queues: ReduceQueues,
 ) -> Comparison:
@@ -97,6 +98,9 @@ async def decide_verdicts(
 
     async with queues.admit("verdict", cost_class, stream_id):
         runs = await _read_gate_inputs(comparison, request, read_buffers, cost)
+        for side, selection in enumerate((request.a, request.b)):
+            if runs[side].late_records:
+                runs[side] = replace(runs[side], roster=await read_roster(selection) or ())
         decide = partial(
             apply_default_gate, comparison, request.options, runs, pause=pause_for_urgent_work
         )

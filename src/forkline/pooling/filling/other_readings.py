@@ -17,6 +17,7 @@ from forkline.pooling.local_comparison import compare_reductions
 from forkline.pooling.methods import check_metric, compute_result
 from forkline.pooling.pool import LocalReduction, pool_stored
 from forkline.pooling.record_survey import RecordSurvey
+from forkline.records.canonical import read_path
 from forkline.results import Comparison, FilledEstimate, Result
 from forkline.run_gaps import count_missing_workers
 from forkline.schema import PoolingOptions
@@ -46,7 +47,9 @@ def list_estimates(
 def _amend_input(run: GateInput, result: Result, records: Sequence[bytes]) -> GateInput:
     """Return `run` with the `result` of its `records`, which include the late ones."""
     sealed, missing_count = run.result, count_missing_workers(run.result)
-    if sealed.missing_worker_count is None:  # With a roster, a late worker may be outside it.
+    if run.roster:
+        missing_count = len(set(run.roster).difference(read_path(item)[-1] for item in records))
+    elif sealed.missing_worker_count is None:
         missing_count = max(0, missing_count - (result.worker_count - sealed.worker_count))
     result = msgspec.structs.replace(
         result,
