@@ -17,6 +17,7 @@ import pytest
 from forkline import AsyncClient, Client, UnauthenticatedError
 from forkline.client import connection_pool, delivery
 from forkline.client.batches import RequestBatch, encode_batches
+from forkline.pooling.record_survey import RecordSurvey
 from forkline.server.http.responses import build_problem_response
 from forkline.settings import MIB
 from forkline.tokens import Claims
@@ -314,7 +315,8 @@ def test_expiry_is_final_only_if_the_clock_of_the_client_agrees(
 def test_gate_refuses_a_warning_of_a_later_release(start_node, warnings):
     result = msgspec.to_builtins(RESULT) | {"warnings": warnings, "state": "sealed"}
     run = build_run_document(state="sealed", sealed_at=2.0)
-    documents = {"r1": run, "result": result, "records": b""}
+    survey = msgspec.to_builtins(RecordSurvey([]).build_summary())
+    documents = {"r1": run, "result": result, "survey": survey}
     node = start_node(
         lambda request: encode_reply(200, documents[request.path.partition("?")[0].split("/")[-1]])
     )
