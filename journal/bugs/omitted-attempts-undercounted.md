@@ -13,6 +13,10 @@ retries outside it.
 **Fix.** Only tests that most workers hold are shared in the fill. Flat IDs are tests only for a worker without others.
 The suite is inferred from counts and verified for each worker. The whole run is filled.
 
+Another independent tester (a model) then found two more. Workers with private tests were given the majority's suite, so a worker that
+lacks more of it than it has omitted now keeps tests of its own. One prompt ID hid the suite of a baseline of means, so up to four IDs
+for each test now lead to the check of its records.
+
 **Cost.** Means with a flat list still count every ID as a test.
 
-**Test.** Four tests in `tests/cli/test_filled_runs.py`.
+**Test.** Tests in `tests/cli/test_filled_runs.py`.

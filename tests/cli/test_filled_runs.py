@@ -110,6 +110,18 @@ def test_baseline_may_send_its_suite_in_several_records():
     assert forkline.compare(build_seeds(5, 1), baseline).verdict == "a_higher"
 
 
+def test_split_baseline_of_means_may_list_a_prompt():
+    baseline = [
+        {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(part, 400, 2)}}
+        for seed in range(5)
+        for part in range(2)
+    ]
+    a, b = (list(map(convert_to_mean, side)) for side in (build_seeds(5, None), baseline))
+    for item in a + b:
+        item["evidence"]["prompt"] = ["system"]
+    assert "attempts" in forkline.compare(a, b, score_range=(0, 1)).verdict_reason
+
+
 def test_verdicts_allow_for_omitted_attempts(client, run_on_cluster, run_id):
     baseline = [
         {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}
@@ -146,6 +158,18 @@ def test_declared_overlap_does_not_merge_the_omitted_tests_of_shards():
     for item in records:
         item["scores"] = {test: score for test, score in item["scores"].items() if score}
     gated = gate_records(records, expected_worker_tests=50, assume_same_overlap=True)
+    assert gated.interval.lower <= filled.interval.lower + 1e-9
+
+
+def test_declared_overlap_does_not_give_a_minority_the_suite_of_the_majority():
+    rng, records = random.Random(0), []
+    for worker in range(40):
+        scores = {f"{max(worker, 23)}-{n}": int(rng.random() < 0.6) for n in range(100)}
+        records.append({"worker_id": f"w{worker}", "scores": scores})
+    filled = forkline.pool(records, score_range=(0, 1))
+    for item in records[24:]:
+        item["scores"] = {test: score for test, score in item["scores"].items() if score}
+    gated = gate_records(records, expected_worker_tests=100, assume_same_overlap=True)
     assert gated.interval.lower <= filled.interval.lower + 1e-9
 
 
@@ -229,3 +253,12 @@ def test_baseline_of_means_does_not_reweight_a_scored_run():
     assert forkline.pool(worse).interval.upper < forkline.pool(baseline).estimate
     assert forkline.compare(worse, baseline).verdict != "a_higher"
     assert forkline.compare(baseline, worse).verdict != "b_higher"
+
+
+def test_comparison_without_a_bound_refuses_before_it_fills(
+    client, run_on_cluster, run_id, monkeypatch
+):
+    create_run(client, run_id, build_records(BETTER), expected_workers=40)
+    create_run(client, f"{run_id}-b", build_records(BASELINE))
+    monkeypatch.delattr("forkline.cli.decisions._build_filled_gate")
+    run_on_cluster("compare", run_id, f"{run_id}-b", exit_code=4)

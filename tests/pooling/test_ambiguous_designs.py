@@ -127,3 +127,16 @@ def test_environments_of_most_workers_among_tool_outputs_are_covered(lacking_cou
         return [draw_record(rng, index, effects[index % 5]) for index in range(60)]
 
     assert_coverage(draw_records, 0)
+
+
+def test_names_do_not_decide_the_correlation_of_siblings_with_equal_means():
+    pass_counts = [13, 16, 17, 15, 18, 16, 16, 14, 17, 17, 12, 15, 15, 17, 15, 10, 14, 14]
+    pass_counts += [13, 14, 15, 11, 15, 15, 13, 12, 13, 16, 15, 14, 13, 11, 15, 15, 16, 12]
+    widths = []
+    for seed in range(30):
+        names, records = np.random.default_rng(seed).permutation(100).astype(str).tolist(), []
+        for n, count in enumerate(pass_counts):
+            lineage = [names[40], names[41], names[50 + n % 8]][: 1 + n // 2]
+            records.append(build_shard(names[n], 20 * n, np.arange(20) < count, lineage=lineage))
+        widths.append(get_width(pool(records).interval))
+    assert max(widths) == pytest.approx(min(widths))

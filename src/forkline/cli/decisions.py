@@ -334,6 +334,8 @@ def compare_runs(
             for source in sources:
                 source.check_sealed()
             comparison, filled, gated = compute_comparison(), None, None
+            for source in sources:  # A refusal does not wait for the verdict's fills.
+                source.check_complete(options.allow_incomplete)
         if filled or not _has_final_verdicts(comparison, assumptions):
             results = [comparison.a, comparison.b]
             filled = filled or _build_filled_gate(sources, results, arguments, assumptions)

@@ -49,7 +49,8 @@ class _FillCost:
         else:
             return
         raise RunIncompleteError(
-            f"the runs may lack scores, and filling them in {excess}; use `forkline compare`"
+            f"the runs may lack scores, and filling them in {excess}; use `forkline compare` "
+            "with `--at-least 0`"
         )
 
 

@@ -29,6 +29,9 @@ from forkline.schema import PoolingOptions
 if TYPE_CHECKING:
     from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
 
+# The `distinct_evidence` of means also counts prompts and other IDs.
+_MAX_IDS_PER_SUITE_TEST = 4
+
 
 def _include_bounds(gated: GateInterval, bounds: Sequence[float]) -> GateInterval:
     old = gated.interval
@@ -41,9 +44,10 @@ def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
     worker_count, suite_size = run.result.worker_count, other.survey.min_worker_test_count
     has_suite = other.survey.has_equal_tests
     if not has_suite and other.result.distinct_evidence:  # Its workers may send several records.
-        suite_size = other.result.distinct_evidence.count
+        id_count = other.result.distinct_evidence.count
+        suite_size = min(id_count, other.survey.total_test_count // other.result.worker_count)
         has_suite = (
-            other.survey.total_test_count >= other.result.worker_count * suite_size
+            id_count <= suite_size * (1 if other.result.metrics else _MAX_IDS_PER_SUITE_TEST)
             and run.survey.total_test_count < worker_count * suite_size
         )
     return (

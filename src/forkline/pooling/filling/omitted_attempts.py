@@ -35,7 +35,8 @@ def list_omitted_attempts(
     """Return, by worker index, the tests with which a worker has `expected_count`.
 
     They are its own. If the run has no more tests than one worker should, they are first the tests
-    of the run that it lacks. With `has_same_overlap`, they are first those that most workers hold.
+    of the run that it lacks. With `has_same_overlap`, they are first those that most workers hold,
+    unless those and its other tests exceed `expected_count`.
 
     Raises:
         LimitExceededError: They are too many to fill in.
@@ -55,7 +56,8 @@ def list_omitted_attempts(
     tags, omitted, affects_slice = build_unknown_tags(options), {}, False
     is_shared = has_same_overlap and is_one_suite
     for index, count in counts.items():
-        values = candidates[~np.isin(candidates, run.test_hashes[index])][:count].tolist()
+        lacking = candidates[~np.isin(candidates, run.test_hashes[index])]
+        values = lacking.tolist() if len(lacking) <= count else []  # else it has another suite
         prefix = "missing test" if is_shared else f"missing test of worker {index}:"
         tests = [all_named[value][0] for value in values]
         tests += [AbsentTest(f"{prefix} {n}", tags) for n in range(count - len(values))]

@@ -103,6 +103,7 @@ def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Flo
     depths, ancestors = np.zeros_like(nodes), nodes
     while ancestors.any():
         depths, ancestors = depths + (ancestors > 0), np.maximum(0, parents[ancestors])
+    rounding_error = 1e-9 * np.abs(means).max()
     means = means - compute_mean(weights, means)
     variance, degrees_of_freedom, correlations = 0.0, 1, []
     for depth in range(depths.max(), -1, -1):
@@ -116,7 +117,8 @@ def fit_siblings(parents: Integers, nodes: Integers, weights: Floats, means: Flo
             variance = sum_ordered(np.square(residuals)) / (degrees_of_freedom * len(groups))
         sizes = weights[is_child] * (counts / fork_weights)[groups]
         if np.abs(sizes - 1).max() > _MAX_EVEN_DEVIATION:
-            pair = correlate_sizes(groups, sizes, residuals)
+            # Two siblings with equal means would have the correlation of their rounding errors, 1.
+            pair = correlate_sizes(groups, sizes, residuals * (np.abs(residuals) > rounding_error))
             correlations.append((pair, len(groups) - len(forks)))
         nodes = np.r_[nodes[~is_child], parents[forks]]
         depths = np.r_[depths[~is_child], np.full(len(forks), depth - 1)]
