@@ -2,18 +2,20 @@
 
 import asyncio
 import errno
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 import forkline
 from forkline.node.linux_host import LinuxHost, remove_memory_files_on_exit
+from forkline.replication.recovery.checkpoints import Checkpointer
 from forkline.replication.recovery.disk_history import Checkpoint
 from forkline.replication.recovery.local_checkpoint import SLOT_PATHS, LocalCheckpoint, decode_slot
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
 from tests.cluster.helpers import wait_until
 from tests.cluster.test_restored_files import RECORDS, run_shell, simulate_reboot, start_and_seal
+from tests.storage.test_batch_store import build_batch, open_store, write_batches
 
 
 def has_recorded_ctimes(node):
@@ -81,3 +83,24 @@ def test_only_the_memory_of_discarded_directories_is_removed(tmp_path):
         for host in hosts:
             host.publish_memory()
     assert [h.read_memory(h.identify_process().memory_name).get_epoch() for h in hosts] == [0, 1]
+
+
+def test_attribute_change_is_stored_with_the_current_positions(tmp_path):
+    """The periodic checkpoint may be waiting for the store, with positions that old files reach."""
+    (tmp_path / IDENTITY_PATH).write_text("{}")
+    process = LinuxHost(str(tmp_path)).identify_process()
+    checkpoint = Checkpoint(epoch=1, directory_id="d", process=process)
+    host = Mock(wait_for_attribute_change=AsyncMock(side_effect=[1, EOFError]))
+
+    async def record_change():
+        local = LocalCheckpoint(LocalDisk(str(tmp_path)))
+        await local.write(checkpoint)
+        await write_batches(tmp_path, [build_batch("x#0", 0)])
+        async with open_store(tmp_path) as (store, _):
+            streams = Mock(plan_history=Mock(return_value=None))
+            checkpointer = Checkpointer(Mock(), store.log, streams, checkpoint, local)
+            with pytest.raises(EOFError):
+                await checkpointer.record_attribute_changes(host)
+        assert not local.is_log_intact({})
+
+    asyncio.run(record_change())

@@ -1,6 +1,8 @@
 """Without the store, a copy from a clean stop cannot prove that its original never ran again."""
 
 import asyncio
+import errno
+from unittest.mock import Mock
 
 import pytest
 
@@ -82,5 +84,22 @@ def test_recovery_needs_permission_only_for_a_majority_of_backups(restored_count
         else:
             assert not cluster.metadata.is_in_order()
             assert "--allow-missing-nodes" in str(cluster.machines[0].exit_error)
+
+    simulate(steps)
+
+
+def test_backups_that_were_restored_in_place_on_full_disks_clear_no_mark():
+    async def steps(cluster):
+        *majority, survivor = cluster.machines
+        inodes = [machine.file_system.inode for machine in majority]
+        await restore_old_backups(cluster, 2)
+        for machine, inode in zip(majority, inodes, strict=True):
+            machine.file_system.inode = inode
+            error = OSError(errno.ENOSPC, "No space left on device")
+            machine.kernel.detect_restored_files = Mock(side_effect=error)
+        await recover_without_others(cluster, [survivor])
+        await start_machines(cluster.machines)
+        for run_id in RUN_ID, "sealed":
+            assert (await get_run(survivor, run_id)).lost_disks == ["n0", "n1"]
 
     simulate(steps)

@@ -97,15 +97,26 @@ class Checkpointer:
         ctime_ns = self._checkpoint.process.restored_at_ns
         while True:
             ctime_ns = await host.wait_for_attribute_change(ctime_ns)
-            self._log.has_changed.set()  # the current positions expose files that were overwritten
-            await self._local_checkpoint.record_attribute_change(ctime_ns)
+            # Only the current positions expose files that were overwritten.
+            checkpoint, _ = self._prepare_checkpoint(is_final=self._checkpoint.is_final)
+            self._log.has_changed.set()
+            await self._local_checkpoint.record_attribute_change(ctime_ns, checkpoint)
 
     async def write_checkpoint(self, *, is_final: bool) -> None:
         released_segments = self._log.released_segments.copy()
+        checkpoint, history = self._prepare_checkpoint(is_final=is_final)
+        await self._local_checkpoint.write(checkpoint)
+        await self._commit_writes(encode_writes(self._context.settings.name, checkpoint, history))
+        if history is not None:
+            self._streams.adopt_history(history)
+        if released_segments and not is_final:
+            await self._log.recycle_segments(released_segments)
+
+    def _prepare_checkpoint(self, *, is_final: bool) -> tuple[Checkpoint, DiskHistory | None]:
         history = self._streams.plan_history()
         positions = list(self._log.positions.values())
-        numbers = [*self._log.positions, *(segment.number for segment in released_segments)]
-        checkpoint = self._checkpoint = replace(
+        numbers = [*self._log.positions, *(s.number for s in self._log.released_segments)]
+        self._checkpoint = replace(
             self._checkpoint,
             positions=positions,
             last_segment_number=max([self._checkpoint.last_segment_number or 0, *numbers]),
@@ -113,12 +124,7 @@ class Checkpointer:
         )
         if history is not None:
             self._local_checkpoint.lost_batches = history.lost_batches
-        await self._local_checkpoint.write(checkpoint)
-        await self._commit_writes(encode_writes(self._context.settings.name, checkpoint, history))
-        if history is not None:
-            self._streams.adopt_history(history)
-        if released_segments and not is_final:
-            await self._log.recycle_segments(released_segments)
+        return self._checkpoint, history
 
     async def _commit_writes(self, writes: dict[str, bytes]) -> None:
         registry, name = self._context.registry, self._context.settings.name

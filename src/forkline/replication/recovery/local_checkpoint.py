@@ -115,11 +115,10 @@ class LocalCheckpoint:
             return False
         return (own.epoch, own.process) == (stored.epoch, stored.process)
 
-    async def record_attribute_change(self, ctime_ns: int) -> None:
+    async def record_attribute_change(self, ctime_ns: int, checkpoint: Checkpoint) -> None:
         """Keep the next start from taking the ctimes up to `ctime_ns` for a restore."""
         self._observed_ctime_ns = ctime_ns
-        if self._slot:
-            await self.write(self._slot.checkpoint)
+        await self.write(checkpoint)
 
     async def record_witness_write(self, write_count: int) -> None:
         """Call it after the table's fsync, and before any reply that depends on that."""

@@ -133,6 +133,7 @@ async def open_witness(
     witness = Witness(context, copies, archives)
     disk = archives.disk
     is_copy = await disk.run(functools.partial(is_copied_directory, disk, process))
+    is_copy |= local_checkpoint.has_unmarked_restore
     recovery = _Recovery(
         context, node, witness, batches, archives, local_checkpoint, serve, is_copy=is_copy
     )
