@@ -291,3 +291,15 @@ One slowness was seen and left. In the second history, from 25 s after the last 
 median of 0.1 s, and at most 0.55 s. With a `partition_count` of 2, 3 and 7 the medians were 0.7, 7.6 and 3.1 s, and some reads of each
 reached the driver's timeout of 12 s, although the runs had at most a few thousand records. The first history shows it too. The likely cause is that a reducer
 computes one partitioned poll at a time, and the driver polls about nine such runs. That was not profiled.
+
+## Simulation without most excuses
+
+| Commit | Seeds | Failed |
+|---|---|--:|
+| 3c42d03 | 20,000 random, from 44,000,000 | 0 |
+| 7077417 | 20,000 random, from 46,000,000 | 0 |
+| 7077417 | 500 for each of 44 directed faults, from 45,001,000 in steps of 1,000 by name | 0 |
+
+A seed no longer ends at an undetectable violation. [The simulator's limits](../docs/simulator.md) list what it still excuses.
+Between the two commits, an independent tester (a model) found two silent losses on real processes that no seed had shown:
+[a backup on a full disk](bugs/backup-on-full-disk-counts-as-current.md) and [old files under a running node](bugs/polled-ctime-hides-restored-log.md).
