@@ -13,6 +13,7 @@ import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
+from forkline.storage.sqlite_wal import find_wal_damage
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
 # Free pages in the file, and as much journal, let small writes succeed on a full disk.
@@ -128,6 +129,9 @@ class SqliteTable:
                 raise CorruptDataError(f"{self._path}: {error}") from error
 
     def _open_database(self) -> sqlite3.Connection:
+        wal_path = Path(f"{self._path}-wal")
+        if wal_path.exists() and (offset := find_wal_damage(wal_path.read_bytes())) is not None:
+            raise CorruptDataError(f"{wal_path}: invalid checksum or salt at offset {offset}")
         self._path.touch(mode=0o600)
         connection = sqlite3.connect(self._path, check_same_thread=False)
         try:

@@ -1,0 +1,59 @@
+"""The WAL that a killed process of an earlier release has left beside its table."""
+
+import random
+from contextlib import closing
+
+import pytest
+
+from forkline.errors import CorruptDataError
+from forkline.storage.sorted_table import SqliteTable
+
+HEADER_BYTES, FRAME_BYTES = 32, 24 + 4096
+
+
+@pytest.fixture(params=["new", "reused"])
+def files(request, tmp_path):
+    """The database, its WAL, and the size of the WAL's frames since its last reset."""
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write({"run": b"new"})
+        table._connection.execute("PRAGMA journal_mode = WAL").fetchall()
+        if request.param == "reused":
+            table.write({"run": bytes(100_000)})
+            table.write({"run": b""})
+            table._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+        table.write({"run": b"open"})
+        table.write({"run": b"sealed"})
+        database, wal = ((tmp_path / name).read_bytes() for name in ("table", "table-wal"))
+        [(_, frame_count, _)] = table._connection.execute("PRAGMA wal_checkpoint").fetchall()
+    return database, wal, HEADER_BYTES + frame_count * FRAME_BYTES
+
+
+def scan_files(directory, database, wal):
+    (directory / "killed").write_bytes(database)
+    (directory / "killed-wal").write_bytes(wal)
+    with closing(SqliteTable(directory / "killed")) as table:
+        return table.scan("", "z", 1)
+
+
+def test_intact_wal_is_replayed(tmp_path, files):
+    database, wal, used_bytes = files
+    for content in wal, wal[:used_bytes] + wal[HEADER_BYTES:][:100]:  # an unfinished append
+        assert scan_files(tmp_path, database, content) == {"run": b"sealed"}
+
+
+def test_flipped_bit_is_detected(tmp_path, files):
+    database, wal, used_bytes = files
+    rng, last_frame_offset = random.Random(0), used_bytes - FRAME_BYTES
+    header_offsets = [*range(HEADER_BYTES), *range(last_frame_offset, last_frame_offset + 24)]
+    for offset in header_offsets + rng.sample(range(used_bytes), 30):
+        content = bytearray(wal)
+        content[offset] ^= 1 << rng.randrange(8)
+        with pytest.raises(CorruptDataError, match="killed-wal"):
+            scan_files(tmp_path, database, content)
+
+
+def test_zeroed_frame_before_another_is_detected(tmp_path, files):
+    database, wal, _ = files
+    content = wal[:HEADER_BYTES] + bytes(FRAME_BYTES) + wal[HEADER_BYTES + FRAME_BYTES :]
+    with pytest.raises(CorruptDataError, match=f"offset {HEADER_BYTES}"):
+        scan_files(tmp_path, database, content)
