@@ -16,3 +16,12 @@ that 0.3.0 stored.
 **Cost.** An unpin that only given-up disks knew must be repeated.
 
 **Test.** `test_edits_after_a_forced_recovery_outrank_those_of_a_returning_disk` in `tests/simulator/test_returning_disks.py`.
+
+## Label edits that 0.3.0 has stored
+
+They have no generation, so a disk that returned after the upgrade still undid them. If 0.3.0 made one of the last two forced recoveries, labels
+that were ever edited now stay as the store has them. The store cannot tell whether its edit preceded that recovery, so an edit that only the
+given-up disks knew then stays lost, as the operator had accepted. Labels without an edit still take the disk's.
+
+`test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk` shows both. Its first version let 0.4.0 make the recovery and 0.3.0 the later edit, which
+cannot happen: 0.3.0 does not open upgraded data.

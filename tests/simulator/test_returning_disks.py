@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from forkline.errors import RunSealedError
 from forkline.metadata.model import Run, decode_value
 from forkline.metadata.registry import RUNS_PREFIX
+from forkline.replication.witness import metadata_recovery
 from forkline.storage.archive_store import ArchiveStore
 from tests.simulator.network import Blockage
 from tests.simulator.reducers import create_record
@@ -300,4 +301,31 @@ def test_open_run_that_one_returning_disk_restores_lists_the_other_disks_as_lost
         await start_machines([first])
         assert second.node_name in get_stored_run(cluster).lost_disks
 
+    run_steps(steps)
+
+
+@pytest.mark.parametrize(("later_edits", "expected"), [([True], "True"), ([], "False")])
+def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(monkeypatch, later_edits, expected):
+    def force_legacy_generation(generation, *_):
+        return replace(generation, last_forced_number=generation.number)
+
+    def advance_legacy_version(version, _, *, has_changed):
+        return version + has_changed
+
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await archive_run(cluster)
+        third.kill_node()
+        await apply_edits(first, [True, False])
+        await recover_from_third_node(cluster)
+        volume, _ = (delete_files(machine, "") for machine in (first, second))
+        await start_machines(cluster.machines)
+        await apply_edits(third, later_edits)
+        monkeypatch.undo()  # the upgrade
+        await return_volume(first, volume)
+        info = await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
+        assert info.labels == {"a": expected}
+
+    monkeypatch.setattr(metadata_recovery, "force_generation", force_legacy_generation)
+    monkeypatch.setattr("forkline.service.lifecycle.advance_edit_version", advance_legacy_version)
     run_steps(steps)

@@ -6,10 +6,16 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from forkline.metadata.history import has_facts, list_facts_with_result
+from forkline.metadata.history import (
+    EDITS_PER_GENERATION,
+    advance_edit_version,
+    has_facts,
+    list_facts_with_result,
+)
 from forkline.metadata.model import EPOCHS_PER_FORCED_RECOVERY, Generation, Run, Stream
 from forkline.replication.witness.missing_disks import is_blocked
 
+MIN_CLOCK_NUMBER = 2**16  # 0.3.0 numbered its recoveries from 1
 MAX_CLOCK_NUMBER = 2**32 - 2**16  # an edit version has 32 bits for the number of its generation
 
 
@@ -32,6 +38,21 @@ def force_generation(
         complete_names=tuple(sorted(complete_names)),
         base_epoch=base_epoch + rng.randrange(epoch_count // 2),
     )
+
+
+def advance_legacy_label_version(stored: Run, generation: Generation) -> Run:
+    """Return `stored` with a `label_version` that outranks a returning disk's, if it may have to.
+
+    0.3.0 stored no generation in it, so after a forced recovery by 0.3.0 any edit may be later.
+    """
+    if generation.base_epoch:  # 0.4.0 made the last one, and takes such numbers from the clock
+        has_legacy_recovery = 0 < generation.previous_forced_number < MIN_CLOCK_NUMBER
+    else:
+        has_legacy_recovery = generation.last_forced_number > 0
+    if not (has_legacy_recovery and 0 < stored.label_version < EDITS_PER_GENERATION):
+        return stored
+    version = advance_edit_version(stored.label_version, generation, has_changed=False)
+    return replace(stored, label_version=version)
 
 
 def merge_returning_copy(own: Run, stored: Run, *, was_replaced: bool) -> Run | None:

@@ -56,7 +56,11 @@ from forkline.replication.recovery.blockers import advise_start
 from forkline.replication.recovery.hosts import ProcessIdentity
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.witness.copied_directory import is_copied_directory
-from forkline.replication.witness.forced_recovery import force_generation, merge_returning_copy
+from forkline.replication.witness.forced_recovery import (
+    advance_legacy_label_version,
+    force_generation,
+    merge_returning_copy,
+)
 from forkline.replication.witness.missing_disks import (
     JoiningDisk,
     mark_missing_disks,
@@ -610,7 +614,8 @@ class _Recovery:
                 for s in stored.streams
             )
             marked = mark_other_disks(own, disk)
-            if (merged := merge_returning_copy(marked, stored, was_replaced=was_replaced)) is None:
+            ranked = advance_legacy_label_version(stored, self._registry.generation)
+            if (merged := merge_returning_copy(marked, ranked, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
                 logger.warning("adding this disk's value of run %s to the store", own.run_id)
