@@ -22,6 +22,7 @@ from forkline.schema import (
     RunConfig,
     RunFilter,
     RunInfo,
+    RunRequest,
     get_method_fields,
 )
 
@@ -95,10 +96,15 @@ def convert_document(fields: Mapping[str, object], document_type: type[DocumentT
         raise InvalidRequestError(
             f"invalid {field}={reprlib.repr(fields[field])}: {match['reason']}", field=field
         ) from None
-    return _normalize_names(document)
+    try:
+        return validate_names(document)
+    except InvalidRequestError:
+        if isinstance(document, RunRequest):
+            return document  # 0.3.0 stored such names; `Lifecycle.create_run` refuses a new run
+        raise
 
 
-def _normalize_names(document: DocumentT) -> DocumentT:
+def validate_names(document: DocumentT) -> DocumentT:
     """Convert the metrics and tags in the options of the method as those in records are."""
     if not isinstance(document, MethodOptions) or isinstance(document, RestoredRunRequest):
         return document

@@ -159,7 +159,7 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     worker_count: int | None = None  # distinct workers
     missing_worker_count: int | None = None  # of `expected_workers`, by ID if there is a roster
     reported_worker_count: int | None = None  # of `expected_workers`; without it, `worker_count`
-    # Sealed without expected workers, or it has `lost_disks` in its result or the label GAP_LABEL.
+    # Sealed without expected workers, or sealed and has `lost_disks`, or has the label GAP_LABEL.
     is_incomplete: bool = False
     # This and the next four are of the sealed result.
     estimate: float | None = None
@@ -169,6 +169,7 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     missing_scores: MissingScores | None = None
     has_late_records: bool
     is_pinned: bool = False  # exempt from retention
+    may_lack_pin: bool = False  # only given-up disks may know of a pin, so retention keeps it too
     roster_digest: str | None = None  # None without a roster
     lost_disks: list[str] = []  # as in a result, but for the late records too
     score_range: ScoreRange | dict[str, ScoreRange] | None = None
@@ -254,6 +255,7 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
     labels: _Labels
     is_pinned: bool
+    may_lack_pin: bool = False
     owner: RestoreOwner | None = None
     is_deleted: bool = False  # delete the run instead, unless it has served a client
 

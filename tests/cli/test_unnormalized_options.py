@@ -2,10 +2,12 @@
 
 import json
 
+import pytest
 from msgspec.structs import replace
 
 from forkline.backup import restore_backup, write_backup
 from forkline.backup.backup_files import Manifest, encode_manifest, read_manifest
+from forkline.errors import InvalidRequestError
 
 NAME = "pre\u0301cision"
 OPTIONS = {
@@ -14,7 +16,7 @@ OPTIONS = {
     "score_range": {"score_range": {NAME: (0, 0.5)}},  # which has refused no score
 }
 INVALID_OPTIONS = {
-    "many_marks": {"cluster_by": "q" + "\u0301" * 40},
+    "many_marks": {"cluster_by": "e" + "\u0301" * 40},
     "equal_keys": {"score_range": {NAME: (0, 0.5), "pr\xe9cision": (0, 1)}},
 }
 RECORD = {
@@ -47,6 +49,10 @@ def test_runs_keep_their_sealed_bytes_and_can_be_sealed_backed_up_and_restored(
         result = upgraded.seal(run_id)
         assert (result.estimate, result) == (0.5, upgraded.get_result(run_id))
         assert upgraded.get_explanation(f"sealed-{run_id}").sealed_result.method == "earlier"
+    for name, item in INVALID_OPTIONS.items():
+        assert upgraded.create_run(f"sealed-{name}", **item).state == "sealed"
+        with pytest.raises(InvalidRequestError, match="Unicode form NFC"):
+            upgraded.create_run("new", **item)
     assert not write_backup(upgraded, tmp_path).failures
     assert not restore_backup(restored, tmp_path).restore_errors
     for client in upgraded, restored:

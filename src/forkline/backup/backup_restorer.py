@@ -218,7 +218,9 @@ def _add_content(
     needs_seal = content.result != entry.result
     needs_owner = target.is_restoring or missing_ids or needs_seal
     owner = _build_owner(directory, entry) if needs_owner else None
-    completion = RestoreCompletion(labels=run.labels, is_pinned=run.is_pinned, owner=owner)
+    completion = RestoreCompletion(
+        labels=run.labels, is_pinned=run.is_pinned, may_lack_pin=run.may_lack_pin, owner=owner
+    )
     restoration = RunRestoration(
         created_at=run.created_at, lost_disks=run.lost_disks, auto_seal=run.auto_seal
     )

@@ -202,6 +202,7 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     missing_witnesses: MissingDisks | None = None  # those of its home group
     may_lack_late_streams: bool = False  # they are a majority, which may have known its seal
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
+    is_restored_with_uncertain_pin: bool = False  # its backup had `may_lack_pin`; until a pin edit
 
     def __post_init__(self) -> None:
         """Releases before 0.3.0 stored no kinds: a stream's index gave its kind."""
@@ -222,8 +223,10 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def may_lack_pin(self) -> bool:
-        """Whether its last pin or unpin may be known to `missing_witnesses` alone."""
-        return self.missing_witnesses is not None and self.pin_version <= self.uncertain_pin_version
+        """Whether its last pin or unpin may be known to given-up disks alone."""
+        return self.is_restored_with_uncertain_pin or (
+            self.missing_witnesses is not None and self.pin_version <= self.uncertain_pin_version
+        )
 
     @property
     def lost_disks(self) -> list[str]:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from forkline.concurrency import Coalescer
 from forkline.context import NodeContext
-from forkline.documents import convert_document
+from forkline.documents import convert_document, validate_names
 from forkline.errors import (
     ConflictError,
     RunDeletedError,
@@ -125,6 +125,7 @@ class Lifecycle:
             self._registry.find_run(run_id), self.context.directory.refresh()
         )
         if run is None:
+            config = config if is_restoring else validate_names(config)
             run = await self._place_run(run_id, config, created_at, nodes, is_restoring)
         run = await self.runs.confirm_run(run)
         configs = require_live(run).config, config
@@ -214,7 +215,7 @@ class Lifecycle:
             version = advance_edit_version(
                 run.pin_version, self._registry.generation, has_changed=run.is_pinned != is_pinned
             )
-            return replace(run, pin_version=version)
+            return replace(run, pin_version=version, is_restored_with_uncertain_pin=False)
 
         require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
 
