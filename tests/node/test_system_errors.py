@@ -1,6 +1,7 @@
 """A node needs only its data directory, repairs what it can rebuild, and outlives an OS error."""
 
 import asyncio
+import configparser
 import errno
 import json
 import os
@@ -115,3 +116,17 @@ def test_free_inodes_limit_the_free_bytes(
     )
     monkeypatch.setattr(os, "statvfs", lambda _: status)
     assert LocalDisk(str(tmp_path)).get_free_bytes() == expected_bytes
+
+
+def test_memory_file_is_created_by_a_python_without_memfd_create(monkeypatch):
+    monkeypatch.delattr(os, "memfd_create", raising=False)
+    body = json.dumps({"roster": [f"worker-{index}" for index in range(2000)]}).encode()
+    config, _ = asyncio.run(DocumentDecoder().decode_run_request(body))
+    assert config.expected_workers == 2000
+
+
+@pytest.mark.parametrize("name", ["forkline.service", "forkline-etcd.service"])
+def test_systemd_restarts_a_unit_without_a_limit(name):
+    unit = configparser.ConfigParser(strict=False, interpolation=None)
+    unit.read_string((Path(__file__).parents[2] / "deploy" / name).read_text())
+    assert unit["Unit"]["StartLimitIntervalSec"] == "0"
