@@ -12,8 +12,9 @@ has retired the stream, or is removed.
 
 - A new or cloned disk proves nothing about its node's previous process, which can form a majority with a peer that is cut off. Waiting for its
   recovery would make a run with lost disks undeletable, so it counts if all replicas answer.
-- A full disk retires the stream in memory. Its next start reads the tombstone from etcd, so it forgets it if etcd is
-  also restored while the home group is down.
+- A disk that is too full for the tombstone creates an empty file with the run's ID, and refuses a store without that deletion until it has
+  stored the tombstone. At first it retired the stream only in memory, and served it again after a restart on a restored etcd. Requiring the
+  tombstone itself would refuse the deletion that frees the disk. Without a free inode either, the deletion gets 507.
 - A list needs only the home group to store a tombstone, so a pending deletion blocks none.
 
 The simulator had also excused a backup that lacked a run whose unconfirmed deletion a restore had undone between its two lists. Such a tombstone

@@ -10,7 +10,10 @@
 **Fix.** A value includes another only if its log of label requests continues the other's. Of two that have forked, the recovery takes the one
 that a majority may have stored, and waits for missing nodes if both may have been.
 
-**Cost.** If the deciding disk is lost, such a fork needs `--allow-missing-nodes`. The log has the last 64 requests, so a fork is missed after more
-refused edits of one run than that.
+The log has the last 64 requests, and at first more refused edits than that hid the fork. Now no commit builds on a value whose log has a multiple of
+32 requests, until a majority of the home group has compared it with its copies. So a forked log stops growing before the fork leaves it.
+
+**Cost.** If the deciding disk is lost, such a fork needs `--allow-missing-nodes`. A change that follows every 32nd label request
+takes one more round trip to the home group.
 
 **Test.** `test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one` in `tests/simulator/test_restored_sealed_runs.py`.

@@ -15,7 +15,8 @@ store, that commit succeeds only if it is true there too.
 | A token before each write of the disk | Not built. Every confirmation would wait for another commit, which any concurrent change fails |
 | Tokens in the background, with an index of uncovered copies on the disk | Chosen. A vote on the whole store compares those few copies directly |
 | A missing token marks the store as stale | No. An old disk, or a snapshot that lacks only the token, would stop the cluster. The node compares all its copies instead |
-| Refuse every such vote while thousands of copies are uncovered | Built, and narrowed to handoffs: with 30,000 runs to copy, a list failed for 30 s. During such a backlog a list relies on the anchors and the last token, and the chain finds a loss when it reaches the run |
+| Refuse every such vote while thousands of copies are uncovered | Built, and narrowed to handoffs: with 30,000 runs to copy, a list failed for 30 s. A list then relied on the anchors and the last token, and could show an old pin |
+| During such a backlog, a list's final audit compares the copies of the runs that it has read | Chosen. It costs each node one read of etcd for each of those runs, and nothing without a backlog |
 | Compare values, not revisions | No. One member's damaged value would make etcd's members decide the txn differently. Another value at a covered revision leaves a notification, for which the poller now reads etcd |
 
 **Cost.** Each node commits once for 100 changed runs, and at least twice a second while runs change; an idle node reads one more key in its poll.

@@ -17,6 +17,8 @@ from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
     delete_files,
+    list_paths,
+    recover_store,
     remove_node,
     start_machines,
     submit_records,
@@ -144,3 +146,30 @@ def test_random_deletions_behind_partitions_find_replicas_that_still_serve():
         pytest.raises(PromiseViolationError, match="after the run was deleted"),
     ):
         run_seeds(500)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_full_replicas_remember_a_deletion_across_a_restart(is_restored):
+    async def steps(cluster):
+        run_id, replicas, home = await create_run_outside_home(cluster)
+        await asyncio.sleep(3)
+        image, free_bytes = cluster.metadata.take_image(), replicas[0].file_system.free_bytes
+        for machine in replicas:
+            machine.file_system.free_bytes = 0
+        await delete_run(home[0], run_id)
+        for machine in home:
+            machine.kill_node()
+        for machine in replicas:
+            machine.kill_replica()  # its ingress keeps the cached run
+            machine.file_system.free_bytes = free_bytes
+        if is_restored:
+            cluster.replace_store(image)
+        await start_machines(replicas)
+        if not is_restored:  # otherwise the replicas must have refused the store
+            assert await get_outcome(submit_records(replicas[0], [1], run_id)) != "ok"
+        assert cluster.metadata.is_in_order() != is_restored
+        await recover_store(cluster, cluster.metadata.take_image())
+        await assert_is_deleted(replicas[0], run_id)
+        assert not any(list_paths(machine, ".deleted") for machine in replicas)
+
+    simulate(steps, node_count=6)

@@ -3,6 +3,7 @@
 import pytest
 
 from forkline.schema import RunFilter
+from forkline.service.request_guard import MAX_LOGGED_KEYS
 from tests.simulator.test_recovery_faults import RUN_ID, call_ingress, recover_store, start_machines
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
@@ -85,7 +86,7 @@ async def restore_before_change(cluster, outdated, change_run):
     return majority
 
 
-@pytest.mark.parametrize("refused_count", [1, 2])
+@pytest.mark.parametrize("refused_count", [1, 2, MAX_LOGGED_KEYS + 1])
 @pytest.mark.parametrize("outdated_index", [0, 2])
 def test_refused_label_edits_on_a_restored_store_undo_no_confirmed_one(
     refused_count, outdated_index

@@ -115,3 +115,16 @@ def test_backlog_of_uncovered_copies_delays_a_handoff_but_no_list(monkeypatch):
 
     monkeypatch.setattr(token_chain, "MAX_AUDITED_COPIES", 5)
     simulate(steps)
+
+
+def test_list_lacks_no_pin_during_a_backlog_of_uncovered_copies(monkeypatch):
+    async def steps(cluster):
+        with mock.patch.object(token_chain.TokenChain, "cover_copies"):
+            await create_run(cluster.machines[0], "lost")
+            await create_earlier_runs(cluster)
+            await lose_change(cluster, pin_run, delay_seconds=3)
+            assert (await get_outcome(list_run_ids(cluster.machines[0]))).startswith("unavailable")
+            assert not cluster.metadata.is_in_order()
+
+    monkeypatch.setattr(token_chain, "MAX_AUDITED_COPIES", 5)
+    simulate(steps)

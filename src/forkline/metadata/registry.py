@@ -311,11 +311,11 @@ class Registry:
     ) -> Run:
         """Apply the idempotent `change` atomically, unless the run is deleted.
 
-        `verify` first receives a value that has no checksum, since the commit would give it one.
+        `verify` first receives the stored value, and raises if no commit may build on it.
         """
         while True:
             run = await self.get_run(run_id)
-            if verify and not run.has_checksum:
+            if verify:
                 await verify(run)
             if run.is_deleted or (changed := change(run)) == run:
                 return run

@@ -38,6 +38,7 @@ async def find_runs(
     """Return up to `limit` runs after `cursor`, and the cursor of the next page if there is one."""
     homes, order = confirmed_runs.homes, run_filter.order
     runs: dict[str, Run] = {}
+    candidate_ids: list[str] = []
     after: str | None = _parse_cursor(order, cursor) if cursor else ""
     while after is not None and len(runs) <= limit:
         build_request = functools.partial(SearchCopies, run_filter, after, limit + 1)
@@ -45,6 +46,7 @@ async def find_runs(
         page = merge_pages([reply.page for reply in replies], limit + 1)
         run_ids = dict.fromkeys(decode_position(order, position)[1] for position in page.positions)
         candidates = await _read_with_anchor(registry, run_ids, replies)
+        candidate_ids += run_ids
         if lost_ids := run_ids.keys() - {run.run_id for run in candidates}:
             # A node that has the run then marks the store as stale.
             build_read = functools.partial(ReadCopy, min(lost_ids), False)
@@ -64,7 +66,7 @@ async def find_runs(
             if _is_match(run, run_filter) and _get_position(order, run) in positions
         }
         after = page.end
-    await homes.audit_homes()  # another store may have been put in place since the search
+    await homes.audit_homes(candidate_ids)  # the store may have been replaced since the search
     ordered = sorted(runs.values(), key=functools.partial(_get_position, order))
     return ordered[:limit], _format_cursor(order, ordered[limit - 1]) if len(runs) > limit else None
 

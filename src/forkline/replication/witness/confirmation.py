@@ -11,7 +11,7 @@ from forkline.concurrency import BackgroundTasks, Coalescer, discard_outcome
 from forkline.context import NodeContext
 from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.history import includes_run
-from forkline.metadata.model import Run, Stream
+from forkline.metadata.model import RequestLog, Run, Stream
 from forkline.metadata.registry import ConditionReader
 from forkline.replication.quorum import Quorums
 from forkline.replication.witness.homes import HomeGroups, Voters
@@ -36,6 +36,7 @@ OPTIONAL_REPLY_SECONDS = 0.5
 RECALL_DELAY_SECONDS = 0.5  # a store that takes longer may be down
 OPEN_RECALL_DELAY_SECONDS = 0.05  # a submission waits no longer for the store alone
 RECALL_TIMEOUT_SECONDS = 2.0
+MAX_UNWITNESSED_LABEL_EDITS = 32  # fewer than a `RequestLog` has keys
 
 
 class StoreAudit:
@@ -176,7 +177,7 @@ class ConfirmedRuns:
         while True:
             try:
                 run = await self._registry.modify_run(
-                    run_id, change, self.verify_run, read_conditions
+                    run_id, change, self._verify_before_change, read_conditions
                 )
             except RunNotFoundError:
                 await self._require_absent(run_id)
@@ -210,6 +211,19 @@ class ConfirmedRuns:
         """Whether a majority of the home group has no copy of the run."""
         return not await self._read_home_copies(run_id)
 
+    async def _verify_before_change(self, run: Run) -> None:
+        """A commit gives a value a checksum, and can push a fork of its labels out of their log."""
+        edit_count = run.request_logs.get("labels", RequestLog()).count
+        if not run.has_checksum:
+            await self.verify_run(run)
+        elif edit_count and edit_count % MAX_UNWITNESSED_LABEL_EDITS == 0 and not run.is_deleted:
+            await self._require_no_later_copy(run)
+
+    async def _require_no_later_copy(self, run: Run) -> None:
+        """This vote needs no free disk space."""
+        if not all(includes_run(run, copy) for copy in await self._read_home_copies(run.run_id)):
+            raise UnavailableError(f"run {run.run_id!r} has changed in the metadata store")
+
     async def _inspect_run(self, run_id: str) -> tuple[Run, bool]:
         try:
             run = await self._registry.get_run(run_id)
@@ -225,11 +239,7 @@ class ConfirmedRuns:
                 if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
                     raise
                 return run, False
-            # A restored store can lack a deletion or a pin. This vote needs no free disk space.
-            if not all(includes_run(run, copy) for copy in await self._read_home_copies(run_id)):
-                raise UnavailableError(
-                    f"run {run_id!r} has changed in the metadata store"
-                ) from None
+            await self._require_no_later_copy(run)  # a restored store can lack a deletion or a pin
             return run, False
 
     async def _read_home_copies(self, run_id: str) -> list[Run]:

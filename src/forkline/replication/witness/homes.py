@@ -1,6 +1,7 @@
 """Calls to the home groups of run IDs, under the layout that their nodes have stored."""
 
 import asyncio
+import functools
 import math
 from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple, TypeAlias, TypeVar
@@ -73,9 +74,11 @@ class HomeGroups:
         """Return the store's layout, after storing the first one if it is due."""
         return await self._reads.get(None)
 
-    async def audit_homes(self) -> None:
-        """Raise unless a quorum of every group finds that the store has all its copies."""
-        await self.gather(None, AuditHome, HomeReply, None)
+    async def audit_homes(self, run_ids: list[str]) -> None:
+        """Raise unless a quorum of every group accepts the store, and its values of `run_ids`."""
+        await self.gather(
+            None, functools.partial(AuditHome, run_ids=tuple(run_ids)), HomeReply, None
+        )
 
     async def gather(
         self,

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import NoReturn
 
@@ -24,6 +24,7 @@ from forkline.metadata.registry import (
     decode_generation,
     get_revision,
 )
+from forkline.replication.witness.deletion_markers import DeletionMarkers
 from forkline.replication.witness.former_cluster import claim_store, describe_other_claim
 from forkline.replication.witness.listing_index import IndexPage
 from forkline.replication.witness.token_chain import COVER_INTERVAL_SECONDS, TokenChain
@@ -68,6 +69,7 @@ class Witness:
         self.refusal: StaleMetadataError | None = None  # the outcome of the last comparison
         self.listeners: list[Callable[[Run], None]] = []  # each receives every newly stored value
         self._archives = archives
+        self._markers = DeletionMarkers(archives.disk, copies.header.generation.number)
         self._context = context
         self._registry = context.registry
         self._name = context.settings.name
@@ -138,6 +140,14 @@ class Witness:
         with suppress(StorageFullError):
             await self.record_runs(runs)
 
+    async def record_deletion(self, tombstone: Run) -> None:
+        """Make even a full disk refuse a store that lacks the deletion."""
+        try:
+            await self.record_runs([tombstone])
+        except StorageFullError:
+            with self._defer_fatal_errors():
+                await self._markers.add_marker(tombstone.run_id)
+
     async def adopt_epoch(self, epoch: int, node: Node) -> None:
         """Take note of the epoch that this process has begun. The next check stores it."""
         if epoch <= self.get_stored_epoch():
@@ -170,10 +180,18 @@ class Witness:
         with suppress(StorageFullError):
             await self._commits.get(None)
 
-    async def audit_store(self, *, needs_all_copies: bool = False) -> None:
-        """Like `check_store`, for a vote, which must not rely on the anchors alone."""
+    async def audit_store(
+        self, run_ids: Collection[str] = (), *, needs_all_copies: bool = False
+    ) -> None:
+        """Like `check_store`, for a vote, which must not rely on the anchors alone.
+
+        The copies of `run_ids` are compared even while too many others await a token.
+        """
         await self.check_store()
-        await self._audits.get(needs_all_copies)
+        if not await self._audits.get(needs_all_copies) and run_ids:
+            with self._defer_fatal_errors():
+                copies = await self.copies.read_copies(run_ids)
+            await asyncio.gather(*(self.require_stored(copy.run) for copy in copies.values()))
 
     async def run(self) -> None:
         await repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS)
@@ -183,9 +201,9 @@ class Witness:
             with self._defer_fatal_errors():
                 await self.tokens.cover_copies(self._epoch)
 
-    async def _audit_uncovered(self, needs_all_copies: bool) -> None:
+    async def _audit_uncovered(self, needs_all_copies: bool) -> bool:
         with self._defer_fatal_errors():
-            await self.tokens.audit_uncovered(needs_all_copies)
+            return await self.tokens.audit_uncovered(needs_all_copies)
 
     async def require_stored(self, copy: Run) -> int:
         """Return the revision of the run's entry, or mark the store as stale if it lacks `copy`."""
@@ -344,6 +362,7 @@ class Witness:
             self.copies.cache_copy(run_id, copy, is_polled=is_polled)
             for listener in self.listeners if copy != stored.get(run_id) else ():
                 listener(latest[run_id])
+        await self._markers.remove_markers(key for key, run in latest.items() if run.is_deleted)
         return latest
 
     async def _write_copies(
@@ -395,6 +414,14 @@ class Witness:
             if not _includes_write(current, anchor):
                 await self._refuse_run(current, anchor)
 
+    async def _require_deletions(self) -> None:
+        run_ids = sorted(await self._markers.read_run_ids())
+        runs = await asyncio.gather(*map(self._registry.find_run, run_ids))
+        for run_id, run in zip(run_ids, runs, strict=True):
+            if not (run and run.is_deleted):
+                evidence = {RUNS_PREFIX + run_id: run.revision if run else 0}
+                await self._refuse_store(f"it lacks the deletion of run {run_id!r}", evidence)
+
     async def _compare_store(self) -> tuple[dict[str, Node], Layout]:
         """Raise unless the store includes everything on the disk. Returns its nodes and layout."""
         layout_read = asyncio.ensure_future(self._registry.read_layout())
@@ -404,6 +431,7 @@ class Witness:
             self._read_other_claim(),
             self._require_generation(),
             self._require_anchors(),
+            self._require_deletions(),
             self.tokens.check_token(),
         )
         for outcome in await asyncio.gather(*checks, listing, layout_read, return_exceptions=True):

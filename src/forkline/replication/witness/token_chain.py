@@ -70,10 +70,11 @@ class TokenChain:
         if is_lost and coverage is self.coverage:
             self.coverage = TokenCoverage(coverage.generation_number, has_lost_token=True)
 
-    async def audit_uncovered(self, needs_all_copies: bool) -> None:
+    async def audit_uncovered(self, needs_all_copies: bool) -> bool:
         """Raise unless the store includes the copies that have changed since their last token.
 
         A copy of all runs leaves a backlog of minutes, which only `needs_all_copies` waits for.
+        Returns whether the store provably includes every copy.
         """
         keys = await self._copies.list_uncovered(sys.maxsize, MAX_AUDITED_COPIES)
         has_backlog = len(keys) == MAX_AUDITED_COPIES
@@ -83,6 +84,7 @@ class TokenChain:
             raise UnavailableError(f"{name} is comparing the metadata store with its disk")
         if not has_backlog:
             await self._compare_copies(await self._read_indexed(keys))
+        return is_complete
 
     async def cover_copies(self, epoch: int) -> None:
         """Finish the pass, and cover the copies that have not changed since the previous call.

@@ -60,6 +60,7 @@ class AuditHome(PeerRequest, frozen=True):
     replicas: tuple[str, ...]
     layout_id: LayoutId
     needs_all_copies: bool = False  # see `TokenChain.audit_uncovered`
+    run_ids: tuple[str, ...] = ()  # see `Witness.audit_store`
 
 
 class CopySlots(PeerRequest, frozen=True):

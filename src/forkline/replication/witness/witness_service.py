@@ -56,7 +56,7 @@ class WitnessService:
 
     async def retire_stream(self, request: RetireStream) -> RetirementReply:
         stream, table = request.tombstone.get_stream(request.stream_id), self._replica.streams
-        await self._witness.observe_runs([request.tombstone])
+        await self._witness.record_deletion(request.tombstone)
         is_recovered = table.may_confirm(stream.stream_id, stream.epochs)
         table.retire(stream)
         return RetirementReply(self._replica.get_epochs(stream.replicas), is_recovered)
@@ -67,7 +67,7 @@ class WitnessService:
         return self._witness.may_vote
 
     async def audit_home(self, request: AuditHome) -> HomeReply:
-        await self._witness.audit_store(needs_all_copies=request.needs_all_copies)
+        await self._witness.audit_store(request.run_ids, needs_all_copies=request.needs_all_copies)
         has_layout = await self._prepare_vote(request.layout_id)
         return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
