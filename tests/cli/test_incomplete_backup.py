@@ -8,6 +8,7 @@ import pytest
 
 import forkline
 from forkline.backup import write_backup
+from tests.cli.test_interrupted_restore import LATE_RECORDS, create_run
 from tests.cluster.helpers import generate_records
 
 
@@ -33,6 +34,21 @@ def test_manifest_records_runs_that_the_list_omits(source, run_on_cluster, tmp_p
 
     assert not write_backup(source, tmp_path).failures
     assert run_on_cluster("cluster", "restore", ".", "--json").parse_json()["missing_run_ids"] == []
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_backup_refuses_an_export_that_lacks_its_last_record(
+    open_client, tmp_path, monkeypatch, is_late
+):
+    def export_without_last_record(run_id, *, late, raw):
+        lines = b"".join(export_ndjson(run_id, late=late, raw=raw)).splitlines(keepends=True)
+        return lines[:-1] if late == is_late else lines
+
+    client = open_client()
+    create_run(client, "a", late_records=LATE_RECORDS)
+    export_ndjson = client.export_ndjson
+    monkeypatch.setattr(client, "export_ndjson", export_without_last_record)
+    assert "its export" in write_backup(client, tmp_path).failures["a"]
 
 
 def test_empty_manifests_of_an_earlier_release_are_not_preferred(source, run_on_cluster, tmp_path):

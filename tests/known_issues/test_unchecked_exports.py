@@ -1,9 +1,8 @@
 """An export that ends between two records does not count as whole."""
 
 import forkline
-from forkline.backup import write_backup
 from tests.cli.test_gate_rule import BETTER, WORSE
-from tests.cli.test_interrupted_restore import LATE_RECORDS, create_run
+from tests.cli.test_interrupted_restore import create_run
 from tests.cluster.helpers import send_request
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 
@@ -27,19 +26,3 @@ def test_cut_export_fills_no_run_that_wins_a_comparison(
             client.seal(run_id)
             verdict = client.compare(run_id, baseline_id).verdict
             assert_correct(verdict == "inconclusive", verdict)
-
-
-@xfail_with_trigger("a backup does not compare the export of late records with their count")
-def test_backup_refuses_an_export_that_lacks_its_last_record(
-    open_client, tmp_path, monkeypatch, has_trigger
-):
-    def export_without_last_record(run_id, *, late, raw):
-        lines = b"".join(export_ndjson(run_id, late=late, raw=raw)).splitlines(keepends=True)
-        return lines[:-1] if late == has_trigger else lines
-
-    client = open_client()
-    create_run(client, "a", late_records=LATE_RECORDS)
-    export_ndjson = client.export_ndjson
-    monkeypatch.setattr(client, "export_ndjson", export_without_last_record)
-    report = write_backup(client, tmp_path)
-    assert_correct("a" in report.failures, report)

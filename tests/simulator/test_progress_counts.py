@@ -9,9 +9,7 @@ from tests.simulator.test_recovery_faults import call_ingress
 
 async def read_received_count(machine, run):
     """Unlike a request, this needs no majority of the run's home group."""
-    [info] = await call_ingress(
-        machine, lambda i: describe_runs(i.runs._context, i.runs._reducers, [run])
-    )
+    [info] = await call_ingress(machine, lambda i: describe_runs(i.runs._lifecycle, [run]))
     return info.received_count
 
 

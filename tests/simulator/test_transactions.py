@@ -7,9 +7,13 @@ import pytest
 from forkline.batch_sets import build_transaction_origin, omit_unfinished_transactions
 from forkline.replication import appender
 from forkline.replication.replica_messages import ListOpenStreams, PeekStream
+from forkline.service.background.maintenance import LATE_STREAM_SECONDS
+from tests.simulator.cluster_client import read_export
 from tests.simulator.reducers import create_record
 from tests.simulator.script import RECORD, RUN_ID, run_script, wait_one_step
 from tests.simulator.test_damage import CONVERGENCE_SECONDS, swap_volumes
+from tests.simulator.test_recovery_faults import call_ingress
+from tests.simulator.unchecked_steps import get_run
 
 RECORDS = [create_record(RUN_ID, number) for number in range(10, 13)]
 
@@ -58,6 +62,28 @@ def test_seal_between_two_parts_makes_all_records_late(start_transaction):
         script.unblock(blockage)
         assert await request == "run_sealed"
         assert script.checker.stored.record_count == 1
+
+    run_script(steps)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_run_has_late_records_only_if_it_exports_some(start_transaction, is_interrupted):
+    async def steps(script):
+        first, second, _ = script.list_replicas()
+        assert await script.client.seal(first) == "ok"
+        request, blockage = await start_transaction(script, first)
+        if is_interrupted:
+            await script.restart(first)
+        script.unblock(blockage)
+        if not is_interrupted:
+            assert await request == "run_sealed"
+        for delay_seconds in 0, 2 * LATE_STREAM_SECONDS:  # the late stream is open, then archived
+            await asyncio.sleep(delay_seconds)
+            run = await get_run(second, RUN_ID)
+            records = await call_ingress(second, lambda i: read_export(i.runs, RUN_ID, late=True))
+            assert run.has_late_records == bool(records) == (not is_interrupted)
+        assert await script.client.submit(second, RECORDS) == "run_sealed"
+        assert (await get_run(second, RUN_ID)).has_late_records
 
     run_script(steps)
 

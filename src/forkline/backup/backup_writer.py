@@ -167,10 +167,12 @@ def _save_records(
         sealed_at=run.sealed_at,
         result=msgspec.Raw(result or b"null"),
     )
+    min_count = run.received_count if run.state == "open" else None
+    if is_late:
+        min_count = client.count_late_records(run.run_id)
     buffers = _iterate_export(client, run.run_id, is_late)
     with _create_temporary_path(directory / ARCHIVE_DIRECTORY) as temporary_path:
         info = write_archive(temporary_path, buffers, msgspec.json.encode(description))
-        min_count = run.received_count if run.state == "open" and not is_late else None
         if info.record_count < (min_count or 0):
             raise _BrokenExportError(
                 f"its export has {info.record_count} records, expected at least {min_count}"

@@ -1,19 +1,27 @@
 """Run descriptions. Their progress counts distinct records and workers, without a reduce."""
 
 import asyncio
+from contextlib import suppress
+from itertools import compress
 
 import msgspec
 
 from forkline.batch_sets import omit_unfinished_transactions, unite_batches
+from forkline.concurrency import limit_duration
 from forkline.context import NodeContext
+from forkline.errors import ForklineError
 from forkline.metadata.model import Run, Stream
-from forkline.replication.quorum_reader import unite_parts
+from forkline.records.set_digest import compute_record_set_digest
+from forkline.replication.quorum_reader import select_final, unite_parts
 from forkline.replication.reducers import Progress, Reducers, Selection, get_roster
 from forkline.replication.replica_messages import ListStreams, StreamListing, StreamListings
 from forkline.results import Interval, MissingScores
 from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
+from forkline.service.lifecycle import Lifecycle
+
+_EMPTY_SET_DIGEST = compute_record_set_digest(())
 
 
 class _SealedSummary(msgspec.Struct):
@@ -28,14 +36,42 @@ class _SealedSummary(msgspec.Struct):
     missing_scores: MissingScores | None = None
 
 
-async def describe_runs(context: NodeContext, reducers: Reducers, runs: list[Run]) -> list[RunInfo]:
+async def describe_runs(lifecycle: Lifecycle, runs: list[Run]) -> list[RunInfo]:
+    context, reducers = lifecycle.context, lifecycle.reducers
     progress_by_id = {
         run.run_id: msgspec.json.decode(run.result, type=Progress) for run in runs if run.result
     }
     unsealed = [run for run in runs if run.state in ("open", "sealing")]
     progress_by_id |= await _count_progress(context, reducers, unsealed)
     urls = await _find_urls(context, runs)
-    return [_describe_run(run, urls, progress_by_id.get(run.run_id)) for run in runs]
+    checks = {run.run_id: has_late_records(lifecycle, run) for run in runs if run.late_streams}
+    late_run_ids = set(compress(checks, await asyncio.gather(*checks.values())))
+    return [
+        _describe_run(run, urls, progress_by_id.get(run.run_id), run.run_id in late_run_ids)
+        for run in runs
+    ]
+
+
+async def has_late_records(lifecycle: Lifecycle, run: Run) -> bool:
+    """Return False only if every late stream of `run` is known to be empty.
+
+    A request opens its late stream first, and can then fail before it stores its records.
+    """
+    streams = run.late_streams
+    if any(_may_have_records(select_final(run, s)) for s in streams if s.is_final):
+        return True
+    with suppress(ForklineError):
+        async with limit_duration(STATUS_TIMEOUT_SECONDS, "the listing of late records"):
+            selections = [await lifecycle.select_stream(run, s) for s in streams if not s.is_final]
+        return any(map(_may_have_records, selections))
+    return True
+
+
+def _may_have_records(selection: Selection) -> bool:
+    stream = selection.stream
+    if stream.is_final and stream.record_set_digest != _EMPTY_SET_DIGEST:
+        return True
+    return bool(selection.batches or stream.losses)
 
 
 async def describe_new_run(context: NodeContext, run: Run) -> RunInfo:
@@ -55,7 +91,9 @@ def _list_names(streams: list[Stream]) -> list[str]:
     return list(dict.fromkeys(name for stream in streams for name in stream.replicas))
 
 
-def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> RunInfo:
+def _describe_run(
+    run: Run, urls: dict[str, str], progress: Progress | None, has_late_records: bool = False
+) -> RunInfo:
     sealed = msgspec.json.decode(run.result or b"{}", type=_SealedSummary)
     reported_count = worker_count = progress.worker_count if progress else None
     missing_count = progress.count_missing_workers(run.config) if progress else None
@@ -82,7 +120,7 @@ def _describe_run(run: Run, urls: dict[str, str], progress: Progress | None) -> 
         is_pinned=run.is_pinned and not run.is_deleted,
         is_restoring=run.is_restoring,
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
-        has_late_records=bool(run.late_streams),
+        has_late_records=has_late_records,
         lost_disks=run.lost_disks,
     )
 

@@ -51,7 +51,7 @@ from forkline.service.lifecycle import (
     require_restored,
 )
 from forkline.service.losses import accept_losses
-from forkline.service.progress import describe_new_run, describe_runs
+from forkline.service.progress import describe_new_run, describe_runs, has_late_records
 from forkline.service.request_guard import (
     REQUEST_WITHOUT_ID,
     ChangeRequest,
@@ -107,7 +107,7 @@ class RunService:
         is_new = run.created_at == now
         if is_new and run.state == "open":
             return await describe_new_run(self._context, run), True
-        [info] = await describe_runs(self._context, self._reducers, [run])
+        [info] = await describe_runs(self._lifecycle, [run])
         return info, is_new
 
     async def get_run(self, run_id: str) -> RunInfo:
@@ -118,7 +118,7 @@ class RunService:
         require_live(run)
         if is_confirmed:
             self._submissions.remember_run(run)
-        [info] = await describe_runs(self._context, self._reducers, [run])
+        [info] = await describe_runs(self._lifecycle, [run])
         return info
 
     async def list_runs(self, run_filter: RunFilter, limit: int, cursor: str | None) -> RunPage:
@@ -126,7 +126,7 @@ class RunService:
         runs, next_cursor = await self._retry_attempt(
             lambda: find_runs(confirmed_runs, registry, run_filter, limit, cursor)
         )
-        descriptions = await describe_runs(self._context, self._reducers, runs)
+        descriptions = await describe_runs(self._lifecycle, runs)
         return RunPage(runs=descriptions, next_cursor=next_cursor)
 
     async def issue_request_id(self, run_id: str) -> str:
@@ -141,7 +141,7 @@ class RunService:
     ) -> RunInfo:
         attempt = partial(self._lifecycle.edit_labels, run_id, changes)
         run = await self._change_run(run_id, "labels", request, attempt)
-        [info] = await describe_runs(self._context, self._reducers, [run])
+        [info] = await describe_runs(self._lifecycle, [run])
         return info
 
     async def count_late_records(self, run_id: str) -> int:
@@ -229,7 +229,7 @@ class RunService:
                     for stream in run.late_streams
                 ]
                 body = await self._reducers.compute_comparison(a, b, options, tuple(late))
-            return _complete_comparison(body, run_a, run_b)
+            return await _complete_comparison(self._lifecycle, body, run_a, run_b)
 
         return await self._retry_attempt(compare_runs)
 
@@ -274,7 +274,7 @@ class RunService:
             return await self._roster_writer.store_roster(run, roster_records)
 
         run = await self._retry_attempt(create_run)
-        [info] = await describe_runs(self._context, self._reducers, [run])
+        [info] = await describe_runs(self._lifecycle, [run])
         return info
 
     async def get_content(self, run_id: str) -> RunContent:
@@ -413,13 +413,13 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
     )
 
 
-def _complete_comparison(body: bytes, a: Run, b: Run) -> bytes:
+async def _complete_comparison(lifecycle: Lifecycle, body: bytes, a: Run, b: Run) -> bytes:
     """Withhold the verdicts if the runs show a gap beyond their records."""
     item = msgspec.json.decode(body, type=Comparison)
-    gaps_a, gaps_b = (
-        list_uncounted_gaps(result, run.config.labels, bool(run.late_streams))
+    gaps_a, gaps_b = [
+        list_uncounted_gaps(result, run.labels, await has_late_records(lifecycle, run))
         for run, result in ((a, item.a), (b, item.b))
-    )
+    ]
     return msgspec.json.encode(withhold_verdicts(item, gaps_a + gaps_b))
 
 

@@ -1,0 +1,13 @@
+# A node's verdict ignored an edited `incomplete_import` label
+
+**Found by** an independent tester (a model), and a developer (a model) from the code.
+
+**How it showed.** A run that got the label after its creation, as `runs submit --allow-incomplete` sets it, won a comparison in the cluster.
+
+**Cause.** The comparison read the labels of the creation.
+
+**Fix.** It reads the current labels.
+
+**Cost.** None.
+
+**Test.** `tests/cluster/test_edited_gap_label.py`.
