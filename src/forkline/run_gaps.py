@@ -127,7 +127,7 @@ def list_omitted_options(
             gaps.append(f"{OPTIONS_EXPORT_FIELD} is invalid: {error}")
             continue
         gaps += [
-            f"an export is compared without its run's option {name}={value!r}"
+            f"an input is compared without its option {name}={value!r}"
             for name, value in declared.items()
             if name not in given and (name, value) != ("metric", metric)
         ]

@@ -17,6 +17,7 @@ from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.record_limits import MAX_METADATA_SIZE
 from forkline.schema import RunConfig
 from tests.cli.test_gate_readings import client, create_run
+from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
 from tests.cli.test_gates import build_worker_records, write_table
 
 __all__ = ["client"]
@@ -123,6 +124,18 @@ def test_library_and_sandbox_command_see_the_mark(cluster, client, run_id, tmp_p
     with pytest.raises(SystemExit) as caught:
         sandbox_submit.main([f"{run_id}-b", str(path), "--url", cluster.urls[0]])
     assert (caught.value.code, client.get_result(f"{run_id}-b").record_count) == (4, 0)
+
+
+@pytest.mark.parametrize("name", ["export.jsonl", "export.csv", "export.parquet"])
+@pytest.mark.parametrize("config", [{}, {"expected_workers": 40}, {"branch_depth": 1}])
+def test_library_verdict_reads_the_marks_of_every_format(
+    client, run_on_cluster, run_id, name, config
+):
+    create_run(client, run_id, build_records(BETTER), **config)
+    run_on_cluster("runs", "export", run_id, "-o", name)
+    records = read_records(name, on_notice=lambda text: None)
+    verdict = forkline.compare(records, build_records(BASELINE)).verdict
+    assert verdict == ("inconclusive" if config else "a_higher")
 
 
 def test_empty_archive_of_a_moved_run_is_no_gap(run_command):

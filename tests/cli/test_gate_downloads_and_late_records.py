@@ -72,6 +72,17 @@ def test_export_is_complete_with_its_late_records(client, run_on_cluster, run_id
     assert "omits late records" in run_on_cluster("check", *files, bound, exit_code=4).stderr
 
 
+@pytest.mark.parametrize(("late_workers", "exit_code"), [([3], 0), ([3, 4], 4)])
+def test_amended_copy_is_partial_without_the_late_records_of_its_workers(
+    client, run_on_cluster, run_id, late_workers, exit_code
+):
+    create_run(client, run_id, build_workers(range(20), "a", 9), expected_workers=20)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(run_id, build_workers(late_workers, "b", 0))
+    run_on_cluster("runs", "amend", run_id, f"{run_id}-b", "--exclude-worker=w3")
+    run_on_cluster("check", f"{run_id}-b", "--at-least=0.5", exit_code=exit_code)
+
+
 def test_late_records_cancel_no_stored_mark(client, run_on_cluster, run_id):
     mark = {"metadata": {"forkline_incomplete": "run 'source' was not sealed"}}
     create_run(client, run_id, [item | mark for item in build_records(BETTER)], expected_workers=20)

@@ -136,6 +136,16 @@ def test_harness_run_without_one_of_its_files_is_partial(groups):
         assert gap.endswith(f"lacks the files of {name}")
 
 
+@pytest.mark.parametrize(("task", "gap_count"), [("law", 1), ("math", 0)])
+def test_harness_run_without_any_samples_file_is_partial_unless_it_was_repeated(task, gap_count):
+    write_harness_output(Path("output"), {"math": [1, 0]})
+    (path,) = write_harness_output(Path("output/second"), {task: [0, 0]})
+    path.unlink()
+    for paths in ["output"], Path("output").rglob("*.json*"):
+        gaps = open_files(*paths).gaps
+        assert [gap.endswith("lacks the files of law") for gap in gaps] == [True] * gap_count
+
+
 @pytest.mark.parametrize("is_compressed", [True, False])
 def test_truncated_samples_file_is_partial_without_a_plain_results_file(is_compressed):
     (path,) = write_harness_output(Path("output"), {"quiz": [1, 0]})

@@ -112,7 +112,6 @@ class Amendment:
 
     def _build_provenance(self) -> dict[str, str]:
         """Return labels that make `create_run` refuse a run from any different amendment."""
-        from forkline.run_gaps import list_late_gaps
         from forkline.schema import GAP_LABEL
 
         changes = msgspec.json.encode([bool(self._late_lines), sorted(self._excluded_workers)])
@@ -122,7 +121,8 @@ class Amendment:
         source, gaps = self._source, self._list_marked_gaps()
         if source.lost_disks:
             gaps.append("copied from a run with lost disks")
-        if list_late_gaps(source.has_late_records and not self._add_late, source.expected_workers):
+        omits_late_records = source.has_late_records and not self._add_late
+        if omits_late_records and not all(map(self._is_excluded, self._download_lines(late=True))):
             gaps.append("copied from a run without its late records")
         gap = {GAP_LABEL: gaps[0][:MAX_LABEL_LENGTH]} if gaps else {}
         return gap | {

@@ -36,7 +36,6 @@ from forkline.errors import (
 )
 from forkline.records.export_delimiters import ExportDelimiters
 from forkline.records.record_layout import DEFAULT_METRIC
-from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD
 
 if TYPE_CHECKING:
     from forkline.cli.sources import FileSource
@@ -85,9 +84,6 @@ def submit_files(
         _name_worker(source, worker_id, run)
         if is_existing_run:
             _adapt_to_run(source, run, given, arguments, options)
-        # A log that arrives after the seal labels no run, so `runs amend` reads this mark.
-        for log in filter(lambda log: log.gaps, source.files.logs):
-            log.metadata[INCOMPLETE_EXPORT_FIELD] = log.gaps[0][:MAX_LABEL_LENGTH]
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
         may_auto_seal = run.auto_seal if run else is_existing_run

@@ -46,6 +46,12 @@ def _is_log(path: Path) -> bool:
         return is_inspect_json(file.read(CHUNK_SIZE))
 
 
+def list_sidecar_files(directory: Path) -> list[Path]:
+    """Return the files below `directory` that are named like those beside a log."""
+    paths = _iterate_data_files(directory)
+    return [path for path in paths if _SIDECAR_NAME.fullmatch(path.name) and not _is_log(path)]
+
+
 def expand_directory(path: str | Path) -> list[str | Path]:
     """Return the logs, or else the tables and record files, below `path`; or the file `path`."""
     if str(path) == "-" or not Path(path).is_dir():

@@ -14,7 +14,7 @@ import msgspec
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
 from forkline.importers.consistency import check_consistency, list_tables
 from forkline.importers.definition_checks import check_pooled_scores
-from forkline.importers.directories import expand_directory
+from forkline.importers.directories import expand_directory, list_sidecar_files
 from forkline.importers.file_reader import (
     ArchiveRecords,
     JsonRecords,
@@ -32,6 +32,7 @@ from forkline.importers.imported_log import (
     compute_mean,
     list_present_scores,
 )
+from forkline.importers.lm_eval_results import find_unsampled_tasks
 from forkline.importers.sample_counts import add_missing_samples
 from forkline.importers.score_definition import (
     IMPORT_FIELD,
@@ -47,6 +48,7 @@ from forkline.importers.tag_selection import assign_tags
 from forkline.records import record_limits
 from forkline.records.canonical import encode_fields
 from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
     LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
     is_late_gap,
@@ -58,6 +60,7 @@ from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 _MIN_COMPILED_SCORE_COUNT = 50_000
+_MAX_GAP_LENGTH = 1024
 
 
 class FileSet:
@@ -96,6 +99,7 @@ class FileSet:
         ]
         self.paths = [item for path in arguments for item in expand_directory(path)]
         self._record_files: list[tuple[str | Path, Iterator[bytes] | None]] = []
+        self._results_paths: list[Path] = []  # of the harness, among the arguments
         self.logs: list[ImportedLog] = []
         self.archive_paths: list[Path] = []  # of the archives, or of copies while the set is open
         # The distinct marks that `iterate_records` has read. Each late record has its own entry.
@@ -253,7 +257,8 @@ class FileSet:
             except ResultsFileError:
                 if len(self.paths) == 1:
                     raise
-                return  # as in `DIRECTORY/*`; the samples files find it
+                self._results_paths.append(Path(path))  # as in `DIRECTORY/*`
+                return
             is_reopenable = str(path) != "-" and Path(path).is_file()
             if isinstance(content, ArchiveRecords):
                 self.archive_paths.append(content.path)
@@ -310,6 +315,7 @@ class FileSet:
         check_consistency(self.logs, self._options)
         self.logs = align_attempts(self.logs)
         self._find_absent_tasks()
+        self._find_runs_without_samples()
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
             self._on_notice(f"the metrics {format_names(sorted(metrics))} are pooled as one")
@@ -335,6 +341,16 @@ class FileSet:
             if is_whole and absent.present_tasks <= {log.task for log in logs}:
                 names, file_name = format_names(sorted(absent.tasks)), absent.results_path.name
                 logs[0].gaps.append(f"the run of {file_name} lacks the files of {names}")
+
+    def _find_runs_without_samples(self) -> None:
+        """Add a gap for each harness run without samples files, unless others have its tasks."""
+        logs = [log for log in self.logs if log.kind == "harness samples file"]
+        if not (logs and all(log.task for log in logs)):
+            return
+        for path in chain(self._results_paths, *map(list_sidecar_files, self._directories)):
+            if tasks := find_unsampled_tasks(path).difference(log.task for log in logs):
+                names = format_names(sorted(tasks))
+                logs[0].gaps.append(f"the run of {path.name} lacks the files of {names}")
 
     def _check_groups(self) -> None:
         """Check the logs against the score of a harness group whose tasks they are."""
@@ -388,6 +404,16 @@ def _is_part_of_run(records: Iterator[bytes]) -> bool:
     return description is not None and description.part_count > 1
 
 
+def _build_marks(log: ImportedLog) -> dict[str, str]:
+    """Return what a verdict must know of `log`, wherever its records are pooled."""
+    marks = {INCOMPLETE_EXPORT_FIELD: log.gaps[0][:_MAX_GAP_LENGTH]} if log.gaps else {}
+    if log.run_options:
+        marks[OPTIONS_EXPORT_FIELD] = log.run_options[0]
+    elif log.cluster_by:
+        marks[OPTIONS_EXPORT_FIELD] = msgspec.json.encode({"cluster_by": log.cluster_by}).decode()
+    return marks
+
+
 def _build_fields(
     log: ImportedLog, test_ids: list[str], description: dict[str, Any]
 ) -> dict[str, Any]:
@@ -401,7 +427,7 @@ def _build_fields(
     return {
         "worker_id": log.worker_id,
         "lineage": list(log.lineage),
-        "metadata": log.metadata | {IMPORT_FIELD: description},
+        "metadata": log.metadata | _build_marks(log) | {IMPORT_FIELD: description},
         "scores": scores,
         "evidence": evidence or None,
         "tags": {key: log.tags[key] for key in scores if key in log.tags} or None,

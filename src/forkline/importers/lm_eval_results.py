@@ -152,6 +152,18 @@ def _find_absent_tasks(
     return AbsentTasks(Path(os.path.abspath(results_path)), absent, present, is_group_split)
 
 
+def find_unsampled_tasks(path: Path) -> frozenset[str]:
+    """Return the tasks of `path`, if it is a results file without any samples file."""
+    try:
+        document = _read_document(path)
+    except InvalidRecordError:  # Another program's file can have such a name.
+        return frozenset()
+    paths = path.parent.glob(f"*{_parse_file_name(path)[1] or ''}.json*")
+    if any(_match_task(item, document) for item in paths if item != path):
+        return frozenset()
+    return frozenset(document.sample_counts or document.configs)
+
+
 def _match_task(path: Path, document: _ResultsDocument) -> str | None:
     """Return the task of the file `path`. Release 0.4.2 names it `{model_args}_{task}.jsonl`."""
     if (stem := _parse_file_name(path)[0]) in document.results:

@@ -575,7 +575,7 @@ def describe_archive(run: Run, stream: Stream) -> bytes:
         content=stream.kind,
         part_index=stream_ids.index(stream.stream_id) if stream_ids else 0,
         part_count=len(stream_ids) or 1,
-        config=run.config,
+        config=replace(run.config, labels=run.labels),  # A label can mark the run as partial.
         created_at=run.created_at,
         sealed_at=run.sealed_at,
         result=msgspec.Raw(run.result if stream.kind == "records" and run.result else b"null"),
