@@ -48,8 +48,7 @@ run that was created while C was down, C does not know its ID. It could report t
 More copies move the limit without removing it. A write to all R nodes, or to another group, stops changes whenever one of those is down, and
 the argument returns when they are given up too. A backup is such a copy.
 
-A gate on the sealed result still decides. That result is exact, and late records can always arrive after a gate. Refusing would fail every
-stored baseline of the group.
+[Gates and backups](marks-ignored-by-gates-and-backups.md) respect these marks too.
 
 **Without the option.** If etcd is restored first, and A and B alone had stored anything since the snapshot, no survivor can tell that there was a
 restore. Removing or replacing A and B then looks as it does after the loss of two disks, which the nodes can see and could mark. That is an open bug. Refusing every

@@ -151,8 +151,9 @@ def _save_sealed_records(
 
 def _build_labels(run: RunInfo) -> dict[str, str]:
     """Return the labels of an archive, from which a gate learns what the sealed result lacks."""
-    gaps = filter(None, [run.labels.get(GAP_LABEL), *list_late_gaps(run.has_late_records, None)])
-    return {GAP_LABEL: gap} if (gap := next(gaps, None)) else run.labels
+    gaps = [run.labels.get(GAP_LABEL), "has lost disks" if run.lost_disks else None]
+    gaps += list_late_gaps(run.has_late_records, None)
+    return {GAP_LABEL: gap} if (gap := next(filter(None, gaps), None)) else run.labels
 
 
 def _save_records(

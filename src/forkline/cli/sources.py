@@ -289,13 +289,20 @@ class RunSource:
     @property
     def gaps(self) -> list[str]:
         """Sentences on what the run lacks, other than the workers and scores that it counts."""
-        return list_uncounted_gaps(self.result, self.run.labels, self.run.has_late_records)
+        return list_uncounted_gaps(
+            self._add_lost_disks(), self.run.labels, self.run.has_late_records
+        )
 
     def check_complete(self, allow_incomplete: bool) -> None:
         """Raise `RunIncompleteError` if the run lacks records, unless that is allowed."""
-        gap = describe_gap(self.name, self.result, self.run.labels)
+        gap = describe_gap(self.name, self._add_lost_disks(), self.run.labels)
         if not allow_incomplete:
             check_gaps([gap] if gap else self.survey.marked_gaps, False)
+
+    def _add_lost_disks(self) -> Result:
+        """Return the result with the disks that were given up after its seal."""
+        lost_disks = tuple(sorted({*self.result.lost_disks, *self.run.lost_disks}))
+        return msgspec.structs.replace(self.result, lost_disks=lost_disks)
 
     def check_random_order(self) -> None:
         """Raise a `ConflictError` if the scores of an open, incomplete run change over time."""

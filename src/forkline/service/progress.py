@@ -99,6 +99,7 @@ def _describe_run(
     missing_count = progress.count_missing_workers(run.config) if progress else None
     if run.config.expected_workers is not None and missing_count is not None:
         reported_count = run.config.expected_workers - missing_count
+    has_lost_disks = sealed.lost_disks or (run.result and run.lost_disks)
     return RunInfo(
         run_id=run.run_id,
         state=run.state,
@@ -111,13 +112,14 @@ def _describe_run(
         worker_count=worker_count,
         missing_worker_count=missing_count,
         reported_worker_count=reported_count,
-        is_incomplete=bool(sealed.is_incomplete or sealed.lost_disks or run.labels.get(GAP_LABEL)),
+        is_incomplete=bool(sealed.is_incomplete or has_lost_disks or run.labels.get(GAP_LABEL)),
         estimate=sealed.estimate,
         interval=_decode_interval(sealed.interval),
         result_metric=sealed.metric or run.config.metric if run.result else None,
         warnings=sealed.warnings,
         missing_scores=sealed.missing_scores,
         is_pinned=run.is_pinned and not run.is_deleted,
+        may_lack_pin=run.may_lack_pin and not (run.is_pinned or run.is_deleted),
         is_restoring=run.is_restoring,
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=has_late_records,

@@ -31,7 +31,7 @@ from forkline.replication.quorum_reader import StaleStreamError, select_final
 from forkline.replication.reducers import Progress, Reducers, ResultState, Selection
 from forkline.results import Comparison, Explanation, Result
 from forkline.rpc.liveness import IsolatedError
-from forkline.run_gaps import list_uncounted_gaps
+from forkline.run_gaps import list_unbounded_gaps, list_uncounted_gaps
 from forkline.schema import (
     AcceptedLosses,
     LossAcceptance,
@@ -418,6 +418,7 @@ async def _complete_comparison(lifecycle: Lifecycle, body: bytes, a: Run, b: Run
     item = msgspec.json.decode(body, type=Comparison)
     gaps_a, gaps_b = [
         list_uncounted_gaps(result, run.labels, await has_late_records(lifecycle, run))
+        + list_unbounded_gaps(sorted({*run.lost_disks} - {*result.lost_disks}), {})
         for run, result in ((a, item.a), (b, item.b))
     ]
     return msgspec.json.encode(withhold_verdicts(item, gaps_a + gaps_b))
