@@ -16,7 +16,7 @@ from forkline.schema import CLUSTER_ID_HEADER, RunInfo
 from forkline.url_digests import compute_url_digest
 from tests.client.scripted_node import encode_reply, reply_with, reply_with_problem
 from tests.client.test_retries import ACKNOWLEDGEMENT, NO_HEDGING, RECORD, serve_run
-from tests.cluster.helpers import generate_records, wait_until
+from tests.cluster.helpers import wait_until
 
 
 def format_header(cluster_id):
@@ -94,9 +94,9 @@ def build_alias(url):
 def test_new_client_probes_only_urls_that_the_cluster_does_not_advertise(
     cluster, run_id, paused_url, monkeypatch
 ):
-    async def find_other_cluster(pool, url_digests, cluster_id):
+    async def find_other_cluster(pool, own_url, url_digests, cluster_id):
         probed_digests.update(url_digests)
-        return await find_unpatched(pool, url_digests, cluster_id)
+        return await find_unpatched(pool, own_url, url_digests, cluster_id)
 
     def list_probed_urls(urls):
         probed_digests.clear()
@@ -109,19 +109,31 @@ def test_new_client_probes_only_urls_that_the_cluster_does_not_advertise(
     # An ingress that started before its peers learns of them at its first refusal.
     wait_until(lambda: not any(list_probed_urls(cluster.urls) for _ in range(20)))
     wait_until(lambda: list_probed_urls([*cluster.urls, paused_url]) == [paused_url])
-    assert list_probed_urls([*map(build_alias, cluster.urls)]) == []
+    aliases = [*map(build_alias, cluster.urls)]
+    assert list_probed_urls(aliases) == aliases
+
+
+def test_concurrent_first_calls_share_their_probes(monkeypatch):
+    async def record_probe(pool, url, path, timeout_seconds):
+        probed_urls.append(url)
+
+    async def check_concurrently():
+        pool, digests = ConnectionPool(ClientOptions(), urls), [*map(compute_url_digest, urls)]
+        await asyncio.gather(*(pool._find_other_cluster(urls[0], digests, "a") for _ in range(50)))
+
+    urls, probed_urls = [f"http://node-{index}" for index in range(3)], []
+    monkeypatch.setattr(ConnectionPool, "probe", record_probe)
+    asyncio.run(check_concurrently())
+    assert probed_urls == urls[1:]
 
 
 def test_urls_of_two_clusters_do_not_split_a_run(start_cluster, run_id):
     urls = [start_cluster(1).urls[0] for _ in range(2)]
     for url in urls:
         httpx.put(f"{url}/v1/runs/{run_id}", timeout=120).raise_for_status()
-    for _ in range(10):
-        client = Client(urls, **NO_HEDGING)
+    for given_urls in [urls, [urls[0], build_alias(urls[1])], [*map(build_alias, urls)]] * 10:
+        client = Client(given_urls, **NO_HEDGING)
         with client, pytest.raises(forkline.ConflictError, match="different clusters"):
             client.submit(run_id, RECORD)
-    with Client(map(build_alias, urls), **NO_HEDGING) as client:
-        for record in generate_records(10):
-            client.submit(run_id, record)
     results = [httpx.get(f"{url}/v1/runs/{run_id}/result", timeout=120).json() for url in urls]
-    assert sorted(result["record_count"] for result in results) == [0, 10]
+    assert [result["record_count"] for result in results] == [0, 0]

@@ -124,12 +124,13 @@ class ConnectionPool:
 
     The first 2xx reply, other than to a probe, sets `cluster_id`. Later requests name it, so a node
     of another cluster refuses them, and the reply of such a node never counts. Earlier requests
-    name `urls`. A node that knows only some of them refuses until the client has probed the others.
+    name `urls`. A node refuses them until the client has probed those that it does not know.
     """
 
     def __init__(self, options: ClientOptions, urls: Sequence[str] = ()) -> None:
         self.cluster_id = ""
         self._unchecked_urls = urls if len(urls) > 1 else ()
+        self._identity_probes: dict[str, asyncio.Task[ApiReply | None]] = {}  # by URL
         self._options = options
         self._connections: weakref.WeakSet[NodeConnection] = weakref.WeakSet()
         self._routes: dict[str, _NodeRoute] = {}
@@ -172,7 +173,7 @@ class ConnectionPool:
         outcome = await self._send_once(url, request, on_send, on_silence)
         details = outcome.error.details if isinstance(outcome, AttemptFailure) else {}
         if digests := details.get("unknown_url_digests"):
-            if other_url := await self._find_other_cluster(digests, details["cluster_id"]):
+            if other_url := await self._find_other_cluster(url, digests, details["cluster_id"]):
                 message = (
                     f"{url} and {other_url} belong to different clusters; "
                     "give the client the URLs of one cluster"
@@ -184,15 +185,28 @@ class ConnectionPool:
             self.cluster_id = outcome.cluster_id
         return outcome
 
-    async def _find_other_cluster(self, url_digests: list[str], cluster_id: str) -> str | None:
+    async def _find_other_cluster(
+        self, own_url: str, url_digests: list[str], cluster_id: str
+    ) -> str | None:
         """Return a URL of `url_digests` that answers with another ID than `cluster_id`, if any."""
         options = self._options
         seconds = min(
             UNKNOWN_URL_TIMEOUT_SECONDS + options.failover_seconds, options.timeout_seconds / 2
         )
         urls = [url for url in self._unchecked_urls if compute_url_digest(url) in url_digests]
-        replies = await asyncio.gather(*(self.probe(url, "/healthz", seconds) for url in urls))
+        probes = [self._start_identity_probe(url, seconds) for url in urls if url != own_url]
+        if probes:
+            await asyncio.wait(probes)
+        replies = [probe.result() for probe in probes]
         return next((r.url for r in replies if r and r.cluster_id not in ("", cluster_id)), None)
+
+    def _start_identity_probe(self, url: str, seconds: float) -> asyncio.Task[ApiReply | None]:
+        """Concurrent first calls share one probe, and so one connection, for each URL."""
+        probe = self._identity_probes.get(url)
+        if probe is None or probe.done():
+            probe = asyncio.create_task(self.probe(url, "/healthz", seconds))
+            self._identity_probes[url] = probe
+        return probe
 
     def _format_cluster_header(self) -> str:
         if self.cluster_id:

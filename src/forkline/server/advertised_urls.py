@@ -18,13 +18,8 @@ class AdvertisedUrls:
         self._refresh_task = self._tasks.start(self._refresh_directory())
 
     def list_unknown_digests(self, digests: list[str]) -> list[str]:
-        """Return those of a client's URL `digests` that it must probe for another cluster.
-
-        If no URL is advertised, the client uses aliases, and a probe of each would be the rule.
-        """
+        """Return those of a client's URL `digests` that it must probe for another cluster."""
         known = {compute_url_digest(node.url) for node in self._directory.nodes.values()}
-        if known and known.isdisjoint(digests):
-            return []
         unknown = [digest for digest in digests if digest not in known]
         if unknown and self._refresh_task.done():
             self._refresh_task = self._tasks.start(self._refresh_directory())
