@@ -6,8 +6,8 @@
 
 **Cause.** The comparison read the labels of the creation.
 
-**Fix.** It reads the current labels.
+**Fix.** It reads the current labels. A node's archive, on which a gate passed too, stores those that the run has when it is built.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_edited_gap_label.py`.
+**Test.** `tests/cluster/test_edited_gap_label.py`, and `test_archive_has_the_edited_gap_label` in `tests/cli/test_export_decisions.py`.

@@ -15,10 +15,12 @@ from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
 from forkline.records.record_limits import MAX_METADATA_SIZE
-from forkline.schema import RunConfig
+from forkline.replication.archive_manager import describe_archive
+from forkline.schema import GAP_LABEL, RunConfig
 from tests.cli.test_gate_readings import client, create_run
 from tests.cli.test_gate_rule import BASELINE, BETTER, build_records
 from tests.cli.test_gates import build_worker_records, write_table
+from tests.service.test_null_bounds import build_sealed_run
 
 __all__ = ["client"]
 
@@ -136,6 +138,15 @@ def test_library_verdict_reads_the_marks_of_every_format(
     records = read_records(name, on_notice=lambda text: None)
     verdict = forkline.compare(records, build_records(BASELINE)).verdict
     assert verdict == ("inconclusive" if config else "a_higher")
+
+
+def test_archive_has_the_edited_gap_label(run_command):
+    result = msgspec.structs.replace(forkline.pool(RECORDS), state="sealed")
+    for labels, exit_code in ({}, 0), ({GAP_LABEL: "a log is partial"}, 4):
+        run = msgspec.structs.replace(build_sealed_run(result, 1.0), edited_labels=labels)
+        batches = [pack_raw_batch([item.to_stored() for item in RECORDS])]
+        write_archive(f"{exit_code}.archive", batches, describe_archive(run, run.streams[0]))
+        run_command("check", f"{exit_code}.archive", "--at-least", 0.5, exit_code=exit_code)
 
 
 def test_empty_archive_of_a_moved_run_is_no_gap(run_command):

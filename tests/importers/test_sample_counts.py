@@ -294,3 +294,13 @@ def test_series_does_not_lose_its_tests(index, evidence):
 def test_half_credit_is_no_summary():
     rows = [(f"{index}-case", score) for index, score in enumerate([0, 1] * 10 + [0.5])]
     assert count_values(open_files(write_table("a.csv", ["task_id", "score"], rows)))[0.5] == 1
+
+
+def test_tables_with_different_metric_columns_need_a_declaration():
+    for metric, score in ("resolved", 0), ("timeout", 1):
+        write_table(
+            f"tables/{metric}.csv", ["task_id", "metric", "value"], [(f"t{score}", metric, score)]
+        )
+    with pytest.raises(ConflictError, match="the metrics resolved, timeout"):
+        open_files("tables")
+    assert pool_files("tables", metric="score").estimate == 0.5

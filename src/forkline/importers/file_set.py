@@ -318,7 +318,15 @@ class FileSet:
         self._find_runs_without_samples()
         self._check_groups()
         if len(metrics := {log.metric for log in self.logs}) > 1:
-            self._on_notice(f"the metrics {format_names(sorted(metrics))} are pooled as one")
+            names = format_names(sorted(metrics))
+            # Each task has its own metric. A column of metrics can name any measurement.
+            has_column = any(log.kind == "table" and not log.source_metrics for log in self.logs)
+            if has_column and not self._options.declares_one_metric:
+                raise ConflictError(
+                    f"the files have the metrics {names}; pass --metric {DEFAULT_METRIC} if these "
+                    "are one metric, or give each test a row of one, with an empty score if need be"
+                )
+            self._on_notice(f"the metrics {names} are pooled as one")
         if len(metrics) > 1 or self._options.metric == DEFAULT_METRIC:
             self.alias_metric(DEFAULT_METRIC)
         cluster_by = self._options.cluster_by
