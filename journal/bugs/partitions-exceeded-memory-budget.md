@@ -28,11 +28,8 @@ tester (a model) measured both on a busy machine:
 | A comparison of 40,000 workers at 0.5 GiB | 11 s | 29 s; 81 to 107 s with three times the disk's reserve free |
 | Four concurrent results of 5 million IDs at 0.25 GiB | 3 to 5 s | 23 to 33 s |
 
-At 0.125 GiB, after reducer faults, such concurrent reads missed their deadline. That is open: each root admits its own reduces, so several
-share a reducer, and a lock that each reducer held across rounds could deadlock two roots.
+At 0.125 GiB, after reducer faults, such reads [missed their deadline](concurrent-reduces-evicted-each-other.md).
 
-**Limit.** An index that exceeds the budget in 64 partitions is still refused, as the manual says. That breaks the promise that a run at its
-quota can be sealed, and is a known issue. A limit at submission was not tried. With 9,000
-records of 64 metrics and 0.125 GiB, the read got 413 in 1 s with the remedy, the export had every record, and another run sealed in 0.07 s.
+**Limit.** An index that exceeds the budget in 64 partitions [is still refused](quota-does-not-bound-the-index.md).
 
 **Tests.** `tests/reduce/test_reducer_budgets.py`, `test_memory_admission.py` and `test_tree_rounds.py`.

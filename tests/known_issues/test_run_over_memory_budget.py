@@ -1,5 +1,4 @@
-"""Runs that exceed the memory budget can be unreadable, or be indexed again in each round."""
-# ruff: noqa: F811
+"""A run whose index exceeds the memory budget is acknowledged, and has no result."""
 
 import asyncio
 
@@ -8,15 +7,8 @@ from msgspec.structs import replace
 from forkline.errors import LimitExceededError
 from forkline.reduce import index_cache
 from forkline.settings import GIB
-from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
-from tests.reduce.harness import (
-    ORIGINS,
-    ROOT_NODE,
-    STREAM,
-    ReduceCluster,
-    generate_records,
-)
-from tests.reduce.test_memory_admission import build_reduction, cache, cluster  # noqa: F401
+from tests.known_issues.expected_failures import expect_no_error, xfail_with_trigger
+from tests.reduce.harness import STREAM, ReduceCluster, generate_records
 
 
 @xfail_with_trigger("every partition has a row for each record, and no submission counts those")
@@ -32,20 +24,3 @@ def test_stored_records_have_a_sealed_result(tmp_path, monkeypatch, has_trigger)
                 await client.compute_result(selection, "sealed")
 
     asyncio.run(compute_result())
-
-
-@xfail_with_trigger("a reducer admits each round separately, so reduces evict each other's indexes")
-def test_concurrent_reduces_build_each_index_at_most_twice(
-    cluster, cache, monkeypatch, has_trigger
-):
-    async def reduce_runs():
-        batches = {origin: [0, 15] for origin in ORIGINS}
-        for stream_id in stream_ids * 8:  # the rounds of the reduces alternate
-            async with cache.use_snapshot(build_reduction(cluster, stream_id, 150, batches), 0):
-                cache.evict_indexes()
-
-    monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)  # each load is then a build
-    stream_ids = "abc" if has_trigger else "a"
-    asyncio.run(reduce_runs())
-    build_count = cluster.replicas[ROOT_NODE].located_batch_count / 30
-    assert_correct(build_count <= 2 * len(stream_ids), build_count)

@@ -1,13 +1,14 @@
 """Builds are admitted by their bytes, and queued work only while a caller waits for it."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from forkline.errors import UnavailableError
-from forkline.reduce import index_cache
+from forkline.reduce import index_cache, reservations
 from forkline.reduce.index_cache import IndexCache
 from forkline.reduce.local_storage import StreamFiles
 from forkline.reduce.memo import Memo
@@ -86,6 +87,104 @@ def test_build_that_waits_for_its_records_blocks_no_other(cluster, cache):
         read.cancel()
 
     asyncio.run(read_runs())
+
+
+def test_index_that_is_evicted_before_its_admission_counts_once(cluster, cache):
+    async def read_run():
+        await cache.read_indexes(build_reduction(cluster, "equal", 200), 0, count_workers)
+        cache._limit_bytes = cache.size_bytes + 1000
+        cache._admission.require_admission("other run", cache.budget_bytes)
+        read = asyncio.create_task(
+            cache.read_indexes(build_reduction(cluster, "a", 200), 0, count_workers)
+        )
+        await wait_until(lambda: cache._admission._waiting_count)
+        cache.evict_indexes(cache.budget_bytes)
+        assert not cache.indexes
+        cache._admission.end_admission("other run")
+        return await read
+
+    assert asyncio.run(read_run()) == [200]
+
+
+async def answer_round(cache, reduction):
+    async with cache.use_snapshot(reduction, 0):
+        cache.evict_indexes()
+
+
+def build_competing_reductions(cluster):
+    """Return three reductions in order of priority. No two of their indexes fit `cache`."""
+    reductions = (build_reduction(cluster, name, 200) for name in "abc")
+    return [replace(item, priority=index) for index, item in enumerate(reductions)]
+
+
+def set_stall_seconds(monkeypatch, seconds):
+    monkeypatch.setattr(reservations, "MIN_STALL_SECONDS", seconds)
+    monkeypatch.setattr(reservations, "MAX_STALL_SECONDS", seconds)
+
+
+def test_concurrent_reduces_build_each_index_at_most_twice(cluster, cache, monkeypatch):
+    async def reduce_runs():
+        """Alternate the rounds of the reduces, except for one whose last round is waiting."""
+        reductions, rounds, counts = build_competing_reductions(cluster), {}, [0, 0, 0]
+        for index in itertools.cycle(range(3)):
+            if counts == [8, 8, 8]:
+                return
+            if counts[index] < 8:
+                if index not in rounds:
+                    rounds[index] = asyncio.create_task(answer_round(cache, reductions[index]))
+                await asyncio.sleep(0.001)
+                await wait_until(lambda: not cache._use_counts)
+                if rounds[index].done():
+                    await rounds.pop(index)
+                    counts[index] += 1
+            if counts[index] == 8:
+                cache.reservations.release_reduction(reductions[index])
+
+    set_stall_seconds(monkeypatch, 600)
+    monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)  # each load is then a build
+    asyncio.run(asyncio.wait_for(reduce_runs(), 60))
+    assert cluster.replicas[ROOT_NODE].located_batch_count <= 2 * 3 * len(cluster.batches)
+
+
+@pytest.mark.parametrize("event", ["release", "stall", "abandonment"])
+def test_later_reduce_waits_only_for_a_progressing_one(cluster, cache, monkeypatch, event):
+    first, second, _ = build_competing_reductions(cluster)
+    small = replace(build_reduction(cluster, "small", 5, {ORIGINS[0]: [0, 1]}), priority=9)
+    is_abandoned = asyncio.Event()
+
+    async def reduce_runs():
+        IS_CALLER_WAITING.set(lambda: not is_abandoned.is_set())
+        for reduction in small, second, first, small:
+            await answer_round(cache, reduction)
+        waiting = asyncio.create_task(answer_round(cache, second))
+        await asyncio.sleep(0.1)
+        assert not waiting.done()
+        if event == "release":
+            cache.reservations.release_reduction(first)
+        elif event == "stall":
+            set_stall_seconds(monkeypatch, 0)
+        else:
+            is_abandoned.set()
+        [outcome] = await asyncio.gather(waiting, return_exceptions=True)
+        assert isinstance(outcome, UnavailableError if event == "abandonment" else type(None))
+
+    set_stall_seconds(monkeypatch, 600)
+    monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)
+    asyncio.run(asyncio.wait_for(reduce_runs(), 60))
+
+
+def test_no_reduce_waits_for_one_of_several_passes(cluster, cache, monkeypatch):
+    async def reduce_runs():
+        for partition in [0, 1, 2, 3] * 2:
+            async with cache.use_snapshot(replace(first, partition_count=4), partition):
+                cache.evict_indexes()
+            await answer_round(cache, second)
+
+    first, second, _ = build_competing_reductions(cluster)
+    set_stall_seconds(monkeypatch, 600)
+    monkeypatch.setattr(cache, "_get_spare_disk_bytes", lambda: 0)
+    asyncio.run(asyncio.wait_for(reduce_runs(), 60))
+    assert cache.evicted_at
 
 
 @pytest.mark.parametrize("is_poll", [False, True])

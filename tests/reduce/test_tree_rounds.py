@@ -112,6 +112,24 @@ def test_documents_do_not_depend_on_passes_spills_or_pages_of_groups(tmp_path, m
     asyncio.run(read_documents())
 
 
+def test_round_begins_with_the_last_pass_of_the_previous_one(tmp_path, monkeypatch):
+    async def record_pass(tree, request, partitions):
+        with log_path.open("a") as log:
+            log.write(str(partitions[0]))
+        return await run_pass(tree, request, partitions)
+
+    async def read_result():
+        async with cluster.start() as client:
+            return await client.compute_result(cluster.select(), "provisional")
+
+    run_pass, log_path = TreeNode._run_pass, tmp_path / "passes"
+    monkeypatch.setattr(TreeNode, "_run_pass", record_pass)
+    monkeypatch.setattr(IndexCache, "choose_partition_count", lambda *_: 7)
+    cluster = ReduceCluster(tmp_path, generate_clustered_records(1))
+    assert asyncio.run(read_result()) == cluster.pool_offline(cluster.select())
+    assert log_path.read_text().startswith("036630036")
+
+
 def test_reply_above_the_frame_limit_is_computed_in_more_partitions(tmp_path, monkeypatch):
     monkeypatch.setattr(peer_connection, "MAX_FRAME_BYTES", 40_000)
     cluster = ReduceCluster(tmp_path, generate_clustered_records(0))

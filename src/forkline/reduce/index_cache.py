@@ -15,7 +15,7 @@ import numpy as np
 
 from forkline.errors import LimitExceededError
 from forkline.metadata.model import Stream
-from forkline.pooling.index.run_index import RecordOrder, RunIndex
+from forkline.pooling.index.run_index import RecordOrder, RunIndex, RunSnapshot
 from forkline.reduce.memory_admission import AdmissionRequiredError, MemoryAdmission
 from forkline.reduce.partition_placement import MIN_PARTITIONED_RECORD_COUNT, limit_partition_count
 from forkline.reduce.reducer_messages import Reduction
@@ -99,6 +99,10 @@ class IndexCache:
         """Return the reducers of the stream's nodes, if each has as many as this node."""
         return len(stream.replicas) * self._settings.reducer_count
 
+    def needs_several_passes(self, reduction: Reduction) -> bool:
+        """Return whether `reduction` has more partitions than reducers."""
+        return reduction.partition_count > self.count_reducers(reduction.selections[0].stream)
+
     def plan_partition_count(self, config: RunConfig, stream: Stream, record_count: int) -> int:
         """Return P for a run whose root does not keep the index whole."""
         return limit_partition_count(config, stream, record_count, self.count_reducers(stream))
@@ -165,16 +169,21 @@ class IndexCache:
         reservation = self.reservations.renew_reservation(reduction)
         keys = [key for key, _ in _list_keys(reduction, partition)]
         reservation.index_keys[partition] = keys
-        if partition in reservation.snapshots:
-            with self._prevent_eviction(keys):
-                yield reservation.snapshots[partition]
-            return
-        async with self.use_indexes(
-            reduction, partition, lambda index, order: (order.digest, index.take_snapshot(order))
-        ) as parts:
-            digests, snapshots = zip(*parts, strict=True)
-            snapshot = PartitionSnapshot(" ".join(digests), combine_snapshots(snapshots))
-            yield reservation.snapshots.setdefault(partition, snapshot)
+        reservation.has_several_passes = self.needs_several_passes(reduction)
+        is_large = reservation.size_bytes > MAX_SPILLED_BUDGET_FRACTION * self._limit_bytes
+        if is_large and partition not in reservation.snapshots:
+            await self.reservations.wait_for_earlier_reduces(reservation, self._limit_bytes)
+        with reservation.measure_round():
+            if partition in reservation.snapshots:
+                with self._prevent_eviction(keys):
+                    yield reservation.snapshots[partition]
+                return
+            async with self.use_indexes(reduction, partition, _take_snapshot) as parts:
+                entries = filter(None, map(self.indexes.get, set(keys)))
+                reservation.sizes[partition] = sum(entry.size_bytes for entry in entries)
+                digests, snapshots = zip(*parts, strict=True)
+                snapshot = PartitionSnapshot(" ".join(digests), combine_snapshots(snapshots))
+                yield reservation.snapshots.setdefault(partition, snapshot)
 
     async def read_parts(
         self, reduction: Reduction, read: Callable[[RunIndex, RecordOrder], T]
@@ -262,24 +271,24 @@ class IndexCache:
         excess_bytes = self.size_bytes + needed_bytes - spilling_bytes - self.budget_bytes
         get_spare_disk_bytes = functools.cache(self._get_spare_disk_bytes)
         self.reservations.release_expired()
-        reserved_keys = self.reservations.list_index_keys()
+        reserved_ranks = self.reservations.rank_index_keys()
 
         def is_expired(entry: StreamIndex) -> bool:
             return now - entry.used_at > _get_expiry_seconds(entry)
 
-        def get_eviction_priority(key: IndexKey) -> tuple[bool, bool, bool, float]:
+        def get_eviction_priority(key: IndexKey) -> tuple[bool, bool, int, float]:
             entry = self.indexes[key]
             # Among active runs the newest index goes first. Least-recently-used eviction would miss
             # on every read when more runs than fit are polled in turn.
-            if key in reserved_keys:
-                return False, False, False, entry.created_at
+            if key in reserved_ranks:
+                return False, False, reserved_ranks[key], entry.created_at
             is_idle = (
                 entry.is_archived or not entry.is_stream_open or now - entry.used_at > IDLE_SECONDS
             )
             return True, is_expired(entry), is_idle, -entry.used_at if is_idle else entry.created_at
 
         for key in sorted(self.indexes, key=get_eviction_priority, reverse=True):
-            entry, is_reserved = self.indexes[key], key in reserved_keys
+            entry, is_reserved = self.indexes[key], key in reserved_ranks
             is_in_use = key in self._use_counts or entry.lock.locked() or entry in self._spills
             if is_in_use or is_reserved:
                 entry.used_at = now
@@ -383,7 +392,7 @@ class IndexCache:
     def _get_entry(self, key: IndexKey) -> StreamIndex:
         entry = self.indexes.get(key)
         if entry is None or not (entry.lock.locked() or entry.index.is_consistent):
-            kept_keys = self.reservations.list_index_keys().union(self._use_counts)
+            kept_keys = {*self.reservations.rank_index_keys(), *self._use_counts}
             for other_key in [other for other in self.indexes if _has_outgrown(key, other)]:
                 if other_key not in kept_keys:
                     self._drop_index(other_key)
@@ -407,6 +416,7 @@ class _Growth:
     def end_admissions(self) -> None:
         self._first_admission.end_admission(self)
         self._general_admission.end_admission(self)
+        self._added_bytes.clear()  # its indexes can be evicted before the next attempt
 
     @contextlib.contextmanager
     def watch_index(self, key: IndexKey, entry: StreamIndex, is_large: bool) -> Iterator[None]:
@@ -448,6 +458,10 @@ async def _gather_values(reads: Iterator[Awaitable[list[T]]]) -> list[T]:
             raise outcome
         values += outcome
     return values
+
+
+def _take_snapshot(index: RunIndex, order: RecordOrder) -> tuple[str, RunSnapshot]:
+    return order.digest, index.take_snapshot(order)
 
 
 def _has_outgrown(key: IndexKey, other_key: IndexKey) -> bool:

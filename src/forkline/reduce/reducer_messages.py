@@ -148,6 +148,8 @@ class Reduction(msgspec.Struct, frozen=True):
     partition_count: int
     is_joint: bool = False  # both selections share one index, which also reduces their union
     record_count: int = 0  # about as many as the largest selection has; only for scheduling
+    # Every reducer serves reduces that do not fit its memory together in ascending order of this.
+    priority: float = 0.0
 
     def compute_key(self) -> Hashable:
         """Return a cache key. Reductions with equal keys give equal answers to a query."""

@@ -7,6 +7,7 @@ import functools
 import itertools
 import logging
 import math
+import time
 from collections.abc import Awaitable, Callable, Hashable, Iterator
 from typing import Any, TypeVar
 
@@ -81,6 +82,10 @@ T = TypeVar("T")
 PREPARATION_EXPIRY_SECONDS = 10
 PARTITION_COUNT_EXPIRY_SECONDS = 3600
 PARTITION_HEADROOM_FACTOR = 1.25
+# A reduce's priority is its start time plus these delays, so smaller runs and seals overtake
+# others, and none starves. Clock skew between roots changes only the order.
+PRIORITY_DELAY_SECONDS_PER_RECORD, MAX_PRIORITY_DELAY_SECONDS = 0.001, 60
+READ_PRIORITY_DELAY_SECONDS = 30
 
 logger = logging.getLogger(__name__)
 
@@ -439,9 +444,14 @@ class Root:
             chosen_count = choose(selection.config, selections[0].stream, count)
             partition_count = max(partition_count, chosen_count)
             record_count = max(record_count, count)
+        priority = _compute_priority(purpose, record_count * len(selections))
         while True:
             reduction = Reduction(
-                tuple(selections), options.fixed_kinds, partition_count, record_count=record_count
+                tuple(selections),
+                options.fixed_kinds,
+                partition_count,
+                record_count=record_count,
+                priority=priority,
             )
             try:
                 async with self._queues.admit(
@@ -464,8 +474,7 @@ class Root:
             )
 
     def _classify_cost(self, reduction: Reduction) -> CostClass:
-        reducer_count = self._cache.count_reducers(reduction.selections[0].stream)
-        has_overflowed = reduction.partition_count > reducer_count
+        has_overflowed = self._cache.needs_several_passes(reduction)
         if has_overflowed or reduction.record_count >= MIN_PARTITIONED_RECORD_COUNT:
             return "partitioned"  # a whole index of that size is as slow to reduce
         if reduction.record_count < SMALL_RECORD_COUNT:
@@ -526,6 +535,11 @@ class Root:
         read_root = functools.partial(self._cache.read_indexes, partition=0, read=read)
         [value] = await self._run_reduction("seal", selection.config, [selection], read_root)
         return value
+
+
+def _compute_priority(purpose: Purpose, record_count: int) -> float:
+    size_seconds = min(PRIORITY_DELAY_SECONDS_PER_RECORD * record_count, MAX_PRIORITY_DELAY_SECONDS)
+    return time.time() + size_seconds + (0 if purpose == "seal" else READ_PRIORITY_DELAY_SECONDS)
 
 
 def _store_temporarily(values: dict[K, T], key: K, value: T, expiry_seconds: float) -> None:

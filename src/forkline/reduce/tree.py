@@ -51,12 +51,14 @@ class TreeNode:
         """Return the answers to the `queries` of `request`, and its candidates for shared evidence.
 
         Each pass of the tree asks every reducer for one partition, and is merged before the next.
+        A round begins with the last pass of the previous one, whose indexes are still in memory.
         """
         pass_size = self._cache.count_reducers(request.reduction.selections[0].stream)
         merged: list[list[Any]] = []
         shared_evidence: list[SharedEvidence] = []
         previous: list[PartitionSums] = []
-        for start in range(0, len(request.partitions), pass_size):
+        starts = range(0, len(request.partitions), pass_size)
+        for start in starts[::-1] if request.round_index % 2 else starts:
             partitions = request.partitions[start : start + pass_size]
             sums = merge_sums([*previous, await self._run_pass(request, partitions)])
             previous = [PartitionSums(sums.tag, {})]
