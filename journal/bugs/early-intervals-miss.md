@@ -18,4 +18,16 @@ predicts score, or if the baseline scores differently on the reported tests.
 **Open.** A rarer group, and first workers that all pass, give the same records as a run without that group and as a better model. No check at that
 look can tell them apart. `tests/known_issues/test_untraced_gaps.py` shows both.
 
+**Rejected.** While only one prompt has been seen, giving an unseen group the largest share that n workers miss in 1% of runs, at either
+end of the range. These are 100 trials of a look after 50 of 200 workers with a pass rate of 0.75, where the rare prompt fails everything:
+
+| | Now | With that share |
+|---|--:|--:|
+| Coverage with 2% and 4% of rare workers, of 200 tests each | 79%, 85% | 100% |
+| Median width without a rare prompt, 200 tests a worker | 0.027 | 0.113 |
+| The same, 20 tests a worker | 0.086 | 0.167 |
+
+Every sound run with one prompt or model would be two to four times as wide at that look. Withholding the interval until a second
+prompt appears would deny it to all of them.
+
 **Test.** `tests/pooling/test_early_and_errored_attempts.py`, and `test_assumed_random_order_is_checked`.

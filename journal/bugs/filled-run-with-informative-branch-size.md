@@ -12,6 +12,13 @@ warning. All three filled bounds were on the winner's side.
 **Rejected.** Refusing when a filled run warns. An independent tester (a model) measured that it refuses 10 of 10 sound
 runs with 5% of the workers missing at random, and none with 1%.
 
+No narrower rule exists. Ten forks of ten reported workers, with 40 missing, are the same records whether those 40 are spread evenly or
+belong to four forks. The first is every early look at an evenly forked run.
+
+**Harm.** None was measured. Of ten forks with effects of σ = 0.06, the best three got 6, 15 or 45 further workers, which were all
+missing. In 180 trials the complete run had the warning 18 times. The gate's interval always contained the true score and the
+complete run's interval.
+
 **Cost.** None.
 
 **Test.** The expected failure in `tests/known_issues/`.

@@ -9,8 +9,4 @@
 **Fix.** The estimate is twice the stored bytes plus 200 bytes for each distinct ID. It may reach three quarters of a reducer's
 budget, and cached indexes make room. Above that the verdict is `inconclusive`, and its reason names `forkline compare`.
 
-**Open: the further rounds of missing scores.** A comparison of two runs of 200,000 workers with 2% of null scores and 32 slices
-took 44 s on a busy machine, against a deadline of 120 s. The filled comparisons now omit their unused slices, and it takes 37 s.
-Larger runs were not measured. A comparison that does pass its deadline continues, and a repetition on the same records gets its result.
-
 **Test.** `test_verdict_fills_in_runs_only_within_the_memory_budget` in `tests/reduce/test_reducer_budgets.py`.

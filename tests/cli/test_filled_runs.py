@@ -8,7 +8,7 @@ import pytest
 import forkline
 from forkline.errors import RunIncompleteError
 from forkline.pooling.scores import sample_fit
-from tests.cli.test_gate_fill_property import gate_records
+from tests.cli.test_gate_fill_property import gate_difference, gate_records
 from tests.cli.test_gate_readings import client, create_run
 from tests.cli.test_gate_rule import BASELINE, BETTER, build_records, convert_to_mean
 from tests.cli.test_gates_on_uneven_forks import assert_covers_omitted_failures
@@ -108,6 +108,39 @@ def test_baseline_may_send_its_suite_in_several_records():
     assert comparison.verdict == "inconclusive"
     assert "attempts" in comparison.verdict_reason
     assert forkline.compare(build_seeds(5, 1), baseline).verdict == "a_higher"
+
+
+def build_replicates(worker_count, prefix="w"):
+    scores = {f"t{n}": n % 25 < 16 for n in range(400)}
+    return [{"worker_id": f"{prefix}{n}", "scores": scores} for n in range(worker_count)]
+
+
+@pytest.mark.parametrize(("worker_count", "prefix"), [(1, "w"), (3, "w"), (8, "w"), (5, "other")])
+def test_omitted_failures_do_not_beat_a_baseline_of_other_workers(worker_count, prefix):
+    baseline = build_replicates(worker_count, prefix)
+    comparison = forkline.compare(build_seeds(5, None), baseline)
+    assert (comparison.interval.lower > 0, comparison.verdict) == (True, "inconclusive")
+    better = build_seeds(5, 1)
+    del better[0]["scores"]["t0"]
+    assert forkline.compare(better, baseline).verdict == "a_higher"
+
+
+@pytest.mark.parametrize("baseline_worker_count", [1, 8])
+@pytest.mark.parametrize(
+    "test_ranges",
+    [
+        [range(220), range(180, 400)],  # overlapping shards
+        [range(400), range(30)],  # a partial repetition
+        [range(400), range(400), range(100)],
+        [range(n, 400, 4) for n in range(4)] * 3,  # shards of three seeds
+    ],
+)
+def test_shards_omit_no_attempt_of_a_baseline_of_other_workers(test_ranges, baseline_worker_count):
+    records = [
+        {"worker_id": f"w{index}", "scores": {f"t{n}": n % 10 > 0 for n in tests}}
+        for index, tests in enumerate(test_ranges)
+    ]
+    assert not gate_difference(records, build_replicates(baseline_worker_count)).missing_parts
 
 
 def test_split_baseline_of_means_may_list_a_prompt():

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 import forkline
 from forkline.errors import ConflictError
-from tests.cli.test_filled_runs import build_seeds
+from tests.cli.test_filled_runs import build_replicates, build_seeds
 from tests.cli.test_gate_fill_property import gate_records
 from tests.cli.test_gate_rule import (
     BETTER,
@@ -97,11 +97,10 @@ def test_gate_refuses_a_run_whose_missing_workers_make_branch_sizes_informative(
     assert_correct("a branch's size predicts its score" in str(gated), gated)
 
 
-@xfail_with_trigger("a baseline of one worker does not show that each worker should hold the suite")
+@xfail_with_trigger("a worker with at most half of the baseline's suite looks like a shard")
 def test_omitted_failures_do_not_beat_a_baseline_of_one_worker(has_trigger):
-    baseline = [
-        {"worker_id": f"w{seed}", "scores": {f"t{n}": n % 25 < 16 for n in range(400)}}
-        for seed in range(1 if has_trigger else 5)
-    ]
-    verdict = forkline.compare(build_seeds(5, None), baseline).verdict
+    records = build_seeds(5, None)
+    if has_trigger:
+        records[0]["scores"] = dict(list(records[0]["scores"].items())[:200])
+    verdict = forkline.compare(records, build_replicates(1)).verdict
     assert_correct(verdict == "inconclusive", verdict)

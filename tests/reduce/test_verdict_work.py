@@ -57,6 +57,28 @@ def test_verdict_past_the_id_limit_names_the_command(cluster, monkeypatch, state
     assert "4,200 IDs; use `forkline compare`" in above_limit["verdict_reason"]
 
 
+@pytest.mark.parametrize(("max_id_count", "is_refused"), [(5299, True), (5300, False)])
+def test_omitted_shared_tests_count_against_the_limit(
+    tmp_path, monkeypatch, max_id_count, is_refused
+):
+    # The records count as 4,050 IDs. One fill gives each worker of run a 25 tests, so 1,250 more.
+    monkeypatch.setattr(run_verdicts, "MAX_SEALED_FILL_ID_COUNT", max_id_count)
+    records = (
+        {"worker_id": f"w{i}", "scores": {f"{i // 2}-{n}": score for n in range(21 - score)}}
+        for i in range(WORKER_COUNT)
+        for score in (1, 0)
+    )
+    cluster = ReduceCluster(tmp_path, list(encode_records(records)), batch_size=1)
+
+    async def compute_comparison():
+        async with cluster.start() as client:
+            return await compare_runs(cluster, client, 0)
+
+    comparison = asyncio.run(compute_comparison())
+    assert comparison["verdict"] == ("inconclusive" if is_refused else "a_higher")
+    assert ("exceeds a node's limit" in str(comparison.get("verdict_reason"))) == is_refused
+
+
 def test_complete_runs_are_compared_during_a_fill(cluster, monkeypatch):
     def block_fill(*arguments):
         has_started.value = True

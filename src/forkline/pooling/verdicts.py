@@ -26,13 +26,13 @@ def apply_default_gate(
     options: PoolingOptions,
     runs: Sequence[GateInput],
     read_records: Callable[[int], Iterable[bytes]],
-    pause: Callable[[], object] = lambda: None,
+    admit_fill: Callable[[int], object] = lambda _: None,
 ) -> Comparison:
     """Return `apply_gate_rule` for a gate that has no other options than `options`."""
     assumptions = Assumptions(
         metric=options.metric, score_range=options.score_range, cluster_by=options.cluster_by
     )
-    gate = FilledGate(runs, options, assumptions, read_records, pause, stops_at_zero=True)
+    gate = FilledGate(runs, options, assumptions, read_records, admit_fill, stops_at_zero=True)
     return apply_gate_rule(comparison, gate)
 
 

@@ -22,6 +22,7 @@ from forkline.results import Comparison
 
 # A gate that fills in runs holds their records, and indexes them again.
 _BYTES_PER_STORED_BYTE, _BYTES_PER_DISTINCT_ID = 2, 200
+_STORED_BYTES_PER_FILLED_TEST = 2 * KEY_SIZE  # its key, name and scores
 # Of the indexes' budget. The gate also has as much as that budget outside it.
 _MAX_BORROWED_FRACTION = 0.5
 # Each fill pools the runs again, so the time is bounded by the IDs of both filled runs' records.
@@ -40,6 +41,13 @@ class _FillCost:
     max_id_count: int
     size_bytes: int = 0
     id_count: int = 0
+
+    def admit_fill(self, added_id_count: int) -> None:
+        """Check the limits for a fill that gives `added_id_count` tests to reported workers."""
+        pause_for_urgent_work()
+        added_bytes = _BYTES_PER_STORED_BYTE * _STORED_BYTES_PER_FILLED_TEST * added_id_count
+        size_bytes, id_count = self.size_bytes + added_bytes, self.id_count + added_id_count
+        replace(self, size_bytes=size_bytes, id_count=id_count).check_limits()
 
     def check_limits(self) -> None:
         if self.size_bytes > self.max_bytes:
@@ -103,7 +111,7 @@ async def decide_verdicts(
             if runs[side].late_records:
                 runs[side] = replace(runs[side], roster=await read_roster(selection) or ())
         decide = partial(
-            apply_default_gate, comparison, request.options, runs, pause=pause_for_urgent_work
+            apply_default_gate, comparison, request.options, runs, admit_fill=cost.admit_fill
         )
         with contextlib.suppress(_RecordsNotLoadedError):
             return await asyncio.to_thread(decide, request_records)

@@ -39,21 +39,26 @@ def _include_bounds(gated: GateInterval, bounds: Sequence[float]) -> GateInterva
     return replace(gated, interval=Interval(lower=lower, upper=upper, confidence=old.confidence))
 
 
+def _has_same_worker_count(run: GateInput, other: GateInput) -> bool:
+    return (run.result.expected_workers or run.result.worker_count) == other.result.worker_count
+
+
 def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
     """Return whether all workers of `other` hold one suite, and those of `run` most of its size."""
     worker_count, suite_size = run.result.worker_count, other.survey.min_worker_test_count
+    has_same_count = _has_same_worker_count(run, other)
     has_suite = other.survey.has_equal_tests
     if not has_suite and other.result.distinct_evidence:  # Its workers may send several records.
         id_count = other.result.distinct_evidence.count
         suite_size = min(id_count, other.survey.total_test_count // other.result.worker_count)
-        has_suite = (
-            id_count <= suite_size * (1 if other.result.metrics else _MAX_IDS_PER_SUITE_TEST)
-            and run.survey.total_test_count < worker_count * suite_size
-        )
+        has_other_ids = has_same_count and not other.result.metrics
+        has_suite = id_count <= suite_size * (_MAX_IDS_PER_SUITE_TEST if has_other_ids else 1)
+    has_fewer_attempts = run.survey.total_test_count < worker_count * suite_size
     return (
         has_suite
+        and (has_fewer_attempts or (has_same_count and other.survey.has_equal_tests))
         and not run.survey.has_equal_tests
-        and 1 < (run.result.expected_workers or worker_count) == other.result.worker_count
+        and (run.result.expected_workers or worker_count) > 1
         and run.survey.min_worker_test_count < suite_size
         and 2 * run.survey.total_test_count > worker_count * suite_size
     )
@@ -67,7 +72,7 @@ class FilledGate:
     options: PoolingOptions
     assumptions: Assumptions
     read_records: Callable[[int], Iterable[bytes]]  # takes an index into `inputs`
-    pause: Callable[[], object] = lambda: None  # lets a reducer do more urgent work
+    admit_fill: Callable[[int], object] = lambda _: None  # as in `pool_filled_runs`
     stops_at_zero: bool = False  # for a verdict alone: a bound past 0 need not be the worst
     _estimates: dict[int, list[FilledEstimate]] = field(default_factory=dict)  # by end
     _amended_stages: "tuple[GateInterval, FilledGate] | None" = None
@@ -110,7 +115,10 @@ class FilledGate:
                 self._runs[side], expected_count, self.options, assumptions.assume_same_overlap
             )
         return omitted_attempts.list_suite_omissions(
-            self._runs[side], self._runs[-1 - side], self.options
+            self._runs[side],
+            self._runs[-1 - side],
+            self.options,
+            _has_same_worker_count(run, other),
         )
 
     def _list_attempt_parts(self) -> list[MissingPart]:
@@ -229,7 +237,7 @@ class FilledGate:
                 for side, run in enumerate(self.inputs)
             ]
             estimates = pool_filled_runs(
-                runs, end, self.options, self.assumptions, self.pause, self.stops_at_zero
+                runs, end, self.options, self.assumptions, self.admit_fill, self.stops_at_zero
             )
         except (InvalidRecordError, LimitExceededError) as error:
             raise RunIncompleteError(

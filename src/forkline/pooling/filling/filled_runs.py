@@ -144,6 +144,10 @@ class IncompleteRun:
         is_open = self._worker_count and does_matter and not assume_same_overlap
         return [False, True] if is_open else [True]
 
+    def count_added_tests(self, fill: _Fill) -> int:
+        """Return how many IDs `fill` adds to the records of the workers that have reported."""
+        return sum(map(len, [*self._omitted_attempts.values(), *fill.tests_by_worker.values()]))
+
     def build_records(self, fill: _Fill, end: int) -> list[bytes]:
         """Return the filled run, with every missing score at the lowest (0) or highest (1) end."""
         filler, records = RecordFiller(self._run, self._result, self.options, end), []
@@ -161,20 +165,20 @@ def pool_filled_runs(
     end: int,
     options: PoolingOptions,
     assumptions: Assumptions,
-    pause: Callable[[], object],
+    admit_fill: Callable[[int], object],
     stops_at_zero: bool = False,
 ) -> list[FilledEstimate]:
     """Return the score of one run, or the difference of two, under each fill toward `end`.
 
     If several things are missing, each is placed in turn, with the earlier ones at their worst.
-    `pause` is called before each pooling. With `stops_at_zero`, the last fill is the first whose
-    bound reaches 0.
+    `admit_fill` gets the `count_added_tests` of all runs before each pooling, and may raise. With
+    `stops_at_zero`, the last fill is the first whose bound reaches 0.
     """
     estimates: list[FilledEstimate] = []
     indexed: dict[int, tuple[_Fill, list[bytes], LocalReduction]] = {}  # the latest of each side
 
     def measure_bound(fills: Sequence[_Fill]) -> float:
-        pause()
+        admit_fill(sum(map(IncompleteRun.count_added_tests, runs, fills)))
         for side, (run, fill) in enumerate(zip(runs, fills, strict=True)):
             if side not in indexed or indexed[side][0] is not fill:
                 indexed.pop(side, None)

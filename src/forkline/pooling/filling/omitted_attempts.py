@@ -11,20 +11,27 @@ from forkline.pooling.filling.filled_runs import check_filled_count
 from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
 from forkline.schema import PoolingOptions
 
+_MAX_SHARDS_PER_TEST = 1.5  # two workers with less overlap are shards, not replicates
+
 
 def list_suite_omissions(
-    run: ReportedRun, other: ReportedRun, options: PoolingOptions
+    run: ReportedRun, other: ReportedRun, options: PoolingOptions, has_same_count: bool
 ) -> dict[int, list[AbsentTest]]:
     """Return, by worker index, the tests of `run` that a worker holds only in `other`.
 
-    All workers of `other` must hold one suite. Other workers or tests in `run` are another design.
+    All workers of `other` must hold one suite, and `run` no other test. Its workers must be
+    replicates: those of `other` with most attempts together, or else each with most of the tests.
     """
     if min(other.sizes) < len(np.unique(np.concatenate(other.test_hashes))):
         return {}
     own_ids, other_ids = ({item.worker_id for item in side.workers} for side in (run, other))
     hashes = np.unique(np.concatenate(run.test_hashes))
-    is_replicated = 2 * sum(run.sizes) > len(run.workers) * len(hashes)
-    if is_replicated and own_ids <= other_ids and np.isin(hashes, other.test_hashes[0]).all():
+    if has_same_count and own_ids <= other_ids:
+        is_replicated = 2 * sum(run.sizes) > len(run.workers) * len(hashes)
+    else:
+        has_overlap = sum(run.sizes) > _MAX_SHARDS_PER_TEST * len(hashes)
+        is_replicated = has_overlap and 2 * min(run.sizes) > len(hashes)
+    if is_replicated and np.isin(hashes, other.test_hashes[0]).all():
         return list_omitted_attempts(run, len(hashes), options, has_same_overlap=True)
     return {}
 
