@@ -13,6 +13,7 @@ from forkline.node import local_process
 from forkline.node.linux_host import remove_memory_files_on_exit
 from forkline.node.local_cluster import LocalCluster
 from forkline.settings import TlsSettings
+from forkline.storage.disk import LocalDisk
 from tests.node_fork_server import fork_or_spawn_process
 
 # These test a node's start, depend on its duration, or need a different hash seed in each node.
@@ -82,3 +83,9 @@ def tls_settings(tmp_path_factory: pytest.TempPathFactory) -> TlsSettings:
         key_file=str(directory / "key.pem"),
         ca_file=str(directory / "ca.pem"),
     )
+
+
+@pytest.fixture
+def require_inode_generations(tmp_path):
+    if not any(LocalDisk(str(tmp_path)).identify_inode(".").generation):
+        pytest.skip("without inode generations, chmod counts as a restore of files")

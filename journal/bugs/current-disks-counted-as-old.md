@@ -13,7 +13,15 @@
 restarted node would wait for a peer that is down. Only the demo and the tests remove it, with their directories. Comparing inodes at the
 first start after 0.3.0: that release left nothing to tell a copy from before a kill from one after it, so both would count as damaged.
 
-**Cost.** One `stat` of each segment every 0.1 s. A change of attributes in that last interval before a power loss, or after it, still
-counts as a restore. A rolled-back node on a restored store waits up to 30 s for the others.
+**Cost.** One `stat` of each segment every 0.1 s. A change of attributes in that last interval before a power loss, or after it,
+counted as a restore until [markers](file-times-misjudge-restores.md) told them apart. A rolled-back node on a restored store waits up to 30 s for the others.
 
 **Tests.** `tests/cluster/test_changed_attributes.py` and `tests/simulator/test_cluster_restore.py`.
+
+## What stays
+
+**A copy of a cluster of which only A and B have run again.** This is a rollback of a majority and of the store while C was down. A and B may have
+acknowledged records since, and their memory is the only evidence. Serving would turn a refusal into a silent loss, so the operator must delete that memory.
+
+**The 4 KiB in `/dev/shm` of a deleted directory.** Deleting a directory is also the first step of restoring a backup, and a missing one may be only unmounted.
+The file is what then exposes the old copy, so no other node may remove it. It breaks no promise: restarts reuse it, and 1,000 new directories between reboots take 4 MiB.

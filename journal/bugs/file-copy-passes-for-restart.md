@@ -26,3 +26,22 @@ files whose owner or mode was changed [after the crash](current-disks-counted-as
 [A block device across a reboot](../indistinguishable-disks.md) stays open.
 
 **Tests.** `tests/simulator/test_rolled_back_disks.py` and `tests/cluster/test_restored_files.py`. Random seeds now apply such rollbacks to a majority.
+
+## A copy of a running 0.3.0 node, at its upgrade
+
+Compare two executions on 0.3.0, in which C and etcd are down. Both end with a start of 0.4.0 on the copies, without a reboot:
+
+1. A and B are killed, and then copied.
+2. A and B are copied, acknowledge five more records, and are killed.
+
+SIGKILL writes nothing, and 0.3.0 kept its last positions in anonymous memory. The copies, etcd and the machines are therefore the same in both, so 0.4.0
+either accepts both or refuses both. Both rules were run on three real nodes of each release:
+
+| Rule for another inode | In 1 | In 2 |
+|---|---|---|
+| The directory was moved, as 0.3.0 assumed | Seals 10 of 10 records | Seals 5 of 10 |
+| The disk is damaged | 503; only the originals or `accept-loss` end it | The same 503 |
+
+The second rule was not kept. Case 1 takes one step, and opened whole under 0.3.0, which an upgrade must preserve. Case 2 takes an etcd outage, a node that is down and a
+rollback of the two others, all at the upgrade, and loses the same records without it. Stopping with SIGTERM, as the upgrade steps say, excludes both.
+`tests/known_issues/test_undetected_file_copies.py` shows case 2.

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import shutil
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -13,7 +14,7 @@ from forkline.replication.recovery.disk_history import Checkpoint
 from forkline.replication.recovery.local_checkpoint import SLOT_PATHS, LocalCheckpoint, decode_slot
 from forkline.storage.disk import LocalDisk
 from forkline.storage.identity import IDENTITY_PATH
-from tests.cluster.helpers import wait_until
+from tests.cluster.helpers import assert_pools, wait_until
 from tests.cluster.test_restored_files import RECORDS, run_shell, simulate_reboot, start_and_seal
 from tests.storage.test_batch_store import build_batch, open_store, write_batches
 
@@ -55,6 +56,31 @@ def test_attribute_change_after_a_clean_stop_without_the_store_damages_no_disk(s
     simulate_reboot(node)
     etcd.start()
     start_and_seal(cluster)
+
+
+@pytest.mark.usefixtures("require_inode_generations")
+def test_attribute_change_after_a_power_loss_damages_no_disk(start_cluster):
+    cluster = start_cluster()
+    create_run_with_records(cluster)
+    for node in cluster.nodes:
+        node.kill()
+        simulate_reboot(node)
+        run_shell(node, 'chmod -R g+r . && chown -R "$(id -u)" . && cp -al "$PWD" "$PWD.links"')
+    start_and_seal(cluster)
+
+
+@pytest.mark.usefixtures("require_inode_generations")
+def test_recovery_accepts_disks_after_a_clean_stop_chmod_and_reboot(start_cluster):
+    cluster = start_cluster(1)
+    create_run_with_records(cluster)
+    [node] = cluster.nodes
+    cluster.stop()
+    simulate_reboot(node)
+    run_shell(node, "chmod -R g+r .")
+    shutil.rmtree(cluster.data_directory / "metadata")
+    cluster = start_cluster(1, data_directory=cluster.data_directory, recover_metadata=True)
+    with forkline.Client(cluster.urls) as client:
+        assert_pools(client.seal("x"), RECORDS)
 
 
 def test_restore_is_detected_on_a_full_disk(tmp_path, monkeypatch):

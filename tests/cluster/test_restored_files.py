@@ -16,6 +16,7 @@ RECORDS = generate_records(10)
 RESTORE_COMMANDS = {
     "move": 'mv "$PWD" "$PWD.new" && mv "$PWD.old" "$PWD"',
     "overwrite": 'cp -r "$PWD.old/." .',
+    "overwrite_with_times": 'cp -a "$PWD.old/." .',
     "overwrite_log": 'cp -a "$PWD.old"/log/* log',
     "replace_log": 'mv log "$PWD.new" && cp -r "$PWD.old/log" .',
     "extract_log": 'tar -C "$PWD.old" -c log | tar -x',
@@ -59,6 +60,8 @@ def crash_majority_after_its_checkpoints(cluster):
         ("move", True),
         ("overwrite", True),
         ("overwrite_log", True),
+        ("overwrite_log_without_times", True),
+        ("overwrite_with_times", True),
         ("replace_log", True),
         ("extract_log", True),
     ],

@@ -280,7 +280,8 @@ class Injector:
     def _run_successor(self, node: LocalProcess) -> Iterator[LocalProcess]:
         directory = node.data_directory.with_name("successor")
         if self._rng.random() < 0.5:
-            shutil.copytree(node.data_directory, directory)
+            with contextlib.suppress(shutil.Error):  # the running node renames and removes files
+                shutil.copytree(node.data_directory, directory)
         with reserve_port(LOOPBACK_HOST, 0) as reserved:
             port = reserved.getsockname()[1]
             successor = dataclasses.replace(

@@ -1,33 +1,10 @@
 """Complete directories from a clean stop count as neither old nor damaged."""
 
-import shutil
-
-import forkline
-from forkline.errors import ConfigurationError
-from tests.cluster.helpers import assert_pools
-from tests.cluster.test_changed_attributes import create_run_with_records
-from tests.cluster.test_restored_files import RECORDS, run_shell, simulate_reboot
-from tests.known_issues.expected_failures import assert_correct, expect_no_error, xfail_with_trigger
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.test_forced_recoveries import create_open_run
 from tests.simulator.test_old_disks import copy_volume
 from tests.simulator.test_recovery_faults import seal_run, start_machines
 from tests.simulator.unchecked_steps import get_outcome, simulate, stop_cleanly
-
-
-@xfail_with_trigger("chmod sets the ctimes as a restore in place does")
-def test_recovery_accepts_disks_after_a_clean_stop_chmod_and_reboot(start_cluster, has_trigger):
-    cluster = start_cluster(1)
-    create_run_with_records(cluster)
-    [node] = cluster.nodes
-    cluster.stop()
-    simulate_reboot(node)
-    if has_trigger:
-        run_shell(node, "chmod -R g+r .")
-    shutil.rmtree(cluster.data_directory / "metadata")
-    with expect_no_error(ConfigurationError):
-        cluster = start_cluster(1, data_directory=cluster.data_directory, recover_metadata=True)
-    with forkline.Client(cluster.urls) as client:
-        assert_pools(client.seal("x"), RECORDS)
 
 
 @xfail_with_trigger("only a node whose machine remembers a later epoch registers as restored")

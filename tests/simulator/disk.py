@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
+from forkline.storage.disk import Inode
 from tests.simulator.event_loop import ProcessLoop
 
 T = TypeVar("T")
@@ -44,6 +45,7 @@ class FileSystem:
 
     def __init__(self, name: str, rng: random.Random) -> None:
         self.name = self.label = self.inode = name
+        self.file_inode_number = 0  # of every file; a restore in place changes only this
         self.files: dict[str, File] = {}
         self.displaced_contents: set[bytes] = set()  # of the files that faults have taken away
         self.free_bytes = CAPACITY_BYTES
@@ -168,6 +170,9 @@ class SimulatedDisk:
 
     def get_size(self, path: str) -> int:
         return len(self._get_file(path).cached)
+
+    def identify_inode(self, path: str) -> Inode:
+        return Inode(self._file_system.file_inode_number, self._file_system.inode.encode())
 
     def list_names(self, directory: str) -> list[str]:
         return list(self.list_files(directory))

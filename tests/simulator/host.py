@@ -56,7 +56,7 @@ class SimulatedHost:
             CommitMemory(memory).is_admitted() for memory in self._published_memories.values()
         )
 
-    def detect_restored_files(self, process: ProcessIdentity) -> None:
+    def detect_restored_files(self, process: ProcessIdentity, *, is_proven: bool) -> None:
         """A simulated copy of files always has another inode."""
 
     async def wait_for_attribute_change(self, restored_at_ns: int) -> int:

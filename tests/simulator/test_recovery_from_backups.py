@@ -95,6 +95,7 @@ def test_backups_that_were_restored_in_place_on_full_disks_clear_no_mark():
         await restore_old_backups(cluster, 2)
         for machine, inode in zip(majority, inodes, strict=True):
             machine.file_system.inode = inode
+            machine.file_system.file_inode_number += 1
             error = OSError(errno.ENOSPC, "No space left on device")
             machine.kernel.detect_restored_files = Mock(side_effect=error)
         await recover_without_others(cluster, [survivor])

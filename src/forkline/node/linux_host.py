@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import logging
 import mmap
 import os
@@ -20,7 +19,6 @@ from forkline.storage.identity import IDENTITY_PATH
 from forkline.storage.log import LOG_DIRECTORY
 from forkline.storage.positions import COMMIT_MEMORY_BYTES, CommitMemory
 
-FS_IOC_GETVERSION = 0x80087601  # <linux/fs.h>
 STATE_FIELD, START_TICKS_FIELD = 0, 19  # of /proc/PID/stat, counted after the command name
 # Of a line of /proc/stat: user to steal; and among those, idle and iowait.
 CPU_TICK_FIELDS, IDLE_TICK_FIELDS = slice(1, 9), slice(3, 5)
@@ -84,10 +82,11 @@ class LinuxHost:
                 content = path.read_bytes()
         return CommitMemory(bytearray(content.ljust(COMMIT_MEMORY_BYTES, b"\0")))
 
-    def detect_restored_files(self, process: ProcessIdentity) -> None:
+    def detect_restored_files(self, process: ProcessIdentity, *, is_proven: bool) -> None:
         own = self.identify_process()
         if process.directory_inode == own.directory_inode and (
-            process.log_inode not in ("", own.log_inode)
+            is_proven
+            or process.log_inode not in ("", own.log_inode)
             or 0 < process.restored_at_ns < self._restored_at_ns
         ):
             path = self._directory / IDENTITY_PATH
@@ -157,15 +156,7 @@ def _create_memory_file() -> int:
 
 
 def _identify_inode(path: Path) -> str:
-    """Return the inode's number and generation. File systems reuse numbers."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        generation = b""
-        with contextlib.suppress(OSError):  # NFS and overlayfs do not report one
-            generation = fcntl.ioctl(descriptor, FS_IOC_GETVERSION, bytes(8))
-        return f"{os.fstat(descriptor).st_ino}:{generation.hex()}"
-    finally:
-        os.close(descriptor)
+    return str(LocalDisk(str(path.parent)).identify_inode(path.name))
 
 
 def _is_running(process: ProcessIdentity) -> bool:

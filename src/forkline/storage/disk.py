@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 T = TypeVar("T")
 
@@ -14,6 +15,15 @@ MAX_WRITE_BUFFERS = os.sysconf("SC_IOV_MAX")
 MAX_INLINE_COMMIT_SECONDS = 0.005
 RESERVED_INODE_COUNT = 16  # for markers, checkpoints and the files that are being created
 MAX_BYTES_PER_INODE = 32 * 2**20  # a full segment and its index take two inodes
+FS_IOC_GETVERSION = 0x80087601  # <linux/fs.h>
+
+
+class Inode(NamedTuple):
+    number: int  # file systems reuse it
+    generation: bytes  # empty on NFS and overlayfs
+
+    def __str__(self) -> str:
+        return f"{self.number}:{self.generation.hex()}"
 
 
 class Disk(Protocol):
@@ -31,6 +41,8 @@ class Disk(Protocol):
         """Return how many more bytes fit, which a lack of inodes limits too."""
 
     def get_size(self, path: str) -> int: ...
+
+    def identify_inode(self, path: str) -> Inode: ...
 
     def list_files(self, directory: str) -> dict[str, int]:
         """Return the size of each file by name. Creates `directory` durably if it is absent."""
@@ -56,20 +68,20 @@ class Disk(Protocol):
 class LocalDisk:
     """`Disk` on a directory of the local file system.
 
-    It keeps no file open between calls. Commits run on the event loop only while the previous one
-    was fast.
+    It keeps no file open between calls. Commits run on the event loop only while the previous two,
+    a write of the log and that of its marker, were fast.
     """
 
     def __init__(self, data_directory: str) -> None:
         self._root = str(Path(data_directory).resolve())
-        self._is_fast = False
+        self._fast_commit_count = 0  # consecutive ones
 
     async def run(self, operation: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(None, operation)
 
     async def run_commit(self, operation: Callable[[], None]) -> None:
         # Handing over to a thread costs as much CPU as a commit itself: see journal/ingest.md.
-        if self._is_fast:
+        if self._fast_commit_count >= 2:
             self._time_commit(operation)
         else:
             await self.run(lambda: self._time_commit(operation))
@@ -86,6 +98,13 @@ class LocalDisk:
 
     def get_size(self, path: str) -> int:
         return Path(self._root, path).stat().st_size
+
+    def identify_inode(self, path: str) -> Inode:
+        with self._open_file(path, os.O_RDONLY) as descriptor:
+            generation = b""
+            with contextlib.suppress(OSError):
+                generation = fcntl.ioctl(descriptor, FS_IOC_GETVERSION, bytes(8))
+            return Inode(os.fstat(descriptor).st_ino, generation)
 
     def list_files(self, directory: str) -> dict[str, int]:
         sizes = {}
@@ -139,7 +158,8 @@ class LocalDisk:
     def _time_commit(self, operation: Callable[[], None]) -> None:
         started_at = time.monotonic()
         operation()
-        self._is_fast = time.monotonic() - started_at < MAX_INLINE_COMMIT_SECONDS
+        is_fast = time.monotonic() - started_at < MAX_INLINE_COMMIT_SECONDS
+        self._fast_commit_count = self._fast_commit_count + 1 if is_fast else 0
 
     @contextlib.contextmanager
     def _open_file(self, path: str, flags: int) -> Iterator[int]:

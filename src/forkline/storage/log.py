@@ -8,7 +8,7 @@ import math
 import random
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NoReturn
 
@@ -81,6 +81,8 @@ class Log:
         self.replayed_segments: dict[bytes, ReplayedSegment] = {}  # by salt; until `begin_epoch`
         self.released_segments: list[Segment] = []  # unused, but possibly in the last checkpoint
         self.has_changed = asyncio.Event()  # set when a new checkpoint is due
+        # Each receives the positions of every commit, which ends only after they have returned.
+        self.commit_listeners: list[Callable[[list[SegmentPosition]], Awaitable[None]]] = []
         self.first_new_number = 1  # earlier segments were written by earlier processes
         self.is_closed = False
         self.unsynced_bytes = 0
@@ -180,10 +182,12 @@ class Log:
             positions, self._queued_positions = self._queued_positions, []
             size, started_at = self.unsynced_bytes, loop.time()
             await self.disk.run_commit(functools.partial(_run_operations, operations))
-            self._record_commit_time(started_at, loop.time())
             self.unsynced_bytes -= size
             for position in positions:
                 self._record_position(position)
+            for listener in self.commit_listeners if positions else ():
+                await listener(positions)
+            self._record_commit_time(started_at, loop.time())
             for waiter in self._running_waiters:
                 if not waiter.cancelled():
                     waiter.set_result(None)

@@ -17,6 +17,7 @@ from forkline.replication.recovery.hosts import Host
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.streams import StreamTable
 from forkline.storage.log import Log
+from forkline.storage.positions import SegmentPosition
 
 CHECKPOINTS_PREFIX = "forkline/checkpoints/"
 HISTORIES_PREFIX = "forkline/disks/"
@@ -73,6 +74,8 @@ class Checkpointer:
         self._streams = streams
         self._checkpoint = checkpoint
         self._revision = 0  # of the stored checkpoint; 0: unknown
+        self._marked_number = 0  # of the segment in the disk's commit marker; 0: none in this epoch
+        log.commit_listeners.append(self._record_commit)
 
     async def run(self) -> NoReturn:
         """Write at once when an idle log changes, and at most once an interval after that."""
@@ -111,6 +114,14 @@ class Checkpointer:
             self._streams.adopt_history(history)
         if released_segments and not is_final:
             await self._log.recycle_segments(released_segments)
+
+    async def _record_commit(self, positions: list[SegmentPosition]) -> None:
+        """The marker holds one position, so the disk's checkpoint must have all earlier ones."""
+        last_position = positions[-1]
+        has_rotated = (self._marked_number or positions[0].number) != last_position.number
+        checkpoint = self._prepare_checkpoint(is_final=False)[0] if has_rotated else None
+        self._marked_number = last_position.number
+        await self._local_checkpoint.record_commit(last_position, checkpoint)
 
     def _prepare_checkpoint(self, *, is_final: bool) -> tuple[Checkpoint, DiskHistory | None]:
         history = self._streams.plan_history()

@@ -43,8 +43,10 @@ class Host(Protocol):
     def read_memory(self, name: str) -> CommitMemory:
         """Return a copy of the memory that was last published as `name`, or an empty one."""
 
-    def detect_restored_files(self, process: ProcessIdentity) -> None:
+    def detect_restored_files(self, process: ProcessIdentity, *, is_proven: bool) -> None:
         """Change `directory_inode` if files were restored in place after `process` had started.
+
+        Unless that `is_proven`, their ctimes decide, which chown and chmod set too.
 
         Raises:
             OSError: they were, and the disk has no space for that change.

@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import replace
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64_digest, xxh3_64_intdigest
 
 from forkline.batch_sets import BatchSet
 from forkline.metadata.model import decode_value, encode_value
@@ -20,11 +20,18 @@ from forkline.replication.recovery.hosts import (
     has_ended_before_upgrade,
 )
 from forkline.storage.disk import Disk
+from forkline.storage.name_marker import NameMarker
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
-from forkline.storage.positions import CommitMemory, ReplayedSegment, find_lost_entries
+from forkline.storage.positions import (
+    CommitMemory,
+    ReplayedSegment,
+    SegmentPosition,
+    find_lost_entries,
+)
 
 SLOT_PATHS = ("checkpoint.0", "checkpoint.1")
 BLOCK_BYTES = 4096
+SEQUENCE_BYTES = 8
 MAX_VERIFIED_PROCESSES = 8
 _HEADER = struct.Struct("<QI")  # the checksum and the size of the value
 
@@ -50,7 +57,9 @@ class LocalCheckpoint:
 
     Invariants: the log holds every position of the newer intact slot. A disk that has a slot
     claims each epoch before it is committed, and writes a checkpoint of it before it serves. The
-    node's copy of the metadata has at least the slot's write count.
+    node's copy of the metadata has at least the slot's write count. Before any reply that depends
+    on them, one `NameMarker` has the newer slot's sequence, and another the log's last position.
+    The slot has the end of every earlier segment.
     """
 
     def __init__(self, disk: Disk) -> None:
@@ -70,13 +79,31 @@ class LocalCheckpoint:
         self.lost_batches: dict[str, BatchSet] = {}
         self._disk = disk
         self._slot: CheckpointSlot | None = None
+        self._slot_marker = NameMarker(disk, "checkpoint")
+        self._commit_marker = NameMarker(disk, "commit")
+        self._epoch_digest = b""  # precedes the position in `_commit_marker`
         self._verified_processes: list[ProcessIdentity] = []
 
     async def load(self, host: Host) -> None:
         slots = [await self._disk.run(functools.partial(self._read_slot, p)) for p in SLOT_PATHS]
         self._slot = max(filter(None, slots), key=lambda slot: slot.sequence, default=None)
-        if (slot := self._slot) is None or (process := slot.checkpoint.process) is None:
-            return
+        for marker in (markers := (self._slot_marker, self._commit_marker)):
+            await self._disk.run(marker.load)
+        if self._slot and (process := self._slot.checkpoint.process):
+            self._slot = self._add_marked_position(self._slot)
+            self._inspect_slot(host, self._slot, process, slots)
+        for marker in () if self.has_unmarked_restore else markers:
+            await self._disk.run(marker.remove_copies)
+            if self._slot is None:  # the sequence begins again
+                await self._disk.run(marker.remove_original)
+
+    def _inspect_slot(
+        self,
+        host: Host,
+        slot: CheckpointSlot,
+        process: ProcessIdentity,
+        slots: list[CheckpointSlot | None],
+    ) -> None:
         self.lost_batches, self.witness_write_count = slot.lost_batches, slot.witness_write_count
         self._verified_processes = slot.verified_processes
         self._observed_ctime_ns = slot.observed_ctime_ns
@@ -94,7 +121,7 @@ class LocalCheckpoint:
             )
             self._slot = replace(slot, checkpoint=slot.checkpoint.finalize(memory))
             return
-        self._detect_restored_files(host, process)
+        self._detect_restored_files(host, process, slot.sequence, slots)
         if not (slot.checkpoint.is_final or has_ended_before_upgrade(host, process)):
             is_copy = process.directory_inode != host.identify_process().directory_inode
             is_copy |= self.has_unmarked_restore
@@ -106,8 +133,10 @@ class LocalCheckpoint:
         """Write the epoch's first checkpoint, and keep `memory` current from now on."""
         self._memory, self.witness_write_count = memory, witness_write_count
         self._observed_ctime_ns = 0
+        self._epoch_digest = _digest_epoch(checkpoint)
         memory.set_witness_write_count(witness_write_count)
         await self.write(checkpoint)
+        await self._disk.run(functools.partial(self._commit_marker.write, b""))
 
     def has_stopped_cleanly(self, stored: Checkpoint) -> bool:
         """Whether the disk's checkpoint is the final one of the process that wrote `stored`."""
@@ -119,6 +148,13 @@ class LocalCheckpoint:
         """Keep the next start from taking the ctimes up to `ctime_ns` for a restore."""
         self._observed_ctime_ns = ctime_ns
         await self.write(checkpoint)
+
+    async def record_commit(self, position: SegmentPosition, checkpoint: Checkpoint | None) -> None:
+        """Call it between the log's fsync and any reply, with `checkpoint` for a new segment."""
+        if checkpoint and self._slot:
+            await self._write_slot(checkpoint, self._slot.claimed_epoch)
+        value = self._epoch_digest + msgspec.msgpack.encode(position)
+        await self._disk.run_commit(functools.partial(self._commit_marker.write, value))
 
     async def record_witness_write(self, write_count: int) -> None:
         """Call it after the table's fsync, and before any reply that depends on that."""
@@ -201,10 +237,36 @@ class LocalCheckpoint:
             return last
         return replace(last, positions=list(dict.fromkeys([*last.positions, *own.positions])))
 
-    def _detect_restored_files(self, host: Host, process: ProcessIdentity) -> None:
+    def _add_marked_position(self, slot: CheckpointSlot) -> CheckpointSlot:
+        """Return `slot` with the last commit of its epoch, unless that segment was released."""
+        own, value = slot.checkpoint, self._commit_marker.loaded_value or b""
+        if not value.startswith(digest := _digest_epoch(own)):
+            return slot
+        position = msgspec.msgpack.decode(value.removeprefix(digest), type=SegmentPosition)
+        is_listed = any(listed.salt == position.salt for listed in own.positions)
+        if not is_listed and position.number <= (own.last_segment_number or 0):
+            return slot
+        positions = list(dict.fromkeys([*own.positions, position]))
+        return replace(slot, checkpoint=replace(own, positions=positions))
+
+    def _detect_restored_files(
+        self,
+        host: Host,
+        process: ProcessIdentity,
+        sequence: int,
+        slots: list[CheckpointSlot | None],
+    ) -> None:
+        markers = self._slot_marker, self._commit_marker
+        value = self._slot_marker.loaded_value or b""
+        is_marked = value in map(_identify_slot, filter(None, slots))  # a crash can leave the older
+        if is_marked and all(marker.is_unique for marker in markers):
+            return  # the slot is the last one, so it exposes any old log or copy of the metadata
+        lost_slot_count = int.from_bytes(value[:SEQUENCE_BYTES]) - sequence
+        is_proven = lost_slot_count > slots.count(None) or any(m.is_replaced for m in markers)
         restored_at_ns = max(process.restored_at_ns, self._observed_ctime_ns)
+        process = replace(process, restored_at_ns=restored_at_ns)
         try:
-            host.detect_restored_files(replace(process, restored_at_ns=restored_at_ns))
+            host.detect_restored_files(process, is_proven=is_proven)
         except OSError as error:
             if error.errno not in NO_SPACE_ERRNOS:
                 raise
@@ -221,11 +283,12 @@ class LocalCheckpoint:
             self._observed_ctime_ns,
         )
         async with self._write_lock:  # concurrent writes could tear both files
-            self._slot = replace(self._slot, sequence=self._slot.sequence + 1)
-            value, path = encode_value(self._slot), SLOT_PATHS[self._slot.sequence % 2]
+            self._slot = slot = replace(self._slot, sequence=self._slot.sequence + 1)
+            value, path = encode_value(slot), SLOT_PATHS[slot.sequence % 2]
             content = _HEADER.pack(xxh3_64_intdigest(value), len(value)) + value
             content += bytes(-len(content) % BLOCK_BYTES)
             await self._disk.run(functools.partial(self._write_file, path, content))
+            await self._disk.run(functools.partial(self._slot_marker.write, _identify_slot(slot)))
 
     def _write_file(self, path: str, content: bytes) -> None:
         is_new = not self._disk.read_ranges(path, [(0, 1)])[0]
@@ -250,6 +313,17 @@ class LocalCheckpoint:
         self._disk.sync(path)  # the previous process may have died before its fsync
         [content] = self._disk.read_ranges(path, [(0, size)])
         return decode_slot(content)
+
+
+def _identify_slot(slot: CheckpointSlot) -> bytes:
+    return slot.sequence.to_bytes(SEQUENCE_BYTES) + _digest_epoch(slot.checkpoint)
+
+
+def _digest_epoch(checkpoint: Checkpoint) -> bytes:
+    """The epoch's number is not enough: it repeats after a restore of the store."""
+    process = checkpoint.process
+    identity = process and (process.supervisor_id, process.pid, process.start_ticks)
+    return xxh3_64_digest(msgspec.msgpack.encode((checkpoint.epoch, identity)))
 
 
 def decode_slot(content: bytes) -> CheckpointSlot | None:

@@ -1,0 +1,26 @@
+# File times missed a restore, and took chmod for one
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** After a crash and a reboot of a majority, `cp old/log/* log` went unnoticed, and the run sealed with 5 of 10 records. Conversely,
+`chown -R` after a power loss, as Kubernetes' `fsGroup` does it, made every disk count as damaged. After a clean stop, it made a recovery need `--allow-missing-nodes`.
+
+**Cause.** Across a reboot, only [ctimes](file-copy-passes-for-restart.md) showed a restore in place. `cp` sets them as a write does, and `chmod` as `cp -a` does.
+
+**Fix.** Two empty files in `markers/` have state in their names (`storage/name_marker.py`): the log's last position, and the sequence number of the local
+checkpoint. Each is renamed, and its directory fsynced, before any reply. A name includes the file's own inode, so a restore cannot bring an earlier one back:
+
+| The start finds | Verdict |
+|---|---|
+| Both originals, and the checkpoint that they name | No restore, whatever the ctimes. The log and the metadata are compared with exact positions |
+| An original that is ahead of the checkpoint, or only copies | A restore |
+| No marker, as after an earlier release or a full disk; or a file system without inode generations, where a copy can get the same inode | The ctimes decide, as before |
+
+**Rejected.** Renaming with each checkpoint only: `cp -a` of a copy from the last 0.3 s, which the ctimes show, would pass. That holds for any design
+without a write for each acknowledgement that a copy cannot undo: chmod after a power loss, and that copy, leave the same contents, names and inodes.
+A position in a file's content: `cp -a` restores that file too.
+
+**Cost.** A rename and a directory fsync for each group commit, and for each local checkpoint. One more checkpoint for each segment.
+A tool that walks the directory of a busy node can report a vanished marker.
+
+**Tests.** `tests/replication/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_changed_attributes.py`.

@@ -1,0 +1,87 @@
+"""A small durable value that no restore of files can roll back unnoticed.
+
+It is the name of an empty file, KIND.INODE.VALUE, and each write renames that file. A restore can
+bring back an earlier name only as another file, whose inode does not match. chown, chmod and hard
+links change neither a name nor an inode.
+"""
+
+import logging
+import threading
+from contextlib import suppress
+
+from xxhash import xxh3_64_hexdigest
+
+from forkline.errors import StorageFullError
+from forkline.storage.disk import Disk
+from forkline.storage.os_errors import convert_no_space_errors
+
+MARKER_DIRECTORY = "markers"
+
+logger = logging.getLogger(__name__)
+
+
+class NameMarker:
+    """Every method blocks. After `write`, the original file has that value or does not exist."""
+
+    def __init__(self, disk: Disk, kind: str) -> None:
+        self.loaded_value: bytes | None = None  # of the original file
+        self.is_replaced = False  # `load` found only copies
+        self.is_unique = False  # the original has an inode generation, so no copy has its inode
+        self._disk = disk
+        self._prefix = f"{MARKER_DIRECTORY}/{kind}."
+        self._path: str | None = None
+        self._copied_paths: list[str] = []
+        self._lock = threading.Lock()  # the thread of a cancelled write keeps running
+
+    def load(self) -> None:
+        names = []
+        with suppress(StorageFullError), convert_no_space_errors(MARKER_DIRECTORY):
+            names = self._disk.list_names(MARKER_DIRECTORY)
+        paths = [f"{MARKER_DIRECTORY}/{name}" for name in names if name.count(".") == 2]
+        paths = [path for path in paths if path.startswith(self._prefix)]
+        original_paths = [path for path in paths if path.startswith(self._derive_stem(path))]
+        self.is_replaced = bool(paths) and not original_paths
+        if len(original_paths) == 1:  # otherwise a hard link has brought an earlier name back
+            with suppress(ValueError):
+                self.loaded_value = bytes.fromhex(original_paths[0].rpartition(".")[2])
+                [self._path] = original_paths
+                self.is_unique = any(self._disk.identify_inode(self._path).generation)
+        self._copied_paths = [path for path in paths if path != self._path]
+
+    def write(self, value: bytes) -> None:
+        with self._lock:
+            try:
+                with convert_no_space_errors(self._prefix):
+                    self._rename_file(value)
+            except StorageFullError as error:
+                logger.debug("the marker is omitted: %s", error)
+                self.remove_original()
+
+    def remove_original(self) -> None:
+        paths, self._path = [self._path] if self._path else [], None
+        self._remove_files(paths)
+
+    def remove_copies(self) -> None:
+        paths, self._copied_paths = self._copied_paths, []
+        self._remove_files(paths)
+
+    def _rename_file(self, value: bytes) -> None:
+        if source := self._path:
+            stem = source.rpartition(".")[0]
+        else:
+            self._disk.list_names(MARKER_DIRECTORY)
+            self._disk.write(source := f"{self._prefix}new", 0, [])
+            stem = self._derive_stem(source)
+        if source != (target := f"{stem}.{value.hex()}"):
+            self._disk.rename(source, target)
+        self._path = target
+        self._disk.sync(MARKER_DIRECTORY)
+
+    def _derive_stem(self, path: str) -> str:
+        return self._prefix + xxh3_64_hexdigest(str(self._disk.identify_inode(path)).encode())
+
+    def _remove_files(self, paths: list[str]) -> None:
+        for path in paths:
+            self._disk.remove(path)
+        if paths:
+            self._disk.sync(MARKER_DIRECTORY)

@@ -1,0 +1,19 @@
+"""Current files do not count as a copy."""
+
+import pytest
+
+from forkline.storage.disk import LocalDisk
+from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.replication.test_restore_markers import is_current_after
+
+
+@pytest.mark.usefixtures("require_inode_generations")
+@xfail_with_trigger("a restored marker can get the same inode number, so the ctimes decide")
+def test_chmod_after_a_power_loss_damages_no_disk(tmp_path, monkeypatch, has_trigger):
+    def omit_generation(disk, path):
+        return identify_inode(disk, path)._replace(generation=b"")
+
+    identify_inode = LocalDisk.identify_inode
+    if has_trigger:
+        monkeypatch.setattr(LocalDisk, "identify_inode", omit_generation)
+    assert_correct(is_current_after("chmod -R g+r .", tmp_path), "the disk counts as damaged")
