@@ -78,6 +78,34 @@ def test_lost_majority_is_refused_until_the_loss_is_accepted(start_cluster: Star
     assert (exit_code, "lost disks of node-0, node-1" in output) == (ExitCode.WRONG_STATE, True)
 
 
+def test_sealed_run_waits_for_a_lost_home_majority(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    records = generate_records(10)
+    with forkline.Client(cluster.urls) as client:
+        create_sealed_run(client, "run", records)
+        wait_until(lambda: min(count_archives(cluster)) == 1, "every node has the archive")
+    for is_lost in False, True:
+        cluster.stop()
+        directories = [node.data_directory for node in cluster.nodes[:2]]
+        for directory in directories:
+            directory.rename(directory.with_name(f"unmounted-{directory.name}"))
+        cluster.start()  # must return, although no open run is damaged
+        refusal = send_request(cluster.nodes[2], "GET", "/v1/runs/run")
+        assert (refusal.status_code, "accept-loss" in refusal.text) == (503, True)
+        if is_lost:
+            assert run_command(cluster, "cluster", "accept-loss", "--all", "--yes")[0] == 0
+        else:
+            cluster.stop()
+            for directory in directories:
+                shutil.rmtree(directory)
+                directory.with_name(f"unmounted-{directory.name}").rename(directory)
+            cluster.start()
+        with forkline.Client(cluster.urls) as client:
+            assert client.get_run("run").lost_disks == (["node-0", "node-1"] if is_lost else [])
+            assert_pools(client.get_result("run"), records)
+            wait_until(lambda: client.get_cluster_status().is_healthy, "the status passes")
+
+
 def test_restarts_beside_a_stopped_node_and_missing_archives(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     records = generate_records(30)

@@ -13,7 +13,6 @@ from tests.simulator.test_recovery_faults import (
 )
 from tests.simulator.test_rolled_back_disks import roll_back_majority
 from tests.simulator.unchecked_steps import (
-    delete_run,
     disconnect_store,
     get_outcome,
     partition_machines,
@@ -63,24 +62,5 @@ def test_seal_omits_no_record_that_the_originals_of_a_cloned_majority_acknowledg
         await assert_seal_is_complete_or_refused(
             successors[0], acknowledged_count, may_refuse=has_trigger
         )
-
-    simulate(steps)
-
-
-@xfail_with_trigger("the old processes of a replaced majority take their partition for an outage")
-def test_replaced_majority_acknowledges_no_record_of_a_deleted_run(has_trigger):
-    async def steps(cluster):
-        *originals, third = cluster.machines
-        await create_run(third)
-        await submit_records(originals[0], [0])
-        successors = [cluster.add_machine(machine.node_name) for machine in originals]
-        disconnect_store(cluster, originals)
-        partition_machines(cluster, originals, [third, *successors])
-        if not has_trigger:
-            originals[1].lose_power()
-        await start_machines(successors)
-        await delete_run(successors[0])
-        outcome = await get_outcome(submit_records(originals[0], [1]))
-        assert_correct(outcome != "ok", "a record was acknowledged after the deletion")
 
     simulate(steps)

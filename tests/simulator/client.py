@@ -193,7 +193,7 @@ class RunClient:
 def get_client_view(cluster: Cluster, machine: Machine, run_id: str) -> ClientView:
     """Return what a request that starts now at `machine` must reflect."""
     known = cluster.checker.runs[run_id].known
-    if (known.is_deleted or known.is_pinned) and cluster.has_replaced_quorum(machine, run_id):
+    if (known.is_deleted or known.is_pinned) and cluster.has_cloned_quorum(machine, run_id):
         # They cannot tell their partition from an outage of the store and of a minority.
         return dataclasses.replace(known, is_deleted=False, is_pinned=False)
     return known

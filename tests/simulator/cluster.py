@@ -96,6 +96,8 @@ class Cluster:
         # Each is called once, with the machine on which the named event next occurs.
         self.triggers: dict[str, Callable[[Machine], None]] = {}
         self.operator_step: asyncio.Task[None] | None = None  # the last of `give_up_lost_data`
+        self.cloned_names: set[str] = set()  # each has had a successor on a copy of its device
+        self.damaged_names: set[str] = set()  # each has had a damaged disk
         self.volume_labels: list[str] = []  # of each replica process, by its ID
         self.event_counts: Counter[str] = Counter()
         self.conflicting_run_ids: list[str] = []  # one for each undecidable recovery
@@ -150,8 +152,11 @@ class Cluster:
     def has_several_groups(self) -> bool:
         return self.options.node_count > self.options.replication_factor
 
-    def has_replaced_quorum(self, target: "Machine", run_id: str) -> bool:
-        """Whether `target` is replaced, and partitioned, replaced replicas are a run's quorum."""
+    def has_cloned_quorum(self, target: "Machine", run_id: str) -> bool:
+        """Whether `target` is replaced, and partitioned, replaced replicas are a run's quorum.
+
+        One of their successors must be a clone, which cannot tell that from a reboot.
+        """
         replaced = [m for m in self.machines if self.nodes.get(m.node_name) is not m]
         blocked_names = {name for b in self.network.blockages for name in b.sources | b.targets}
         names = {
@@ -161,7 +166,10 @@ class Cluster:
             return False
         groups = [(home.names, home.quorum_size) for home in self.list_homes(run_id)]
         groups += [(s.replicas, s.majority) for s in run.streams if not s.is_final]
-        return any(len(names.intersection(group)) >= size for group, size in groups)
+        quorums = [
+            names.intersection(g) for g, size in groups if len(names.intersection(g)) >= size
+        ]
+        return any(quorum & self.cloned_names for quorum in quorums)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `coroutine` on the controller's loop. An exception fails the simulation at once."""

@@ -49,6 +49,7 @@ class DamageBudget:
             if self._unprovable_names or not (is_provable and self.allows_majority):
                 return False
             self._cluster.record_event("damaged_majority", machine.host)
+        self._cluster.damaged_names.add(name)
         flipped_files = self._damaged_nodes.setdefault(name, [])
         if flipped_path:
             flipped_files.append((flipped_path, machine.file_system.files[flipped_path]))

@@ -269,6 +269,8 @@ class FaultInjector:
         self._cluster.record_event("cloned" if volume.files else "replaced", machine.host)
         if not machine.kernel.commit_memory.get_epoch():  # it could take the name back, once
             machine.kill_node()
+        if volume.inode == machine.file_system.inode:
+            self._cluster.cloned_names.add(machine.node_name)
         successor = self._cluster.add_machine(machine.node_name)
         successor.file_system.mount_volume(volume)
         duration_seconds = self.draw_duration(2)

@@ -105,6 +105,7 @@ class MissingNodesOperator:
     def _mount_empty_disk(self, machine: Machine) -> None:
         self._cluster.record_event("replaced_missing_disk", machine.host)
         self.damaged_names.add(machine.node_name)
+        self._cluster.damaged_names.add(machine.node_name)
         machine.lose_power()
         label = f"replacement {self._cluster.event_counts['replaced_missing_disk']}"
         machine.file_system.mount_volume(Volume({}, label, label))

@@ -189,11 +189,18 @@ def recover_from_one_peer() -> Patch:
 
 
 @register_bug
-def recover_from_damaged_majority() -> Patch:
+def admit_lost_home() -> Patch:
+    return mock.patch.object(Handoffs, "_require_accepted_loss", do_nothing)
+
+
+@register_bug
+@contextmanager
+def recover_from_damaged_majority() -> Iterator[None]:
     def find_blocker(original, stream, items, peers, lost_nodes):
         return None if peers <= items.keys() else original(stream, items, peers, lost_nodes)
 
-    return wrap_method(repair, "find_blocker", find_blocker)
+    with admit_lost_home(), wrap_method(repair, "find_blocker", find_blocker):
+        yield
 
 
 @register_bug
@@ -299,8 +306,10 @@ def recover_without_loss_notice() -> Iterator[None]:
 
 
 @register_bug
-def place_runs_on_unrecovered_disks() -> Patch:
-    return mock.patch("forkline.service.scaling.placement._require_lasting_disks")
+@contextmanager
+def place_runs_on_unrecovered_disks() -> Iterator[None]:
+    with admit_lost_home(), mock.patch("forkline.service.scaling.placement._require_lasting_disks"):
+        yield
 
 
 @register_bug

@@ -4,9 +4,13 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 
 from forkline.errors import CorruptDataError, ForklineError
+from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Node, Stream, decode_value
-from forkline.metadata.registry import ACTIVE_PREFIX, NODES_PREFIX, NOTIFICATIONS_PREFIX
+from forkline.metadata.registry import ACTIVE_PREFIX, LAYOUT_KEY, NODES_PREFIX, NOTIFICATIONS_PREFIX
+from forkline.replication.witness.lost_homes import find_lost_homes, list_unaccepted_names
+from forkline.service import losses
 from forkline.service.cluster_service import ClusterService
+from forkline.service.request_guard import REQUEST_WITHOUT_ID, ClusterRequestGuard
 from forkline.storage.archive_store import ARCHIVE_DIRECTORY, ArchiveStore
 from tests.simulator.checker import require
 from tests.simulator.client import RunClient, start_request
@@ -149,6 +153,42 @@ def choose_machine(cluster: Cluster) -> Machine:
     return cluster.rng.choice(list(cluster.nodes.values()))
 
 
+async def give_up_lost_homes(cluster: Cluster) -> None:
+    """Until cancelled, accept the loss of each home group's quorum of disks that were damaged.
+
+    It gives up no record, so a stream's refusal must still be justified by `give_up_lost_data`.
+    """
+
+    async def accept_losses(service: ClusterService, names: Collection[str]) -> None:
+        context = service._context
+        guard = ClusterRequestGuard(context, "loss", REQUEST_WITHOUT_ID)
+        await losses._accept_node_losses(
+            context, {*names}, await context.directory.refresh(), guard
+        )
+
+    while True:
+        await asyncio.sleep(0.3)
+        entry, nodes = cluster.metadata.entries.get(LAYOUT_KEY), _read_nodes(cluster)
+        for names in (
+            find_lost_homes(decode_value(entry.value, Layout), nodes).values() if entry else ()
+        ):
+            if list_unaccepted_names(names, nodes):
+                members = {name for name in names if nodes[name].membership != "removed"}
+                require(
+                    members <= cluster.damaged_names, f"an intact disk of {names} counts as lost"
+                )
+                _stop_replaced_machines(cluster)
+                cluster.record_event("accepted_home_loss")
+                await run_operation(cluster, accept_losses, names)
+
+
+def _stop_replaced_machines(cluster: Cluster) -> None:
+    """docs/operations.md requires this before a loss is accepted."""
+    for machine in cluster.machines:
+        if cluster.nodes.get(machine.node_name) is not machine:
+            machine.lose_power()
+
+
 async def give_up_lost_data(
     cluster: Cluster, clients: list[RunClient], lost_names: Collection[str] = ()
 ) -> None:
@@ -156,16 +196,13 @@ async def give_up_lost_data(
     events = ("damaged_majority", "replaced_missing_disk")  # otherwise no refusal is excused
     while not any(map(cluster.event_counts.get, events)):
         await asyncio.sleep(0.3)
-    # docs/operations.md requires this before a loss is accepted.
-    for machine in cluster.machines:
-        if cluster.nodes.get(machine.node_name) is not machine:
-            machine.lose_power()
+    _stop_replaced_machines(cluster)
 
     async def repair_runs() -> None:
         for client in clients:
             run, machine = client.checker.stored, choose_machine(cluster)
-            streams = run.streams if run and not run.is_deleted else ()
-            if any(is_destroyed(cluster, stream) for stream in streams):
+            streams = run.streams if run and (run.is_unconfirmed or not run.is_deleted) else ()
+            if any(not run.is_deleted and is_destroyed(cluster, stream) for stream in streams):
                 await check_status(cluster, client)
                 cluster.record_event("destroyed_run", client.run_id)
                 await client.delete_run(machine)
@@ -241,9 +278,12 @@ def find_unfinished_work(cluster: Cluster, *, allow_damage: bool = False) -> str
 
 
 def list_nodes(cluster: Cluster, membership: str) -> list[str]:
+    return [name for name, node in _read_nodes(cluster).items() if node.membership == membership]
+
+
+def _read_nodes(cluster: Cluster) -> dict[str, Node]:
     entries = cluster.metadata.list_prefix(NODES_PREFIX).entries
-    nodes = [decode_value(entry.value, Node) for entry in entries]
-    return [node.name for node in nodes if node.membership == membership]
+    return {node.name: node for node in (decode_value(entry.value, Node) for entry in entries)}
 
 
 def _find_disk_problem(machine: Machine, streams: list[Stream], allow_damage: bool) -> str | None:

@@ -178,6 +178,7 @@ async def _run_random_scenario(
     await operator.recover_cluster()
     operator.check_only_copies()
     await progress.complete_membership_changes(cluster, faults.removed_names)
+    cluster.start_task(progress.give_up_lost_homes(cluster))
     cluster.start_task(progress.give_up_lost_data(cluster, clients, operator.damaged_names))
     await asyncio.gather(*(progress.check_status(cluster, client) for client in clients))
     await asyncio.gather(*(progress.finish_run(cluster, client) for client in clients))

@@ -12,6 +12,7 @@ import pytest
 from forkline.replication.recovery.local_checkpoint import LocalCheckpoint
 from forkline.replication.recovery.startup import SUPERSEDED_MARKER_PATH
 from forkline.schema import RunConfig
+from forkline.service import losses
 from forkline.service.cluster_service import ClusterService
 from forkline.storage.log import LOG_DIRECTORY
 from tests.simulator import progress
@@ -91,6 +92,14 @@ async def read_problems(script: Script) -> list[str]:
     return problems
 
 
+async def accept_home_loss(script: Script) -> None:
+    """Give up the votes of a home group's earlier disks, but no record."""
+    with mock.patch.object(losses, "_find_damage", return_value={}):
+        assert await script.client.accept_loss(script.list_replicas()[-1]) == "ok"
+    assert not script.checker.accepted_losses
+    await asyncio.sleep(CONVERGENCE_SECONDS)
+
+
 def start_successor(script: Script, machine: Machine, volume: Volume) -> Machine:
     successor = script.cluster.add_machine(machine.node_name)
     successor.file_system.mount_volume(volume)
@@ -117,8 +126,9 @@ def test_unmounted_majority_refuses_until_its_volumes_return(bug_name, replicati
         holders = await acknowledge_on_majority(script)
         volumes = await empty_disks(holders)
         await require_refusals(script)
-        [problem] = await read_problems(script)
-        assert f"nodes {', '.join(sorted(m.node_name for m in holders))} are" in problem
+        problem, home_problem = await read_problems(script)
+        for text in problem, home_problem:
+            assert f"nodes {', '.join(sorted(m.node_name for m in holders))} are" in text
         assert "`forkline cluster accept-loss run`" in problem
         await swap_volumes(holders, volumes)
 
@@ -240,6 +250,7 @@ def test_batch_that_is_corrupt_on_all_its_holders_is_not_forgotten():
         await script.restart(holders[0])  # its new checkpoint no longer counts the batch
         await require_refusals(script)
         await swap_volumes(holders, volumes)
+        await accept_home_loss(script)  # the corrupt disks have voted since those copies
 
     check_race(steps, "ignore_lost_batches")
 
@@ -306,6 +317,7 @@ def test_replica_that_recovers_thanks_to_an_accepted_loss_learns_of_it():
         a, b, c = script.list_replicas()
         await empty_disks(await acknowledge_on_majority(script))
         script.unblock(*script.cluster.network.blockages)
+        await accept_home_loss(script)
         script.block("reply list", targets=[b, c])
         script.block("ListBatches", targets=[a])
         script.disable_repair(a)
@@ -340,10 +352,12 @@ def test_late_records_on_a_damaged_majority_are_refused_and_the_result_is_served
         script.block("Append", targets=[c])
         assert await script.client.submit(a, [RECORD]) == "run_sealed"
         volumes = await empty_disks([a, b])
+        await accept_home_loss(script)
         assert await script.client.get_result(c) == "ok"
         outcome = await script.client.export_records(c, late=True)
         assert outcome == "unavailable"
-        await swap_volumes([a, b], volumes)
+        for machine, volume in zip((a, b), volumes, strict=True):
+            await swap_volumes([machine], [volume])
 
     check_race(steps, "recover_from_damaged_majority")
 
@@ -355,8 +369,11 @@ def test_status_reports_archives_that_no_node_holds():
         await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await read_problems(script) == []
         volumes = await empty_disks(replicas)
-        assert [" lacks the archives of 1 " in p for p in await read_problems(script)] == [True] * 3
+        home_problem, *problems = await read_problems(script)
+        assert "accept-loss --all" in home_problem
+        assert [" lacks the archives of 1 " in problem for problem in problems] == [True] * 3
         await swap_volumes(replicas[:1], volumes[:1])
+        await accept_home_loss(script)
         assert await read_problems(script) == []
 
     run_script(steps)

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.schema import RunFilter
+from forkline.schema import LossAcceptance, RunFilter
 from tests.simulator.checker import PromiseViolationError
 from tests.simulator.faults import list_process_names
 from tests.simulator.metadata import METADATA_NAME
@@ -86,6 +86,9 @@ def test_deletion_succeeds_despite_faults_of_the_replicas(fault):
             for machine in replicas:
                 delete_files(machine, "")
             await start_machines(replicas)
+            assert f"accept-loss {run_id}" in await get_outcome(delete_run(home[0], run_id))
+            acceptance = LossAcceptance(run_ids=[run_id])
+            await call_ingress(home[0], lambda i: i.runs.accept_losses(acceptance))
         else:
             replicas[2].kill_node()
         if fault == "removed_node":

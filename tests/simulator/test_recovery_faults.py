@@ -143,13 +143,15 @@ async def recover_from_third_node(cluster):
     assert cluster.metadata.is_in_order()
 
 
-async def assert_blocked_until_volumes_return(cluster, volumes):
+async def assert_blocked_until_volumes_return(cluster, volumes, *, is_sequential=False):
     first, second, third = cluster.machines
     with pytest.raises(UnavailableError, match="disks of nodes n0, n1 are empty, old or damaged"):
         await seal_run(third)
     for machine, volume in zip((first, second), volumes, strict=True):
         machine.lose_power()
         machine.file_system.mount_volume(volume)
+        if is_sequential:
+            await start_machines([machine])
     await start_machines(cluster.machines)
     document = await seal_run(third)
     assert (len(document.records), document.lost_disks) == (10, [])
@@ -345,7 +347,8 @@ def test_recovery_detects_disks_from_an_earlier_epoch(is_forced):
         if is_forced:
             first.settings = replace(first.settings, allow_missing_nodes=True)
             await start_machines(cluster.machines)
-            await assert_blocked_until_volumes_return(cluster, volumes)
+            # The old disks have voted since the recovery, so they must not leave together.
+            await assert_blocked_until_volumes_return(cluster, volumes, is_sequential=True)
             return
         for machine, volume in zip((first, second), volumes, strict=True):
             machine.lose_power()

@@ -55,6 +55,10 @@ class Generation(msgspec.Struct, frozen=True, kw_only=True):
         """
         return self.base_epoch or self.last_forced_number * EPOCHS_PER_FORCED_RECOVERY
 
+    def has_given_up(self, node_name: str, epoch: int) -> bool:
+        """Whether the last forced recovery went on without the disk that ran the node's `epoch`."""
+        return epoch <= self.forgotten_epoch and node_name not in self.complete_names
+
 
 class ShutdownMarker(msgspec.Struct, frozen=True):
     """Proof that a node of 0.1.0 stopped cleanly, valid only for a log with this fingerprint."""
@@ -74,6 +78,9 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     # Other disks ran the epochs before this one. 0 once the node has recovered their streams.
     damaged_before_epoch: int = 0
     is_repaired: bool = False  # `damaged_before_epoch` has become 0 in this epoch
+    # The last epoch in which it could vote in its home group, while its disk may lack those votes.
+    lost_vote_epoch: int = 0
+    is_loss_accepted: bool = False  # in this epoch, for its earlier disks and processes
     protocol_version: int = 1  # the `WIRE_VERSION` of its processes
     # A removed node keeps its entry, so that its name can never repeat an epoch.
     membership: Literal["member", "draining", "removed"] = "member"
@@ -105,9 +112,10 @@ class ClusterRequests(msgspec.Struct, frozen=True):
 
 
 class MissingDisks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """Disks that a recovery has given up. See `forkline.replication.witness.missing_disks`."""
+    """Disks that an operator has given up. See `forkline.replication.witness.missing_disks`."""
 
-    generation_number: int  # above the `last_forced_number` of those disks, and of no later one
+    # Above the `last_forced_number` of those disks, and of no later one. 0: they are not awaited.
+    generation_number: int
     epochs: dict[str, int]  # by node name: its last epoch that the recovery knew
     current_names: tuple[str, ...] = ()  # the nodes whose disks are provably current
     batches: BatchSet = {}  # on the disks that the stream has waited for

@@ -127,7 +127,8 @@ class LocalProcess:
         """Whether this node cannot become ready until an operator acts."""
         status, body = self._probe_health()
         is_refusal = status == http.client.SERVICE_UNAVAILABLE
-        return is_refusal and bool(json.loads(body).get("damaged_run_count"))
+        keys = "damaged_run_count", "needs_operator"
+        return is_refusal and any(map(json.loads(body).get, keys))
 
     def _probe_health(self) -> tuple[int | None, bytes]:
         address = urlsplit(self.url).netloc

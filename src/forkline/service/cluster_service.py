@@ -24,6 +24,7 @@ from forkline.replication.replica_messages import Blocker, GetStatus, ListBlocke
 from forkline.replication.witness.confirmation import StoreAudit
 from forkline.replication.witness.handoff import describe_handoff
 from forkline.replication.witness.homes import FORMING_CLUSTER_MESSAGE
+from forkline.replication.witness.lost_homes import describe_lost_home, find_lost_homes
 from forkline.replication.witness.store_witness import RECOVERY_HINT
 from forkline.rpc.peer_connection import WIRE_VERSION
 from forkline.rpc.transport import Endpoint, PeerRequest, R, call_replicas
@@ -89,6 +90,7 @@ class ClusterService:
         statuses = [self._describe_node(node, replicas.get(node.name)) for node in nodes]
         refusals = sorted({r.metadata_error for r in replicas.values() if r.metadata_error})
         problems += refusals[:1] + await self._describe_blockers(replicas)
+        problems += (home_problems := self._describe_lost_homes(layout))
         problems += filter(None, map(_describe_problem, nodes, statuses))
         replication_factor = membership.replication_factor
         if (member_count := sum(n.membership == "member" for n in nodes)) < replication_factor:
@@ -96,7 +98,7 @@ class ClusterService:
                 f"only {member_count} of the {replication_factor} nodes that the replication "
                 "factor needs have joined, so no run can be created; start more nodes"
             )
-        else:
+        elif not home_problems:
             problems += (
                 f"node {n} {NO_VOTE_MESSAGE}"
                 for n, r in replicas.items()
@@ -127,7 +129,8 @@ class ClusterService:
             raise UnavailableError(
                 f"the metadata store is behind the nodes' disks; {RECOVERY_HINT}"
             )
-        if not status.has_metadata_copy:
+        if not (status.has_metadata_copy or status.damaged_run_count):
+            await self._require_no_lost_home()
             raise UnavailableError(f"the node {NO_VOTE_MESSAGE}; or {FORMING_CLUSTER_MESSAGE}")
         if count := status.recovering_run_count:
             # The message is served without a token, so it names no run.
@@ -184,6 +187,22 @@ class ClusterService:
                     r.has_checked_archives for r in (await self._collect_statuses()).values()
                 ):
                     await asyncio.sleep(ADOPTION_POLL_SECONDS)
+
+    async def _require_no_lost_home(self) -> None:
+        layout = Layout()
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(STATUS_TIMEOUT_SECONDS):
+                await self._context.directory.refresh()
+                layout, _ = await self._context.registry.read_layout()
+        if self._describe_lost_homes(layout):
+            raise UnavailableError(
+                "a home group has lost a majority of its disks; see `forkline cluster status`",
+                needs_operator=True,
+            )
+
+    def _describe_lost_homes(self, layout: Layout) -> list[str]:
+        nodes = self._context.directory.nodes
+        return [describe_lost_home(n, nodes) for n in find_lost_homes(layout, nodes).values()]
 
     async def _describe_blockers(self, replicas: dict[str, ReplicaStatus]) -> list[str]:
         replies = await collect_blockers(self._context, list(replicas))

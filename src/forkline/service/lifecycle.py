@@ -215,6 +215,8 @@ class Lifecycle:
             version = advance_edit_version(
                 run.pin_version, self._registry.generation, has_changed=run.is_pinned != is_pinned
             )
+            if run.missing_witnesses and version <= run.uncertain_pin_version:
+                version += 2  # ends `may_lack_pin`, and keeps the parity
             return replace(run, pin_version=version, is_restored_with_uncertain_pin=False)
 
         require_live(await self.runs.modify_run(run_id, guard.wrap_change(change_pin)))
@@ -249,14 +251,14 @@ class Lifecycle:
     ) -> None:
         """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
 
-        With `pin_version`, leave a run that has another. With `is_restore`, raise `ConflictError`
-        for one that has served a client.
+        With `pin_version`, leave a run that has another, or may lack a pin. With `is_restore`,
+        raise `ConflictError` for one that has served a client.
         """
 
         def erase_run(run: Run) -> Run:
             if is_restore and (run.is_suspended or not run.is_restoring):
                 raise ConflictError(f"run {run_id!r} is in use, so a restore does not delete it")
-            if pin_version not in (None, run.pin_version):
+            if pin_version is not None and (pin_version != run.pin_version or run.may_lack_pin):
                 return run
             streams = tuple(replace(stream, manifest=None) for stream in run.streams)
             run = replace(

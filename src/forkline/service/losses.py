@@ -1,6 +1,7 @@
 """The operator's decision to continue runs without the data of their lost disks."""
 
 import asyncio
+from collections import defaultdict
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -10,6 +11,11 @@ from forkline.errors import ConflictError, UnavailableError
 from forkline.metadata.model import Node, Run, Stream, get_run_id
 from forkline.replication.lost_streams import abandon_stream, is_stream_lost
 from forkline.replication.recovery.blockers import describe_blocker, find_removed_quorum
+from forkline.replication.witness.lost_homes import (
+    describe_lost_home,
+    find_lost_homes,
+    list_unaccepted_names,
+)
 from forkline.schema import AcceptedLosses, LossAcceptance
 from forkline.service.cluster_service import (
     ADOPTION_POLL_SECONDS,
@@ -36,9 +42,12 @@ async def accept_losses(
     damage_by_run = await _find_damage(context, nodes)
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
     lost_by_run = await _find_lost_streams(context, run_ids)
-    for run_id in run_ids:
-        if not (request.all_runs or damage_by_run.get(run_id) or run_id in lost_by_run):
+    node_names, waiting_ids = await _find_lost_nodes(context, nodes, request)
+    for run_id in () if request.all_runs else run_ids:
+        if not (damage_by_run.get(run_id) or run_id in lost_by_run or run_id in waiting_ids):
             _require_earlier_acceptance(context, await lifecycle.read_run(run_id))
+    if node_names:
+        await _accept_node_losses(context, node_names, nodes, guard)
     damage = {k: v for run_id in run_ids for k, v in damage_by_run.get(run_id, {}).items()}
     for stream_id, epochs in damage.items():
         await _accept_stream_loss(lifecycle, stream_id, epochs, guard)
@@ -61,11 +70,54 @@ def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
     blockers = find_removed_quorum(run, context.directory.list_removed_names())
     for stream_id, blocker in blockers.items():
         raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
-    if not any(stream.losses for stream in run.streams):
+    if not (run.missing_witnesses or any(stream.losses for stream in run.streams)):
         raise ConflictError(
             f"no replica reports a damaged majority for run {run.run_id!r}, so no loss was "
             "accepted; `forkline cluster status` shows what the run waits for"
         )
+
+
+async def _find_lost_nodes(
+    context: NodeContext, nodes: dict[str, Node], request: LossAcceptance
+) -> tuple[set[str], set[str]]:
+    """Return the nodes to give up, and the IDs of the named runs that wait for them.
+
+    They are lost quorums of home groups, or the replicas of a deletion that is not confirmed.
+    """
+    layout, _ = await context.registry.read_layout()
+    homes = find_lost_homes(layout, nodes)
+    if request.all_runs:
+        return set().union(*homes.values()), set()
+    names_by_run: dict[str, set[str]] = defaultdict(set)
+    for run in await context.registry.find_runs(sorted(set(request.run_ids))):
+        for group, names in homes.items():
+            has_lost_stream = any(len({*names} & {*s.replicas}) >= s.majority for s in run.streams)
+            if has_lost_stream or group in layout.list_homes(run.run_id):
+                names_by_run[run.run_id].update(names)
+        for stream in run.streams if run.is_deleted and run.is_unconfirmed else ():
+            names_by_run[run.run_id].update(nodes.keys() & stream.replicas)
+    return set().union(*names_by_run.values()), set(names_by_run)
+
+
+async def _accept_node_losses(
+    context: NodeContext, node_names: set[str], nodes: dict[str, Node], guard: ClusterRequestGuard
+) -> None:
+    """Give up the nodes' earlier disks. Raises `UnavailableError` until the runs are marked."""
+    registry = context.registry
+    for name in list_unaccepted_names(sorted(node_names), nodes):
+        node, revision = await registry.read_node(name)
+        if not (
+            node
+            and node.epoch == nodes[name].epoch
+            and await registry.commit_node(
+                replace(node, is_loss_accepted=True), revision, await guard.read_conditions(), {}
+            )
+        ):
+            raise UnavailableError(f"node {name!r} changed while its loss was being accepted")
+    layout, _ = await registry.read_layout()
+    for names in find_lost_homes(layout, await context.directory.refresh()).values():
+        if node_names.issuperset(names):
+            raise UnavailableError(describe_lost_home(names, context.directory.nodes))
 
 
 async def _list_accepted_runs(context: NodeContext, nodes: dict[str, Node]) -> set[str]:

@@ -161,6 +161,9 @@ class _Start:
             await self._local_checkpoint.claim_epoch(epoch)
         elif last.epoch >= self._witness.get_stored_epoch():  # else the store is the old one
             await self._witness.mark_incomplete()  # first, since the new epoch hides the evidence
+        lost_vote_epoch = self._find_lost_vote_epoch(previous, stored, history)
+        if not lost_vote_epoch:
+            await witness.store_voted_epoch(epoch)
         if witness.is_admitted and previous.epoch:
             await self._invalidate_peer_cursors()
         checkpoint = Checkpoint(
@@ -177,6 +180,7 @@ class _Start:
             epoch=checkpoint.epoch,
             member_since=self._context.get_unix_time() if has_joined else previous.member_since,
             damaged_before_epoch=_find_first_continuous_epoch(history),
+            lost_vote_epoch=lost_vote_epoch,
             membership="draining" if previous.membership == "draining" else "member",
         )
         node = set_membership_version(node, previous)
@@ -191,6 +195,28 @@ class _Start:
             return None
         self._log_verdict(epoch, last, trust)
         return checkpoint, history
+
+    def _find_lost_vote_epoch(
+        self, previous: Node, stored: Checkpoint | None, history: DiskHistory
+    ) -> int:
+        """Return `Node.lost_vote_epoch`. A disk that was never admitted has cast no vote."""
+        epoch, header = previous.lost_vote_epoch or previous.epoch, self._witness.copies.header
+        if (
+            header.is_complete
+            or self._witness.is_admitted
+            or self._context.registry.generation.has_given_up(previous.name, epoch)
+        ):
+            return 0
+        local = self._local_checkpoint
+        # The disk of a clean stop has a current table, whatever its log lacks.
+        is_last_disk = (
+            stored is not None
+            and (stored.epoch, stored.is_final) == (epoch, True)
+            and local.has_stopped_cleanly(stored)
+            and not local.is_old_disk(epoch)
+        )
+        has_run_epoch = is_last_disk or history.get_trust(epoch) > Trust.DAMAGED
+        return 0 if has_run_epoch and header.voted_epoch >= epoch else epoch
 
     def _apply_memory(self, last: Checkpoint) -> Checkpoint:
         """Return the node's `last` checkpoint with what the machine remembers of later writes."""

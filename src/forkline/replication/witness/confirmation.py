@@ -13,7 +13,8 @@ from forkline.errors import RunNotFoundError, StorageFullError, UnavailableError
 from forkline.metadata.history import includes_run
 from forkline.metadata.model import RequestLog, Run, Stream
 from forkline.metadata.registry import ConditionReader
-from forkline.replication.quorum import Quorums
+from forkline.replication.quorum import DamagedMajorityError, Quorums
+from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.witness.homes import HomeGroups, Voters
 from forkline.replication.witness.witness_messages import (
     CheckStore,
@@ -317,7 +318,8 @@ class ConfirmedRuns:
         """Wait until each majority has a member that refuses the stream, or is removed.
 
         An unrecovered replica counts only if all answer. Otherwise its previous process and a
-        silent peer, which has not heard of the new epoch, could be a majority.
+        silent peer, which has not heard of the new epoch, could be a majority. The old processes of
+        a replaced majority are one by themselves, so that needs an operator.
         """
         removed_names = self._context.directory.list_removed_names()
         names = tuple(name for name in stream.replicas if name not in removed_names)
@@ -330,6 +332,20 @@ class ConfirmedRuns:
             voters = Voters(names, reply_count, stream.epochs)
             replies = await self._quorums.gather(
                 voters, request, RetirementReply, timeout_seconds, known_replies=replies
+            )
+        nodes, generation = self._context.directory.nodes, self._registry.generation
+        replaced_names = [
+            name
+            for name, reply in sorted(replies.items())
+            if reply.is_damaged
+            and not (name in stream.losses or nodes[name].is_loss_accepted)
+            and not generation.has_given_up(name, stream.epochs[name])
+        ]
+        if len(replaced_names) >= stream.majority:
+            raise DamagedMajorityError(
+                f"the disks of {format_nodes(replaced_names)} were replaced, so their old "
+                f"processes may still serve the deleted run {tombstone.run_id}. Stop those, and "
+                f"run `forkline cluster accept-loss {tombstone.run_id}`"
             )
 
     async def _publish_confirmation(self, run: Run) -> None:

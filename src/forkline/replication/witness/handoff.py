@@ -2,6 +2,7 @@
 
 1. Store a layout with the source and the target groups. Requests now need a quorum of both.
 2. A quorum of each source stores that layout, so nothing more is confirmed without the target.
+   The runs of a source get `missing_witnesses` if a quorum of it is removed.
 3. A quorum of each target copies its slots from the store.
 4. A quorum of each source checks that the store, and so the copy, had all that it has witnessed.
 5. Store the layout without the sources.
@@ -13,6 +14,9 @@ import asyncio
 import functools
 import logging
 import operator
+from collections.abc import Iterable
+
+from msgspec.structs import replace
 
 from forkline.concurrency import Jobs, repeat_forever
 from forkline.context import NodeContext
@@ -22,6 +26,12 @@ from forkline.metadata.model import get_replication_factor
 from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.replica import Replica
 from forkline.replication.witness.homes import BuildRequest, HomeGroups
+from forkline.replication.witness.lost_homes import (
+    advise_acceptance,
+    find_lost_homes,
+    list_unaccepted_names,
+    mark_home_runs,
+)
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import (
     AuditHome,
@@ -55,6 +65,7 @@ class Handoffs:
         self._copy_jobs = jobs
         self._followed_id: LayoutId | None = None
         self._copied_id: LayoutId | None = None  # of the last handoff whose copy is complete
+        self._marked_homes: set[tuple[LayoutId, Names]] = set()
         # The layout that awaits a step, and since when. A node that starts has the first rank.
         self._due: tuple[LayoutId, float] | None = None
         self._has_first_rank = True
@@ -90,13 +101,54 @@ class Handoffs:
         """
         witness, name = self._witness, self._replica.name
         if witness.is_admitted or witness.may_vote:
+            await self._clear_lost_votes()  # a restored store can lack that commit
             return
         layout = witness.layout if witness.layout.version else await self._homes.read_layout()
         for group in layout.list_groups():
             if name in group.names:
                 await self._require_peer_checks(group)
+        if self._context.directory.nodes[name].lost_vote_epoch:
+            await self._require_accepted_loss(layout)
+            await witness.store_voted_epoch(self._replica.epoch)
+            await self._clear_lost_votes()
         witness.record_admission()
         await witness.check_store()  # stores that, if the disk has been filled
+
+    async def _require_accepted_loss(self, layout: Layout) -> None:
+        """If this node is one of a lost quorum, wait for an operator, and mark the group's runs."""
+        witness, nodes = self._witness, await self._context.directory.refresh()
+        homes = find_lost_homes(layout, nodes)
+        homes = {group: names for group, names in homes.items() if self._replica.name in names}
+        for names in homes.values():
+            if list_unaccepted_names(names, nodes):
+                if names != witness.lost_names:
+                    logger.error("%s", advise_acceptance(names))
+                witness.lost_names = names
+                raise UnavailableError("the node does not vote until the loss is accepted")
+        witness.lost_names = ()
+        for group, names in homes.items():
+            await self._mark_runs(layout, group, names)
+        if nodes[self._replica.name].is_loss_accepted:
+            await witness.copy_slots()  # it must not confirm a value that was read before its mark
+
+    async def _mark_runs(self, layout: Layout, group: HomeGroup, lost_names: Names) -> None:
+        if (key := (layout.layout_id, lost_names)) not in self._marked_homes:
+            lost_nodes = [self._context.directory.nodes[name] for name in lost_names]
+            await mark_home_runs(self._context.registry, layout, group, lost_nodes)
+            self._marked_homes.add(key)
+
+    async def _clear_lost_votes(self) -> None:
+        """This commit precedes the disk's first vote, so that the earlier disk counts as old."""
+        context, name, epoch = self._context, self._replica.name, self._replica.epoch
+        if not context.directory.nodes[name].lost_vote_epoch:
+            return
+        node, revision = await context.registry.read_node(name)
+        if node is None or node.epoch != epoch:
+            raise UnavailableError(f"epoch {epoch} of {name} is not that of the metadata store")
+        if node.lost_vote_epoch and not await context.registry.commit_node(
+            replace(node, lost_vote_epoch=0), revision, {}, {}
+        ):
+            raise UnavailableError(f"the entry of {name} changed during its admission")
 
     async def _require_peer_checks(self, group: HomeGroup) -> None:
         context, name = self._context, self._replica.name
@@ -162,9 +214,17 @@ class Handoffs:
             sources, targets = dict.fromkeys(layout.source_groups), dict.fromkeys(layout.groups)
         final_audit: BuildRequest = functools.partial(AuditHome, needs_all_copies=True)
         for groups, request in (sources, AuditHome), (targets, CopySlots), (sources, final_audit):
-            await self._homes.gather_groups(
+            await self._homes.gather_members(
                 layout, groups, request, HomeReply, STEP_TIMEOUT_SECONDS
             )
+            await self._mark_removed_homes(layout, sources)  # before the copy, if removed by then
+
+    async def _mark_removed_homes(self, layout: Layout, sources: Iterable[HomeGroup]) -> None:
+        removed_names = self._context.directory.list_removed_names()
+        for group in sources if layout.has_homes else ():
+            names = tuple(name for name in group.names if name in removed_names)
+            if len(names) >= group.quorum_size:
+                await self._mark_runs(layout, group, names)
 
     def _plan_change(self, layout: Layout) -> tuple[Names, ...]:
         """Return the groups that should replace those of `layout`, if any."""

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import math
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from forkline.concurrency import Coalescer
@@ -96,12 +96,6 @@ class HomeGroups:
             layout = await self.read_layout()  # too few nodes may be left to report a later one
         while True:
             groups = _list_groups(layout, run_id)
-            if run_id and all(removed_names.issuperset(group.names) for group in groups):
-                raise UnavailableError(f"the slot of run {run_id!r} is leaving its removed nodes")
-            if not run_id and any(
-                len(removed_names.intersection(g.names)) > len(g.names) // 2 for g in groups
-            ):  # only the store may have their runs until the handoff ends
-                raise UnavailableError("run IDs are leaving a home group of removed nodes")
             try:
                 return await self.gather_groups(
                     layout, groups, build_request, reply_type, timeout_seconds
@@ -114,7 +108,7 @@ class HomeGroups:
     async def gather_groups(
         self,
         layout: Layout,
-        groups: Iterable[HomeGroup],
+        groups: Collection[HomeGroup],
         build_request: BuildRequest,
         reply_type: type[H],
         timeout_seconds: float | None,
@@ -124,6 +118,21 @@ class HomeGroups:
         Raises:
             OutdatedLayoutError: one of them has stored another layout than `layout`.
         """
+        removed_names = set(self._context.directory.list_removed_names())
+        if any(len(removed_names.intersection(g.names)) > len(g.names) // 2 for g in groups):
+            # Until the handoff ends, only the store may have their runs, and without their marks.
+            raise UnavailableError("run IDs are leaving a home group of removed nodes")
+        return await self.gather_members(layout, groups, build_request, reply_type, timeout_seconds)
+
+    async def gather_members(
+        self,
+        layout: Layout,
+        groups: Iterable[HomeGroup],
+        build_request: BuildRequest,
+        reply_type: type[H],
+        timeout_seconds: float | None,
+    ) -> list[H]:
+        """Like `gather_groups`, but what is left of a group stands for its removed quorum."""
         directory = self._context.directory
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
 

@@ -132,7 +132,9 @@ async def open_witness(
             copies.header.write_count,
             write_count,
         )
-        copies.header = replace(copies.header, completeness="partial", write_count=write_count)
+        copies.header = replace(
+            copies.header, completeness="partial", voted_epoch=0, write_count=write_count
+        )
     copies.write_listeners.append(local_checkpoint.record_witness_write)
     witness = Witness(context, copies, archives)
     disk = archives.disk

@@ -82,6 +82,19 @@ def mark_other_disks(run: Run, disk: JoiningDisk) -> Run:
     return _advance_version(marked, run)
 
 
+def mark_lost_home(run: Run, missing: MissingDisks, home: HomeGroup) -> Run:
+    """Mark a run after a quorum of `home` was given up without a recovery.
+
+    Its streams need no mark: their own replicas have witnessed each fence, or are lost too.
+    """
+    marked_epochs = run.missing_witnesses.epochs if run.missing_witnesses else {}
+    if run.is_deleted or missing.epochs.items() <= marked_epochs.items():
+        return run
+    marked = _mark_witnesses(run, missing, home)
+    version = max(run.uncertain_pin_version, marked.uncertain_pin_version)
+    return replace(marked, uncertain_pin_version=version)
+
+
 def unmark_disk(run: Run, own: Run | None, disk: JoiningDisk) -> Run:
     """Remove the marks that `disk` refutes. `run` must have the facts of its copy `own`."""
     is_home = disk.layout.is_home(disk.node_name, run.run_id)

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from forkline.concurrency import Coalescer, discard_outcome, repeat_forever
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
-from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, get_slot
+from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
 from forkline.metadata.history import includes_node, includes_run
 from forkline.metadata.model import Node, NodeRestartError, Run, encode_value
 from forkline.metadata.registry import (
@@ -80,6 +80,7 @@ class Witness:
         self.is_admitted = False  # whether its home group has checked the store for this process
         self.is_continuous = False  # whether this process provably continues an admitted one
         self.other_claim: str | None = None  # from `describe_other_claim`
+        self.lost_names: Names = ()  # the lost quorum for which its admission awaits an operator
         self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
         self._start: tuple[object, ...] = ()  # see `_identify_start`
@@ -89,6 +90,9 @@ class Witness:
         self._fatal_error: Exception | None = None
         self._uptime_seconds = copies.header.uptime_seconds
         self._uptime_read_at = asyncio.get_running_loop().time()
+        if copies.header.is_complete:
+            epoch = max(copies.header.voted_epoch, self.get_stored_epoch())
+            copies.header = replace(copies.header, voted_epoch=epoch)
 
     @property
     def layout(self) -> Layout:
@@ -167,12 +171,20 @@ class Witness:
     async def mark_incomplete(self) -> None:
         """The disk has provably lost writes, so it counts as empty until it is filled again."""
         if self.copies.header.is_complete:
-            try:
-                await self.update_header(completeness="partial")
-            except StorageFullError:  # the next write stores it
-                self.copies.header = replace(self.copies.header, completeness="partial")
-            finally:
-                self.raise_fatal_error()
+            await self._update_header_or_defer(completeness="partial")
+
+    async def store_voted_epoch(self, epoch: int) -> None:
+        """A complete table needs none: it has the votes of the last epoch that it has stored."""
+        if not self.copies.header.is_complete and self.copies.header.voted_epoch != epoch:
+            await self._update_header_or_defer(voted_epoch=epoch)
+
+    async def _update_header_or_defer(self, **fields: object) -> None:
+        try:
+            await self.update_header(**fields)
+        except StorageFullError:  # the next write stores them
+            self.copies.header = replace(self.copies.header, **fields)
+        finally:
+            self.raise_fatal_error()
 
     async def check_store(self) -> None:
         """Compare the store with the disk now, and record the nodes' entries."""

@@ -43,6 +43,7 @@ class RetireStream(PeerRequest, frozen=True):
 
 class RetirementReply(QuorumReply, frozen=True):
     is_recovered: bool  # False: an earlier process of the node may still count in a quorum
+    is_damaged: bool  # the disk is not the one on which the node has served the stream
 
 
 class CheckStore(PeerRequest, frozen=True):

@@ -7,6 +7,7 @@ from forkline.replication.metadata_poller import MetadataPoller
 from forkline.replication.quorum import build_recovery_error
 from forkline.replication.replica import Replica
 from forkline.replication.replica_messages import Refusal
+from forkline.replication.witness.lost_homes import advise_acceptance
 from forkline.replication.witness.store_witness import Witness
 from forkline.replication.witness.witness_messages import (
     AuditHome,
@@ -47,7 +48,8 @@ class WitnessService:
 
     async def witness_runs(self, request: WitnessRuns) -> WitnessReply:
         layout_id, outdated_run_ids = request.layout_id, []
-        if has_layout := layout_id is None or await self._prepare_vote(layout_id):
+        run_id = request.runs[0].run_id
+        if has_layout := layout_id is None or await self._prepare_vote(layout_id, run_id):
             outdated_run_ids = await self._witness.record_runs(request.runs)
             self._apply_fences(request.runs)
             has_layout = layout_id in (None, self._witness.layout.layout_id)
@@ -58,8 +60,9 @@ class WitnessService:
         stream, table = request.tombstone.get_stream(request.stream_id), self._replica.streams
         await self._witness.record_deletion(request.tombstone)
         is_recovered = table.may_confirm(stream.stream_id, stream.epochs)
+        is_damaged = table.is_damaged(stream)
         table.retire(stream)
-        return RetirementReply(self._replica.get_epochs(stream.replicas), is_recovered)
+        return RetirementReply(self._replica.get_epochs(stream.replicas), is_recovered, is_damaged)
 
     async def check_store(self, request: CheckStore) -> bool:
         self._replica.epochs.observe(request.epochs)
@@ -107,10 +110,13 @@ class WitnessService:
         slots = self._witness.copies.header.copied_slots
         return request.is_handoff_target and not (slots and slots[get_slot(request.run_id)])
 
-    async def _prepare_vote(self, layout_id: LayoutId) -> bool:
+    async def _prepare_vote(self, layout_id: LayoutId, run_id: str | None = None) -> bool:
         """Raise if this node may not vote. Returns whether it has stored the layout."""
         has_layout = await self._witness.adopt_layout(layout_id)
         if has_layout and not self._witness.may_vote:
+            if self._witness.lost_names:
+                reason = advise_acceptance(self._witness.lost_names, run_id)
+                raise build_recovery_error(Refusal(reason, needs_operator=True))
             reason = (
                 f"{self._replica.name} has a new or old disk, and votes once it has copied the "
                 "metadata and reached the other nodes of its group"

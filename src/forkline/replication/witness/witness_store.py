@@ -97,6 +97,7 @@ class WitnessHeader(msgspec.Struct, frozen=True, kw_only=True):
     notified_revision: int = msgspec.field(default=0, name="noticed_revision")
     copied_slots: bytes = b""  # one byte for each slot: whether its runs were copied from the store
     voted_revision: int = 0  # of the anchor, at the last write at which the node could vote
+    voted_epoch: int = 0  # even a partial table has the node's votes up to this epoch
     write_count: int = 0  # the local checkpoint repeats it, which shows a table that is rolled back
 
     @property

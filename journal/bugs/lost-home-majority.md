@@ -1,0 +1,39 @@
+# A home group that had lost a majority of its disks went on confirming
+
+**Found by** the simulator, and documented as impossible to detect. An independent reviewer (a model) showed that the nodes can detect it.
+
+**How it showed.** The nodes are A, B and C.
+
+1. C is down while A and B confirm a pin or a deletion. etcd is restored to before it, and A and B start on empty disks, or are removed. The run was served
+   without the change and without `lost_disks`, and retention could delete it.
+2. A and B are replaced on empty disks while their old processes reach only each other. A deletion got 204, and the old processes went on acknowledging records.
+
+**Cause.** An empty disk was admitted to its home group once all peers had answered, even if they were empty too. Nothing then vouched for the store, or
+told the old processes of their successors. An open run's records had the rule for a damaged majority, and its metadata had none.
+
+**Fix.** `witness/lost_homes.py`: a group of which a quorum is removed or lacks its votes confirms nothing.
+
+- A start on a disk without its node's votes stores `Node.lost_vote_epoch`, and its admission clears that before the first vote. So a disk that was only
+  unmounted still has all votes when it returns, and ends the wait without a mark.
+- `accept-loss` sets a flag in those nodes' entries, for their present epochs. They then give the group's runs `missing_witnesses`, as
+  `--allow-missing-nodes` does, and are admitted. The replicas do that, since a pass over all runs can outlast any request.
+- A removal is already the operator's decision. The handoff marks the runs, which wait for it.
+- A run's streams can be on other nodes than its home. So a tombstone is not confirmed either while a majority of a stream's disks is replaced and not given up.
+
+| Option | Outcome |
+|---|---|
+| Mark the runs at admission, and serve | Not built. Unmounted disks would leave marks, a 404 cannot carry one, and old processes would still miss changes |
+| Refuse a deletion before its commit | Not built. The disks can be replaced between that check and the confirmation |
+| `accept-loss` without marks on sealed runs | Not built. It is right whenever etcd was not restored, but loses late records silently when it was |
+
+**Wrong guesses.** Marks in the store looked sufficient. But retention had read a run before its mark, the admitted nodes confirmed that value, and the run was
+deleted. They now copy the marks before they vote, and the deletion's commit checks them. A start that finds only its log damaged was first
+taken to have all votes. After a rollback it then voted, which made the true disk an old one. That exception now needs a clean stop.
+
+**Cost.** With a majority of a home group's disks lost, its sealed runs, unused IDs, deletions and all lists get 503 until the disks return or the loss is accepted; 0.3.0
+served them. Afterwards every sealed run of the group has `lost_disks`, so its gates need `--allow-incomplete`, and retention keeps every run until it is unpinned. That
+also happens if etcd was never restored. It must: in case 1 without the change and the restore, C's disk and etcd have the same bits.
+Replacing a minority costs one more commit and fsync.
+
+**Test.** `tests/simulator/test_lost_homes.py`, and `test_sealed_run_waits_for_a_lost_home_majority` in `tests/cluster/test_damaged_disks.py`. The simulator now excuses
+an old process's reply only beside a clone, and fails if a disk that it never damaged counts as lost.

@@ -1,0 +1,62 @@
+"""Home groups of which a quorum is removed, or is on disks that lack its earlier votes.
+
+No node can show that the store has every value that such a group has confirmed, or that the old
+processes have stopped. So it confirms nothing until the disks return, or until an operator has
+given them up and its runs are marked. journal/bugs/lost-home-majority.md has the argument.
+"""
+
+import asyncio
+import functools
+from collections.abc import Collection, Mapping
+
+from forkline.metadata.group_layout import HomeGroup, Layout, Names
+from forkline.metadata.model import MissingDisks, Node
+from forkline.metadata.registry import Registry
+from forkline.replication.recovery.blockers import format_nodes
+from forkline.replication.witness.missing_disks import mark_lost_home
+
+
+def find_lost_homes(layout: Layout, nodes: Mapping[str, Node]) -> dict[HomeGroup, Names]:
+    """Return the nodes that are removed or lack votes, by group in which they are a quorum."""
+    lost_names = {n.name for n in nodes.values() if n.lost_vote_epoch or n.membership == "removed"}
+    groups = layout.list_groups() if layout.has_homes else ()
+    found = {group: tuple(name for name in group.names if name in lost_names) for group in groups}
+    return {group: names for group, names in found.items() if len(names) >= group.quorum_size}
+
+
+def list_unaccepted_names(lost_names: Collection[str], nodes: Mapping[str, Node]) -> list[str]:
+    """Return those that no operator has given up, by `accept-loss` or by their removal."""
+    return [
+        name
+        for name in lost_names
+        if nodes[name].membership != "removed" and not nodes[name].is_loss_accepted
+    ]
+
+
+def describe_lost_home(lost_names: Names, nodes: Mapping[str, Node]) -> str:
+    if not list_unaccepted_names(lost_names, nodes):
+        return (
+            f"the runs whose home group has lost {format_nodes(lost_names)} are being marked, "
+            "which needs the other nodes of that group"
+        )
+    return advise_acceptance(lost_names)
+
+
+def advise_acceptance(lost_names: Names, run_id: str | None = None) -> str:
+    return (
+        f"the disks of {format_nodes(lost_names)} are empty, old or damaged, so their home group "
+        "confirms no run. Restart them on their original data directories, or stop their old "
+        f"processes and run `forkline cluster accept-loss {run_id or '--all'}`, after which all "
+        "sealed runs of that group have lost_disks"
+    )
+
+
+async def mark_home_runs(
+    registry: Registry, layout: Layout, group: HomeGroup, lost_nodes: Collection[Node]
+) -> None:
+    """Record in each run of `group` that it may lack what only `lost_nodes` have witnessed."""
+    missing = MissingDisks(generation_number=0, epochs={n.name: n.epoch for n in lost_nodes})
+    mark_run = functools.partial(mark_lost_home, missing=missing, home=group)
+    async for page in registry.iterate_pages(lambda run_id: group in layout.list_homes(run_id)):
+        run_ids = [run.run_id for run in page if mark_run(run) != run]
+        await asyncio.gather(*(registry.modify_run(run_id, mark_run) for run_id in run_ids))
