@@ -29,6 +29,7 @@ from forkline.errors import (
 
 if TYPE_CHECKING:
     from forkline.client import AsyncClient, Client
+    from forkline.importers import read_records
     from forkline.pooling.comparison import compare
     from forkline.pooling.partial import Partial
     from forkline.pooling.planning import plan
@@ -69,6 +70,7 @@ __all__ = [
     "explain",
     "plan",
     "pool",
+    "read_records",
 ]
 
 _MODULES_BY_NAME = {
@@ -85,6 +87,7 @@ _MODULES_BY_NAME = {
     "explain": "pooling.pool",
     "plan": "pooling.planning",
     "pool": "pooling.pool",
+    "read_records": "importers",
 }
 
 # Hidden from type checkers, which would otherwise accept any misspelled attribute.
@@ -96,7 +99,7 @@ if not TYPE_CHECKING:
         try:
             module = importlib.import_module(f"{__name__}.{_MODULES_BY_NAME[name]}")
         except ModuleNotFoundError as error:
-            if _MODULES_BY_NAME[name].startswith("pooling."):
+            if _MODULES_BY_NAME[name].startswith(("pooling.", "importers")):
                 error.msg += f": forkline.{name} needs the package forkline, not forkline-client"
             raise
         globals()[name] = value = getattr(module, name)

@@ -14,6 +14,7 @@ from forkline.client import AsyncClient
 from forkline.client.batches import RequestBatch
 from forkline.errors import InvalidRecordError, LimitExceededError, RunIncompleteError
 from forkline.records.export_delimiters import DelimiterCounter
+from forkline.records.export_mark import is_late_gap
 from forkline.records.record_limits import INCOMPLETE_EXPORT_FIELD, MAX_BODY_SIZE
 
 
@@ -46,7 +47,9 @@ def _build_parser() -> argparse.ArgumentParser:
 async def _submit_file(arguments: argparse.Namespace) -> None:
     body = _read_body(arguments.file)
     # Within a JSON string, the quotes would be escaped.
-    if re.search(rb'"%b"\s*:\s*"' % INCOMPLETE_EXPORT_FIELD.encode(), body):
+    gaps = re.findall(rb'"%b"\s*:\s*"([^"]*)' % INCOMPLETE_EXPORT_FIELD.encode(), body)
+    # The stored records keep a late gap, and a gate checks whether the run has those records too.
+    if not all(is_late_gap(gap.decode(errors="replace")) for gap in set(gaps)):
         raise RunIncompleteError(
             f"{arguments.file} is marked with {INCOMPLETE_EXPORT_FIELD}; submit it with "
             "`forkline runs submit --allow-incomplete`, which marks the run too"

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import re
 import sys
 import time
 from collections import deque
@@ -22,10 +23,11 @@ from forkline.records.formats.partial_format import (
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE, MAX_RECORDS_PER_BODY
 from forkline.records.validation import prefix_error
+from forkline.records.verification import verify_record
 from forkline.schema import NDJSON_TYPE
 
 T = TypeVar("T")
-RecordLike: TypeAlias = Record | Mapping[str, Any]
+RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes  # the bytes of a stored record
 
 MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
 # Of the request that has all records of one worker. Stored records can be several times their JSON.
@@ -90,12 +92,16 @@ class _WorkerFields(msgspec.Struct, gc=False):
     worker_id: str
 
 
+_BODY_LOCATION_PATTERN = re.compile(r"^record index \d+ \((worker_id .*?)\)(?=: )")
 _ENCODER = msgspec.json.Encoder()
 _WORKER_DECODER = msgspec.json.Decoder(_WorkerFields)
 
 
 def encode_json(record: RecordLike) -> bytes:
     """Return `record` as one line of JSON, without the newline."""
+    if isinstance(record, bytes):
+        verify_record(record)
+        record = Record.from_stored(record)
     if not isinstance(record, Record):
         try:
             if _has_ordered_lineage(record):
@@ -241,10 +247,8 @@ def _locate_invalid_record(
             break
     offset = error.details.get("index", 0)
     index = first_index + (batch.body_indexes.index(offset) if batch.body_indexes else offset)
-    return type(error)(
-        f"record {index}, in the batch that starts at record {first_index}: {error}",
-        **error.details | {"index": index},
-    )
+    cause = _BODY_LOCATION_PATTERN.sub(r"\1", str(error))
+    return _add_index(type(error)(cause, **error.details), index)
 
 
 def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:

@@ -25,7 +25,7 @@ from forkline.importers.imported_log import (
 )
 from forkline.importers.table_cells import Table, UnreadableCell, format_cell, normalize_cell
 from forkline.importers.table_columns import FILE_COLUMN, TableHeader, find_columns
-from forkline.importers.table_repeats import NUMBERED_ID, TableRows
+from forkline.importers.table_repeats import NUMBERED_ID, TableRows, check_unnumbered_attempts
 from forkline.importers.table_scores import (
     SUMMARY_LABEL,
     check_decimal_marks,
@@ -108,6 +108,8 @@ class _TableImport:
         logs, trials = [], set(zip(*attempts, strict=True))
         for key, worker_scores in workers.items():
             worker_id, lineage, model, execution = key
+            if not (ranks or self._options.repeat_columns):
+                check_unnumbered_attempts(worker_scores.get(metric, {}))
             content = [lineage, model, worker_scores, *replicate_key]
             log = ImportedLog(
                 # Named by content, so that a copy of the file counts once.

@@ -1,5 +1,6 @@
 """The rule by which rows of one test are its repeats, within a table and across tables."""
 
+import math
 import re
 import unicodedata
 from collections.abc import Hashable, Iterator, Sequence
@@ -8,9 +9,12 @@ from functools import cached_property
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
+from forkline.importers.imported_log import RepeatsByTest
 from forkline.importers.table_columns import FILE_COLUMN
 
 NUMBERED_ID = re.compile(r"(\D*)(\d+)")
+# The probability that so many tests repeat their varying scores by chance is below 2**-20.
+_MIN_COPIED_TEST_COUNT = 20
 # Columns that say which set of tests a number belongs to. Any other may describe a run.
 _TEST_SET_NAME = re.compile(
     r"(subject|topic|category|domain|data_?set|benchmark|suite|split|subset|repo|repository"
@@ -127,6 +131,18 @@ def _check_attempt_numbers(table: TableRows) -> None:
                 f"{table.file_name}: {table.positions[first_index]} and {table.positions[index]} "
                 f"have the same test {key[0]!r:.100} and {format_names(table.attempt_names)}; "
                 "delete one if it is a copy, or number the attempts apart"
+            )
+
+
+def check_unnumbered_attempts(scores: RepeatsByTest) -> None:
+    """Raise `InvalidRecordError` if every test repeats its `scores`, and many of those vary."""
+    if sum(len({*repeats} - {None}) > 1 for repeats in scores.values()) < _MIN_COPIED_TEST_COUNT:
+        return
+    for count in range(math.gcd(*map(len, scores.values())), 1, -1):
+        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores.values()):
+            raise InvalidRecordError(
+                f"the scores of every test occur {count} times in the same order, as if the rows "
+                "were appended again; delete the copies, or number the attempts in a column 'trial'"
             )
 
 

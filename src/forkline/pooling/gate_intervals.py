@@ -163,6 +163,8 @@ def _check_inputs(runs: Sequence[GateInput], assumptions: Assumptions) -> None:
         if "ambiguous_metric" in result.warnings:
             metrics = f"the metrics {', '.join(result.metrics)}" if result.metrics else "several"
             raise InvalidRequestError(f"{name} has {metrics}; choose a metric with --metric")
+        if not result.record_count:
+            raise ConflictError(f"{name} has no records")
         if result.interval is None:
             raise ConflictError(f"{name} has no score for this --metric and --where")
         has_no_cluster = not result.metrics or (

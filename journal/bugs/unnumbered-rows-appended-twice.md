@@ -1,0 +1,17 @@
+# Rows that were appended twice counted as further attempts
+
+**Found by** an independent tester (a model).
+
+**Symptom.** In a table without an attempt column, appending all rows again changed pass@2 from 0.740 to 0.653.
+
+**Cause.** Only equal attempt numbers showed that a row is a copy.
+
+**Fix.** A worker's rows are refused if every test repeats its scores in order, and 20 tests have varying scores. Each of those
+repeats by chance with a probability of at most a half.
+
+**Limit.** One attempt that was appended twice has the rows of a deterministic model's two attempts, so both are accepted. The estimate
+is right, and pass@2 equals it.
+
+**Rejected.** Counting any repeated block once: a small table that repeats by chance would lower the repeats that count in its whole run.
+
+**Test.** `tests/importers/test_appended_rows.py`.
