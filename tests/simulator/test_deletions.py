@@ -59,6 +59,24 @@ async def assert_is_deleted(machine, run_id):
     assert (await get_outcome(submit_records(machine, [9], run_id))).startswith("run_deleted")
 
 
+def test_deletion_waits_for_a_member_that_reaches_only_a_removed_node():
+    async def steps(cluster):
+        run_id, (third, member, removed), home = await create_run_outside_home(cluster)
+        await submit_records(member, [1], run_id)
+        disconnect_store(cluster, [member, removed])
+        partition_machines(cluster, [member, removed], [third, *home])
+        await remove_node(home[0], removed.node_name)
+        assert (await get_outcome(delete_run(home[0], run_id))).startswith("unavailable")
+        await submit_records(member, [2], run_id)
+        removed.lose_power()
+        del cluster.network.blockages[:]
+        await asyncio.sleep(3)
+        await delete_run(home[0], run_id)
+        await assert_is_deleted(member, run_id)
+
+    simulate(steps, node_count=6)
+
+
 def test_deletion_waits_for_replicas_that_are_cut_off():
     async def steps(cluster):
         run_id, replicas, home = await create_run_outside_home(cluster)
@@ -94,6 +112,8 @@ def test_deletion_succeeds_despite_faults_of_the_replicas(fault):
         if fault == "removed_node":
             replicas[1].kill_node()
             await remove_node(home[0], replicas[2].node_name)
+            assert (await get_outcome(delete_run(home[0], run_id))).startswith("unavailable")
+            await remove_node(home[0], replicas[1].node_name)  # no longer refused for the run
         await delete_run(home[0], run_id)
         await assert_is_deleted(replicas[0], run_id)
 

@@ -22,7 +22,7 @@ from forkline.service.cluster_service import (
     ADOPTION_TIMEOUT_SECONDS,
     collect_blockers,
 )
-from forkline.service.lifecycle import Lifecycle
+from forkline.service.lifecycle import Lifecycle, require_live
 from forkline.service.request_guard import ClusterRequestGuard
 
 MAX_CONCURRENT_INSPECTIONS = 100
@@ -45,7 +45,7 @@ async def accept_losses(
     node_names, waiting_ids = await _find_lost_nodes(context, nodes, request)
     for run_id in () if request.all_runs else run_ids:
         if not (damage_by_run.get(run_id) or run_id in lost_by_run or run_id in waiting_ids):
-            _require_earlier_acceptance(context, await lifecycle.read_run(run_id))
+            _require_earlier_acceptance(context, await lifecycle.runs.read_run(run_id))
     if node_names:
         await _accept_node_losses(context, node_names, nodes, guard)
     damage = {k: v for run_id in run_ids for k, v in damage_by_run.get(run_id, {}).items()}
@@ -67,7 +67,10 @@ async def accept_losses(
 
 
 def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
-    blockers = find_removed_quorum(run, context.directory.list_removed_names())
+    nodes = context.directory.nodes.values()
+    if run.is_deleted and any(n.is_loss_accepted and run.has_replica(n.name) for n in nodes):
+        return  # the acceptance has let its deletion finish
+    blockers = find_removed_quorum(require_live(run), context.directory.list_removed_names())
     for stream_id, blocker in blockers.items():
         raise ConflictError(f"no loss was accepted: {describe_blocker(blocker, [stream_id])}")
     if not (run.missing_witnesses or any(stream.losses for stream in run.streams)):

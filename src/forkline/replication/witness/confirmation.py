@@ -315,7 +315,7 @@ class ConfirmedRuns:
         await asyncio.gather(*(self._retire_stream(tombstone, s, timeout_seconds) for s in streams))
 
     async def _retire_stream(self, tombstone: Run, stream: Stream, timeout_seconds: float) -> None:
-        """Wait until each majority has a member that refuses the stream, or is removed.
+        """Wait until each majority has a member that refuses the stream, or is removed whole.
 
         An unrecovered replica counts only if all answer. Otherwise its previous process and a
         silent peer, which has not heard of the new epoch, could be a majority. The old processes of
@@ -324,7 +324,8 @@ class ConfirmedRuns:
         removed_names = self._context.directory.list_removed_names()
         names = tuple(name for name in stream.replicas if name not in removed_names)
         request = RetireStream(tombstone, stream.stream_id)
-        required_count = len(names) - stream.majority + 1
+        # A removed node may only be cut off, and form a majority with members.
+        required_count = min(len(stream.replicas) - stream.majority + 1, len(names))
         replies: dict[str, RetirementReply] = {}
         for reply_count in range(required_count, len(names) + 1):
             if sum(reply.is_recovered for reply in replies.values()) >= required_count:
@@ -341,7 +342,8 @@ class ConfirmedRuns:
             and not (name in stream.losses or nodes[name].is_loss_accepted)
             and not generation.has_given_up(name, stream.epochs[name])
         ]
-        if len(replaced_names) >= stream.majority:
+        removed_count = len(stream.replicas) - len(names)
+        if replaced_names and len(replaced_names) + removed_count >= stream.majority:
             raise DamagedMajorityError(
                 f"the disks of {format_nodes(replaced_names)} were replaced, so their old "
                 f"processes may still serve the deleted run {tombstone.run_id}. Stop those, and "
