@@ -59,16 +59,5 @@ of running machines.
 If etcd is restored to before a change, and A and B, which alone stored it, are emptied or rolled back across a reboot, no bit of that change
 is left anywhere. After rollbacks, the state is that after a power loss without the change, under which runs must be served unmarked.
 
-Empty or removed disks differ. The change is gone too, but the nodes know that a home majority was lost, so they could say that the group's runs may be outdated, as a
-forced recovery does with `missing_witnesses`. That the loss is silent is an open bug (`tests/known_issues/test_undetected_store_restores.py`).
-
-The first node to be admitted could write those marks. That is not built, because only a disk that adopts a recovered generation removes a mark. Two disks that were merely unmounted
-would leave `lost_disks` on every sealed run of the group, and stop its retention. The fix also needs a way to remove marks at an ordinary start.
-
-## Old processes beside successors on empty disks
-
-The old processes of A and B must serve, as beside clones. But successors on empty disks know that a majority was replaced, and could refuse a deletion, pin or label edit until
-`accept-loss`, after which the guarantees exclude old processes. So this too is an open bug (`tests/known_issues/test_replaced_disks.py`).
-
-It is not built. The refusal must precede the commit, since a tombstone's loss cannot be accepted; a sealed run needs an `accept-loss` for its home group, which
-does not exist; and the manual offers deletion as the alternative to `accept-loss`.
+Empty or removed disks differ, as do successors on empty disks beside old processes: the nodes know that a majority was lost, and
+[wait for an operator](bugs/lost-home-majority.md).

@@ -33,5 +33,16 @@ list asks them too. A start with `--recover-metadata` reads the whole store, and
 a snapshot writes all of it. One damaged entry makes the nodes refuse the whole store, as in an outage of etcd. 0.1.0 kept no
 copies, so damage from before the first start of a later release is found only if the value does not decode.
 
+**Attempts for 0.1.0.** Such damage stays open (`tests/known_issues/test_unwitnessed_metadata.py`). The only redundancy is the run's records. On the archived run of the 0.1.0 fixture:
+
+| Check | Outcome |
+|---|---|
+| Pool the records again | The method has changed. The intact result's lower bound is 0.535, and today's is 0.500, so a tolerance would pass damage that changes a gate |
+| Require 0 <= lower <= estimate <= upper <= 1, around the evidence interval | Of the 39 single-bit flips that turn one of the first four digits of those figures into another digit, it finds 23. Only bounded scores allow the outer two checks |
+| Refuse every result of 0.1.0 | Not tried: intact data must open whole |
+| Pool with 0.1.0's own code | Not built. It would find the damage, but every node would carry 3,900 lines of a retired method and compile its kernels |
+
+An operator can make the last check: `forkline pool` of 0.1.0 on the run's export.
+
 **Tests.** `tests/simulator/test_metadata_damage.py`, `tests/cluster/test_damaged_metadata_files.py`, and
 `test_every_flipped_bit_and_every_truncation_is_detected` in `tests/metadata/test_model.py`.

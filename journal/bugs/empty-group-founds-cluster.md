@@ -14,5 +14,15 @@ another cluster that have stored no run then stop voting, and their status names
 all nodes with runs are stopped, and for one poll after the first reaches etcd, the new cluster serves. Only an explicit step to create a cluster could close that, and
 every documented first start would then fail.
 
+**Why that rest cannot be fixed.** Compare the first start of R nodes on an empty etcd with their start on empty disks and an emptied etcd, while all other
+nodes are stopped. The commands, disks and store are equal, and no other process sends anything. The first must serve without waiting for further nodes, since none
+may exist, so the second serves too, and it has no bit that names the other nodes' runs. Only further input could separate them:
+
+| Input | Why not |
+|---|---|
+| A step or an option that creates a cluster | Every released first start lacks it. An option that stays in a unit file is present in both cases |
+| The machine's memory of an earlier directory at that path | A reboot or a new machine clears it, and it is equally there when a user deletes a cluster to begin again |
+| A list of all nodes in each command | Released commands have none |
+
 **Tests.** `test_empty_disks_found_no_cluster_beside_running_nodes_with_runs` in `tests/simulator/test_rolled_back_disks.py`, and
 `tests/cluster/test_empty_disk_on_emptied_store.py`. `tests/known_issues/test_unwitnessed_metadata.py` shows what is open.

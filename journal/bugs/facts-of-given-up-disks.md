@@ -51,6 +51,4 @@ the argument returns when they are given up too. A backup is such a copy.
 [Gates and backups](marks-ignored-by-gates-and-backups.md) respect these marks too.
 
 **Without the option.** If etcd is restored first, and A and B alone had stored anything since the snapshot, no survivor can tell that there was a
-restore. Removing or replacing A and B then looks as it does after the loss of two disks, which the nodes can see and could mark. That is an open bug. Refusing every
-removal of a home majority was considered and not built: it would end the retirement of destroyed nodes, and its remedy, starting them on empty
-disks, loses the same facts. This is [the change that all its holders have lost](../indistinguishable-disks.md#a-change-that-all-its-holders-have-lost).
+restore. Removing or replacing A and B then looks as it does after the loss of two disks, which [leaves the same marks](lost-home-majority.md).

@@ -25,4 +25,16 @@ C's disk, the empty store and the new machines' memory have the same bits in bot
 If etcd is restored to the same clean stop as the copies, and C has been down since, no recovery begins. All bits are those after a move of A and B to
 new machines, which must serve unmarked (`tests/known_issues/test_backups_with_restored_store.py`).
 
+**Attempt.** A start counted every copy from a clean stop as damaged unless its machine's memory vouched for it. In the simulator, etcd and all three disks had the same
+bytes before the last start in these cases:
+
+| Case | Now | With the attempt |
+|---|---|---|
+| A, B and etcd restored, after five more records | Seals without them | 503 |
+| A and B moved, nothing lost | Seals | 503 |
+| The whole cluster moved, nothing lost | Seals | 503 |
+
+Equal inputs give equal replies, so no rule separates the first two rows. One could exempt the third, but restoring all three disks and etcd has that row's bytes and
+loses the same records. The attempt was dropped: a plain move would need `accept-loss`, and leave a false `lost_disks` on its runs for good.
+
 **Test.** `tests/simulator/test_recovery_from_backups.py`.

@@ -8,7 +8,7 @@
 nodes could be aborted.
 
 **Fix.** A tombstone is confirmed, and a client gets 204 or 410, only once every majority of each unfinished stream has a replica that
-has retired the stream, or is removed.
+has retired the stream, or [consists of removed nodes](removed-node-serves-deleted-run.md).
 
 - A new or cloned disk proves nothing about its node's previous process, which can form a majority with a peer that is cut off. Waiting for its
   recovery would make a run with lost disks undeletable, so it counts if all replicas answer.
@@ -20,13 +20,12 @@ has retired the stream, or is removed.
 The simulator had also excused a backup that lacked a run whose unconfirmed deletion a restore had undone between its two lists. Such a tombstone
 now stays in the index of all runs, so the first list stores it on a majority.
 
-**Cost.** Deleting an open run gets 503 while a majority of its nodes is down. It takes effect when they return, also on empty directories.
+**Cost.** Deleting an open run gets 503 while a majority of its nodes is down. It takes effect when they return, or after `accept-loss` on empty directories.
 
 **What is open.** If a majority of a run's nodes is replaced, and their old processes reach only each other, they go on serving it. They see
 what two nodes see while etcd and the third are down, when they must serve. Cloned successors cannot tell either. Successors on empty disks
-[could refuse the deletion](../indistinguishable-disks.md#old-processes-beside-successors-on-empty-disks), and do not. The simulator excuses only a request to a replaced
-machine, while partitioned replaced processes are a quorum by themselves; 1 of 400 seeds with
-`--fault delete_behind_partition` needed that.
+can, and [wait for `accept-loss`](lost-home-majority.md). The simulator excuses only a request to a replaced
+machine, while partitioned replaced processes are a quorum by themselves and one of them has been cloned.
 
 **Test.** `tests/simulator/test_deletions.py`, and the checkers of the simulator and the fault test. On six real nodes, with a group paused and cut off from etcd, 0.3.0
 acknowledged a record for each of the 9 runs whose deletion had got 204. Now all those deletions get 503, and 204 after the fault.
