@@ -35,6 +35,8 @@ def start_transaction(monkeypatch):
         monkeypatch.setattr(appender.Appender, "_build_batch", build_and_hold)
         request = script.client.submit(machine, RECORDS)
         await wait_one_step()
+        while not (blockages or request.done()):  # a late stream can take longer to open
+            await wait_one_step()
         return request, blockages[0]
 
     return start
