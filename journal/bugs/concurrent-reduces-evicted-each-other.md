@@ -16,6 +16,17 @@ the death of a reducer one got 503 at its deadline of 120 s.
 index, it waits for the earlier reduces with which that does not fit. No lock is held, and a reduce without progress for 3 to 30 s blocks no other, so a dead root
 or a disagreement on the order causes no deadlock. A repeated build counts only its own indexes, and odd rounds take their passes in reverse.
 
+**Result.** The slowest of four concurrent reads of runs with 200 mostly private tests a worker and 2% of nulls, at 0.125 GiB. Every result had the same
+bytes as before. These are single trials at a load average of 45 to 90 on 32 cores.
+
+| Workers | Before | Now | With a reducer killed: before | Now |
+|---|--:|--:|--:|--:|
+| 8,000 | 13 s | 7 s | 21 s | 22 s |
+| 8,000, without spills | 52 s | 15 s | 503 | 36 s |
+| 16,000, in several passes | 117 s | 79 s | 111 s | 85 s |
+
+With a paused reducer the first row took 26 s before, and 18 and 41 s in two trials with priorities: one reducer then has two partitions of each run.
+
 **Rejected.**
 
 - The order of arrival alone: a run of 5,500 workers then waited 24 to 41 s for four of 25,000, against 4 to 12 s before.

@@ -277,6 +277,16 @@ def test_verdict_covers_late_records(client, run_id, late_score, expected):
     assert client.compare(run_id, f"{run_id}-b").verdict == expected
 
 
+def test_late_tests_of_the_baseline_are_missing_from_the_candidate(client, run_id):
+    create_run(client, run_id, build_records(BETTER))
+    create_run(client, baseline_id := f"{run_id}-b", build_records(BASELINE), expected_workers=20)
+    assert client.compare(run_id, baseline_id).verdict == "a_higher"
+    late_scores = {f"slow-{test}": score for test, score in BASELINE.items()}
+    with pytest.raises(forkline.RunSealedError):
+        client.submit_many(baseline_id, build_records(late_scores))
+    assert client.compare(run_id, baseline_id).verdict == "inconclusive"
+
+
 def test_baseline_of_means_does_not_reweight_a_scored_run():
     shared = {f"shared-{n}": n % 20 > 0 for n in range(180)}
     private = {f"t{n}": n % 7 < 3 for n in range(2000)}

@@ -48,7 +48,9 @@ def test_gate_covers_the_gate_on_the_amended_run(client, run_on_cluster, run_id,
 
 
 def test_baseline_does_not_lack_the_tests_of_late_workers(client, run_on_cluster, run_id):
-    create_run_with_late_records(client, run_id, late_score=0)
+    create_run(client, run_id, build_records(BETTER), expected_workers=20)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit(run_id, {"worker_id": "surplus", "scores": {f"slow-{t}": 0 for t in BETTER}})
     create_run(client, f"{run_id}-b", build_records(BASELINE))
     run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")
 

@@ -12,6 +12,7 @@ from forkline.records import canonical
 from forkline.records.encoding import rank_metadata
 from forkline.records.export_mark import list_marked_gaps, read_export_marks
 from forkline.records.record_layout import KEY_SIZE, RECORD_ID_SIZE, TEST_CASE_MASK
+from forkline.records.record_limits import MAX_IDS_PER_RECORD
 from forkline.results import SurveySummary
 
 _OTHER_MASKS = bytes(mask for mask in range(256) if not mask & TEST_CASE_MASK)
@@ -28,9 +29,15 @@ def _read_test_keys(keys: bytes, masks: bytes) -> set[tuple[bytes]]:
     return set(compress(items, masks.translate(_IS_TEST_BY_MASK))) or set(items)
 
 
+def count_mean_samples(sections: canonical.Sections) -> int:
+    """Return how many tests a record's mean can cover. Scores cover every test that they name."""
+    return MAX_IDS_PER_RECORD if sections.scores else sections.sample_count
+
+
 class _Row(NamedTuple):
     path: bytes
     test_count: int
+    sample_count: int
     metadata_rank: tuple[int, bytes]
     marks: tuple[tuple[str, str], ...]
     imported_record: bytes | None
@@ -69,6 +76,7 @@ class RecordSurvey:
             self._rows[record_id] = _Row(
                 sections.path,
                 _count_test_masks(sections.masks),
+                count_mean_samples(sections),
                 rank,
                 tuple(marks.items()),
                 stored if is_imported else None,
@@ -84,6 +92,8 @@ class RecordSurvey:
             has_imports=any(row.imported_record for row in rows),
             min_worker_test_count=min(sizes.values(), default=0),
             total_test_count=sum(row.test_count for row in rows),
+            has_unscored_ids=any(row.sample_count < row.test_count for row in rows)
+            and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,
             order_z_score=self._compute_order_z_score(),
         )

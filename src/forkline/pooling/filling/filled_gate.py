@@ -101,7 +101,8 @@ class FilledGate:
     def _list_omitted_attempts(self, side: int) -> "dict[int, list[AbsentTest]]":
         run, other, assumptions = self.inputs[side], self.inputs[-1 - side], self.assumptions
         if expected_count := assumptions.expected_worker_tests:
-            may_omit = run.survey.min_worker_test_count < expected_count
+            survey = run.survey
+            may_omit = survey.min_worker_test_count < expected_count or survey.has_unscored_ids
         else:
             may_omit = (
                 _may_omit_suite_attempts(run, other) and not assumptions.allow_different_tests
@@ -112,7 +113,12 @@ class FilledGate:
 
         if expected_count:
             return omitted_attempts.list_omitted_attempts(
-                self._runs[side], expected_count, self.options, assumptions.assume_same_overlap
+                self._runs[side],
+                self._runs[-1 - side],
+                expected_count,
+                self.options,
+                assumptions.assume_same_overlap,
+                self._runs[side].scored_sizes,
             )
         return omitted_attempts.list_suite_omissions(
             self._runs[side],
@@ -171,13 +177,17 @@ class FilledGate:
 
     def _build_amended_stages(self, gated: GateInterval) -> "tuple[GateInterval, FilledGate]":
         """Both stages of the gate on the inputs with their late records."""
-        from forkline.pooling.filling.other_readings import gate_amended_runs
+        from forkline.pooling.filling.other_readings import (
+            adds_tests_to_reported_workers,
+            gate_amended_runs,
+        )
 
         pairs = zip(self._runs, self.inputs, strict=True)
         records = [[*run.records, *item.late_records] for run, item in pairs]
         assumptions = self.assumptions
-        if not any(part.test_count for part in gated.missing_parts):
-            # A test that only a late record names is not missing from the other side.
+        adds_tests = any(map(adds_tests_to_reported_workers, self._runs, self.inputs))
+        if not (adds_tests or any(part.test_count for part in gated.missing_parts)):
+            # A test that only a surplus worker names is not missing from the other side.
             assumptions = replace(assumptions, allow_different_tests=True)
         try:
             gated, inputs = gate_amended_runs(self.inputs, records, self.options, assumptions)
@@ -233,6 +243,7 @@ class FilledGate:
                     [part for part in parts if part.side in (side, None)],
                     self._omitted_attempts[side],
                     self.options.select_side(side),
+                    self.assumptions.expected_worker_tests or 0,
                 )
                 for side, run in enumerate(self.inputs)
             ]

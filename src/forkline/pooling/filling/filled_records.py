@@ -58,12 +58,16 @@ class RecordFiller:
         return self._encode_filled(fields, fields, tests)
 
     def build_workers(
-        self, positions: Sequence[Position], tests: Sequence[AbsentTest], has_same_overlap: bool
+        self,
+        positions: Sequence[Position],
+        tests: Sequence[AbsentTest],
+        has_same_overlap: bool,
+        min_test_count: int,
     ) -> list[bytes]:
         """Return the records of a worker at each position, each as large as the largest.
 
         They divide `tests` among them. Their other tests are their own, or with `has_same_overlap`
-        first those that the largest worker shares.
+        first those that the largest worker shares. Each has at least `min_test_count`.
         """
         run, records = self.run, []
         largest = run.workers[run.sizes.index(max(run.sizes))].records
@@ -71,7 +75,10 @@ class RecordFiller:
         tags = {key: value for item in templates for key, value in item.get("tags", {}).items()}
         kept_ids = self._list_shared_ids(largest) if has_same_overlap else set()
         ids = sorted({key for item in templates for key in _get_test_ids(item)})
-        ids.sort(key=kept_ids.__contains__)
+        added_ids = [f"missing test {n}" for n in range(min_test_count - len(ids)) if ids]
+        if kept_ids.issuperset(ids):
+            kept_ids.update(added_ids)
+        ids = sorted(ids + added_ids, key=kept_ids.__contains__)
         own_tags = {} if has_same_overlap else build_unknown_tags(self.options)
         contexts = {index: self._read_context(index) for index in {item[1] for item in positions}}
         for number, (lineage, worker_index) in enumerate(positions):
@@ -89,6 +96,7 @@ class RecordFiller:
             for template in templates:
                 evidence = dict(context) if isinstance(template["evidence"], dict) else []
                 own = [replacements[key] for key in _get_test_ids(template)]
+                own += [replacements[key] for key in added_ids if template is templates[-1]]
                 if not own and not (has_same_overlap and context):
                     evidence = {
                         kind: [f"{name}/{kind}/{n}" for n in range(len(keys))]

@@ -1,6 +1,6 @@
 """Pools the filled runs of a gate's inputs with the unchanged method."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from itertools import cycle, islice
@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from forkline.errors import LimitExceededError
+from forkline.pooling.filling.attempt_placement import place_attempts
 from forkline.pooling.filling.filled_records import RecordFiller, build_unknown_tags
 from forkline.pooling.filling.other_readings import list_estimates
 from forkline.pooling.filling.placements import Placements, Position
@@ -30,6 +31,7 @@ class _Fill(NamedTuple):
     tests_by_worker: _TestsByWorker
     positions: list[Position]  # among which the missing workers are divided
     has_same_overlap: bool
+    has_shared_attempts: bool = False  # omitted attempts at unknown tests are at the run's tests
 
 
 def check_filled_count(score_count: int) -> None:
@@ -50,22 +52,27 @@ class IncompleteRun:
         parts: Sequence[MissingPart],
         omitted_attempts: _TestsByWorker,
         options: PoolingOptions,
+        expected_worker_tests: int,  # 0 if undeclared
     ) -> None:
         (self._run, self._other), self._result, self.options = runs, result, options
         self._omitted_attempts = omitted_attempts
+        self._expected_worker_tests = expected_worker_tests
         self._worker_count = sum(part.worker_count for part in parts)
         self._unnamed_count = sum(part.test_count for part in parts if part.side is None)
         self._omitted_count = sum(part.test_count for part in parts) - self._unnamed_count
         if self._worker_count or self._unnamed_count:
-            check_filled_count(self._worker_count * max(self._run.sizes) + self._unnamed_count)
+            check_filled_count(self._count_missing_worker_tests() + self._unnamed_count)
         if self._worker_count and self._do_missing_workers_hold_other_tests():
             self._omitted_count = 0
+
+    def _count_missing_worker_tests(self) -> int:
+        return self._worker_count * max(*self._run.sizes, self._expected_worker_tests)
 
     def _do_missing_workers_hold_other_tests(self) -> bool:
         """Return whether the sides have the same workers, and no reported one omits a test."""
         own, others = ({item.worker_id for item in run.workers} for run in (self._run, self._other))
         is_held = any(namesakes for _, namesakes in self._other_tests)
-        capacity = self._worker_count * max(self._run.sizes)
+        capacity = self._count_missing_worker_tests()
         return own < others and not is_held and len(self._other_tests) <= capacity
 
     @property
@@ -144,6 +151,30 @@ class IncompleteRun:
         is_open = self._worker_count and does_matter and not assume_same_overlap
         return [False, True] if is_open else [True]
 
+    @property
+    def may_share_attempts(self) -> bool:
+        """Whether workers omit attempts at unknown tests, and those of either side overlap."""
+        tests = (test for items in self._omitted_attempts.values() for test in items)
+        if not any(test.is_unknown for test in tests):
+            return False
+        return any(
+            run.find_shared(np.concatenate(run.test_hashes)).any()
+            for run in (self._run, self._other)
+        )
+
+    def _share_attempts(self, end: int) -> _TestsByWorker:
+        """Return the omitted attempts, with the unknown tests replaced by tests of the run."""
+        counts = Counter(
+            {n: sum(t.is_unknown for t in tests) for n, tests in self._omitted_attempts.items()}
+        )
+        # The other side shows these attempts to be at tests that the whole run omits.
+        counts -= Counter(index for _, indexes in self._other_tests for index in indexes)
+        placed = place_attempts(self._run, self._result, counts, self.options.where, end)
+        attempts = dict(self._omitted_attempts)
+        for index, tests in placed.items():  # the unknown tests are the last
+            attempts[index] = attempts[index][: len(attempts[index]) - len(tests)] + tests
+        return attempts
+
     def count_added_tests(self, fill: _Fill) -> int:
         """Return how many IDs `fill` adds to the records of the workers that have reported."""
         return sum(map(len, [*self._omitted_attempts.values(), *fill.tests_by_worker.values()]))
@@ -151,12 +182,15 @@ class IncompleteRun:
     def build_records(self, fill: _Fill, end: int) -> list[bytes]:
         """Return the filled run, with every missing score at the lowest (0) or highest (1) end."""
         filler, records = RecordFiller(self._run, self._result, self.options, end), []
+        attempts = self._share_attempts(end) if fill.has_shared_attempts else self._omitted_attempts
         for index, (_, _, (first, *others)) in enumerate(self._run.workers):
-            tests = self._omitted_attempts.get(index, []) + fill.tests_by_worker.get(index, [])
+            tests = attempts.get(index, []) + fill.tests_by_worker.get(index, [])
             records += [filler.add_tests(first, tests) if tests else first, *others]
         if positions := list(islice(cycle(fill.positions), self._worker_count)):
             tests = [test for test, _ in self._other_tests[self._omitted_count :]]
-            records += filler.build_workers(positions, tests, fill.has_same_overlap)
+            records += filler.build_workers(
+                positions, tests, fill.has_same_overlap, self._expected_worker_tests
+            )
         return records
 
 
@@ -202,6 +236,7 @@ def pool_filled_runs(
             changes.append({"has_same_overlap": flag, "positions": positions[side][0]})
             others = positions[side][1:] if runs[side].is_small else []
             changes += [{"has_same_overlap": flag, "positions": item} for item in others]
+        changes += [{"has_shared_attempts": True}] * runs[side].may_share_attempts
         for change in changes:
             if stops_at_zero and worst_bound >= 0:
                 return estimates

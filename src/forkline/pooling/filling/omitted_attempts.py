@@ -9,6 +9,7 @@ import numpy as np
 from forkline.pooling.filling.filled_records import build_unknown_tags
 from forkline.pooling.filling.filled_runs import check_filled_count
 from forkline.pooling.filling.reported_run import AbsentTest, ReportedRun
+from forkline.pooling.index.arrays import Array
 from forkline.schema import PoolingOptions
 
 _MAX_SHARDS_PER_TEST = 1.5  # two workers with less overlap are shards, not replicates
@@ -32,42 +33,78 @@ def list_suite_omissions(
         has_overlap = sum(run.sizes) > _MAX_SHARDS_PER_TEST * len(hashes)
         is_replicated = has_overlap and 2 * min(run.sizes) > len(hashes)
     if is_replicated and np.isin(hashes, other.test_hashes[0]).all():
-        return list_omitted_attempts(run, len(hashes), options, has_same_overlap=True)
+        return list_omitted_attempts(
+            run, run, len(hashes), options, has_same_overlap=True, sizes=run.sizes
+        )
     return {}
 
 
+def _list_namesake_tests(
+    run: ReportedRun, other: ReportedRun, hashes: Array, expected_count: int
+) -> dict[int, Array]:
+    """Return, by worker index, those of the sorted `hashes` that it lacks and has in `other`.
+
+    That worker of `other` must have most of its tests, and both together at most `expected_count`.
+    """
+    namesakes = dict(
+        zip((item.worker_id for item in other.workers), other.test_hashes, strict=True)
+    )
+    lacking = {}
+    for index, (worker, own) in enumerate(zip(run.workers, run.test_hashes, strict=True)):
+        other_tests = namesakes.get(worker.worker_id, own[:0])
+        tests = other_tests[~np.isin(other_tests, own)]
+        common_count = len(other_tests) - len(tests)
+        if len(own) + len(tests) <= expected_count and 2 * common_count > len(own) and len(tests):
+            lacking[index] = tests[hashes.searchsorted(tests) < hashes.searchsorted(tests, "right")]
+    return lacking
+
+
 def list_omitted_attempts(
-    run: ReportedRun, expected_count: int, options: PoolingOptions, has_same_overlap: bool
+    run: ReportedRun,
+    other: ReportedRun,
+    expected_count: int,
+    options: PoolingOptions,
+    has_same_overlap: bool,
+    sizes: list[int],
 ) -> dict[int, list[AbsentTest]]:
-    """Return, by worker index, the tests with which a worker has `expected_count`.
+    """Return, by worker index, the tests that raise each of `sizes` to `expected_count`.
 
     They are its own. If the run has no more tests than one worker should, they are first the tests
     of the run that it lacks. With `has_same_overlap`, they are first those that most workers hold,
-    unless those and its other tests exceed `expected_count`.
+    unless those and its other tests exceed `expected_count`. Before all of those come the tests of
+    the run that the same worker has in `other`, the other side of a comparison.
 
     Raises:
         LimitExceededError: They are too many to fill in.
     """
-    counts = {n: expected_count - size for n, size in enumerate(run.sizes) if size < expected_count}
+    counts = {n: expected_count - size for n, size in enumerate(sizes) if size < expected_count}
     check_filled_count(sum(counts.values()))
     hashes, holder_counts = np.unique(np.concatenate(run.test_hashes), return_counts=True)
     is_one_suite = len(hashes) <= expected_count
     common_count = int((2 * holder_counts > len(run.workers)).sum()) if has_same_overlap else 0
     candidate_count = expected_count if is_one_suite else min(common_count, expected_count)
     candidates = hashes[np.argsort(-holder_counts, kind="stable")[:candidate_count]]
-    named = run.describe_tests(candidates, options.where, range(len(run.workers)))
-    # Unequal repeats outside the slice would change the method of the filled run.
-    all_named = (
-        run.describe_tests(candidates, {}, range(len(run.workers))) if options.where else named
+    mirrored = (
+        {}
+        if run is other or is_one_suite
+        else _list_namesake_tests(run, other, hashes, expected_count)
     )
+    used, workers = np.concatenate([candidates, *mirrored.values()]), range(len(run.workers))
+    named = run.describe_tests(used, options.where, workers)
+    # Unequal repeats outside the slice would change the method of the filled run.
+    all_named = run.describe_tests(used, {}, workers) if options.where else named
     tags, omitted, affects_slice = build_unknown_tags(options), {}, False
     is_shared = has_same_overlap and is_one_suite
     for index, count in counts.items():
         lacking = candidates[~np.isin(candidates, run.test_hashes[index])]
         values = lacking.tolist() if len(lacking) <= count else []  # else it has another suite
+        if index in mirrored:
+            values = list(dict.fromkeys(mirrored[index].tolist() + values))[:count]
         prefix = "missing test" if is_shared else f"missing test of worker {index}:"
         tests = [all_named[value][0] for value in values]
-        tests += [AbsentTest(f"{prefix} {n}", tags) for n in range(count - len(values))]
+        tests += [
+            AbsentTest(f"{prefix} {n}", tags, is_unknown=True) for n in range(count - len(values))
+        ]
         omitted[index] = tests
         affects_slice |= len(values) < count or not named.keys().isdisjoint(values)
     return omitted if affects_slice else {}

@@ -5,7 +5,9 @@ from dataclasses import replace
 from itertools import chain
 
 import msgspec
+import numpy as np
 
+from forkline.pooling.filling.reported_run import ReportedRun
 from forkline.pooling.gate_intervals import (
     Assumptions,
     GateInput,
@@ -42,6 +44,15 @@ def list_estimates(
         FilledEstimate(estimate=estimate, interval=document.interval),
         *document.filled_estimates,
     ]
+
+
+def adds_tests_to_reported_workers(sealed: ReportedRun, run: GateInput) -> bool:
+    """Return whether a late record of a worker of `sealed` names a test that `sealed` lacks."""
+    worker_ids = {worker.worker_id for worker in sealed.workers}
+    late = ReportedRun(item for item in run.late_records if read_path(item)[-1] in worker_ids)
+    if not late.workers:
+        return False
+    return not np.isin(np.concatenate(late.test_hashes), np.concatenate(sealed.test_hashes)).all()
 
 
 def _amend_input(run: GateInput, result: Result, records: Sequence[bytes]) -> GateInput:

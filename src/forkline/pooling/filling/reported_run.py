@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.record_survey import count_mean_samples
 from forkline.records import canonical
 from forkline.records.record_layout import (
     RECORD_ID_SIZE,
@@ -21,6 +22,7 @@ class AbsentTest(NamedTuple):
 
     test_id: str
     tags: Mapping[str, str]
+    is_unknown: bool = False  # of an omitted attempt, which may also be at a test of another worker
 
 
 class Worker(NamedTuple):
@@ -88,6 +90,17 @@ class ReportedRun:
         """The number of tests of each worker, or else of its other IDs."""
         pairs = zip(self.test_hashes, self.context_hashes, strict=True)
         return [len(tests) or len(context) for tests, context in pairs]
+
+    @cached_property
+    def scored_sizes(self) -> list[int]:
+        """`sizes`, without the tests that a worker's means name beyond their `sample_count`."""
+        counts = [
+            [count_mean_samples(canonical.split_sections(stored)) for stored in worker.records]
+            for worker in self.workers
+        ]
+        if max(map(max, counts)) == 1:  # a sample is an episode with several tests
+            return self.sizes
+        return list(map(min, self.sizes, map(sum, counts)))
 
     @cached_property
     def _shared_hashes(self) -> Array:
