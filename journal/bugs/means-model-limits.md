@@ -70,7 +70,13 @@ Widths are medians of 100 trials. In 600, the kept rule adds 2% to the sound run
 half a margin on the suspected side adds 21%, and covers only 87.7% of the test. A bias of two standard errors of the estimate is
 about one standard error of the regression, so the records cannot tell it from none.
 
-**Weak undeclared sharing** stays open, with no new attempt. It and the test above are expected failures of the calibration.
+## Weak undeclared sharing: no fix is possible
+
+Let 200 workers share a tenth of their variance σ². Given the shared noise, their records are distributed exactly as those of independent
+workers that overstate their variance by a ninth, with θ shifted by that noise. The standard errors are σ √(0.1 + 0.9 / 200) and at most σ / √200, so covering the first
+makes the second 4.6 times as wide. Trusting every precision does not help: the spread of 200 exact workers is that low or lower in 16% of runs,
+and a hundredth of shared variance, which already gives 1.7 times the standard error, moves it by a tenth of its own.
+`sensitivity.interval` is the wide reading. This design and the test above are expected failures of the calibration.
 
 **Tests.** `tests/pooling/means/test_unseen_outcomes.py`, `test_nearly_perfect_scores_allow_for_an_unseen_zero`, and
 `tests/known_issues/test_mean_model_limits.py` for what is open.

@@ -1,14 +1,43 @@
-# Renaming tests can change the figures of a run with clones
+# Renaming tests changed the figures of a run with clones
 
 **Found by** an independent tester (a model).
 
 **Symptom.** Renaming tests, evidence IDs and tags changed 39 of 1,283 random runs, some by several times the width.
 
-**Cause.** Only a few readings of copies are fitted. Where clones tie in every statistic but belong to different workers, `TieBreaker` chooses the
-original by a hash of its evidence IDs, and so decides which records one worker averages. Fifteen of the runs were reproduced. None of the seven with
-scores depended on the names or values of tags, and nine of the fifteen no longer depended on IDs once those hashes were left out.
+**Cause.** Only a few readings of copies are fitted. Where clones tied in every statistic, a hash of their evidence IDs chose the original, and so
+decided which records one worker averages. Such hashes, or fingerprints of scores in the order of their tests' names, also ordered the sets of a factor,
+the references for carried passes and the signs of Hutchinson's probes.
 
-**Open.** Leaving them out is no fix. In the other six a tie remains, probably broken by the record ID, and three then depended on tags too. An order
-without names must follow from the overlaps of all evidence sets. A record set still has one result, in any order and partitioning.
+**Fix.** `tie_breaks.py` ranks the records by a graph without names, in which they are joined to their workers, forks and IDs. For scores, an edge to
+a test has the score, and a test is joined to its tags' values. Up to three rounds first hash each record's neighbors in the partitions. The root
+fetches the edges of the records that still tie, and `canonical_order.py` orders them by individualization and refinement. Names then only choose
+among records that a symmetry of the run exchanges, and every such choice has the same figures.
 
-**Test.** `tests/known_issues/test_mean_model_limits.py`.
+In 1,000 random runs that were built to have ties, a quarter of them also in a comparison, renaming IDs and tag values changed the figures
+of 187 as means and of 157 as scores. It now changes no run's estimate or interval. The digest of `forkline-scores/3`, which is unreleased, changed:
+15 of its 30 runs have other bounds, and all 15 had depended on names.
+
+**Limits.** An order without names for every graph is a canonical labeling, for which no polynomial algorithm is known. The search therefore does not backtrack,
+and it fetches at most 65,536 edges, 16,383 holder sets of one kind, or the 2²⁰ IDs of scored records. Hashes of IDs still order what ties beyond that,
+such as tens of thousands of workers that pass everything.
+
+**Cost.** Nothing unless a tie matters. CPU time of a result for 10,500 records of 100 pass/fail tests, on a loaded machine:
+
+| Run | Before | Now |
+|---|--:|--:|
+| Scores with 5% re-executions | 52 ms, 9 rounds | 50 ms, 9 rounds |
+| Scores on one suite | 109 ms, 12 rounds | 110 ms, 13 rounds |
+| Means with 5% clones | 28 ms, 9 rounds | 45 ms, 13 rounds |
+
+**Wrong guesses.** Leaving the hashes out fixed only 9 of 15 runs, because record IDs then broke the ties. Symmetric weights among tied candidates
+were not built: a reading is a set of whole records, and n cloned shards have 2ⁿ of them. Ranking the rows of a comparison's union made
+workers' names matter, because a record of both runs is one row. It now ranks evidence sets.
+
+**Open: comparisons.** Each run is ranked alone, so that a comparison holds the bits of both results. Names order the records that only the
+other run distinguishes. That changed the interval of 2 of the 500 differences above, by under 1%; in one other case it was 8%.
+Not tried: a second fit of each run, ranked by the graph of both.
+
+**Open: pass@k.** For each test, its hash chooses one of a worker's re-executions as the attempt. That is unbiased, but three workers with two records on 50 tests
+had a pass@2 from 0.61 to 0.69, with a margin of 0.12. Not tried: the expectation over all choices, which takes a polynomial of degree k for each test.
+
+**Tests.** `tests/pooling/test_renamed_evidence.py` and `test_canonical_order.py`, and `tests/known_issues/test_renamed_tests.py` for what is open.

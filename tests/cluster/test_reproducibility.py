@@ -16,6 +16,7 @@ from forkline.results import SCORE_METHOD_VERSION, Result
 from forkline.synthetic.generator import RecordGenerator
 from forkline.synthetic.workload import Workload
 from tests.cluster.helpers import get_statistics, wait_until
+from tests.pooling.test_renamed_evidence import FORMS, draw_run
 
 
 def seal_while_killing_reducer(
@@ -67,6 +68,21 @@ def test_full_run_ignores_order_batching_partitions_and_reducer_death(
             submit_shuffled(client, run_id, generator, seed, batch_size)
             sealed = seal_while_killing_reducer(cluster, client, run_id, node_index=seed)
             assert get_statistics(sealed) == get_statistics(expected)
+
+
+def test_runs_with_tied_records_have_the_bits_of_pool(
+    start_cluster: Callable[..., LocalCluster],
+) -> None:
+    runs = [draw_run(seed, form, "a") for seed in range(8) for form in FORMS]
+    # The graph of these records exceeds MAX_EDGE_COUNT, but not in any one partition.
+    rows = enumerate(np.random.default_rng(0).integers(5000, size=(400, 200)).tolist())
+    runs.append([{"worker_id": str(n), "scores": dict.fromkeys(map(str, x), 1)} for n, x in rows])
+
+    with forkline.Client(start_cluster().urls, timeout_seconds=120) as client:
+        for index, records in enumerate(runs):
+            client.create_run(run_id := f"run-{index}", partition_count=2 + index % 5)
+            client.submit_many(run_id, records[::-1])
+            assert get_statistics(client.seal(run_id)) == get_statistics(forkline.pool(records))
 
 
 def test_scored_run_ignores_order_partitions_and_a_killed_node(

@@ -72,25 +72,6 @@ def test_mean_of_many_signed_scores_is_near_student_width(mean, count, has_trigg
     assert_correct(ratio < 1.25, ratio)
 
 
-@xfail_with_trigger("a hash of the evidence IDs chooses the original among clones")
-def test_renaming_tests_changes_no_interval(has_trigger):
-    def compute_half_width(prefix):
-        records = [
-            forkline.Record.from_scores(
-                scores[shard].tolist(),
-                {"test_case": [f"{prefix}-{shard}-{test}" for test in range(20)]},
-                worker_id=f"w{(shard + clone) % 6}",
-            )
-            for shard, clone in np.ndindex(6, 1 + has_trigger)
-        ]
-        return get_half_width(forkline.pool(records, branch_depth=0))
-
-    scores = np.random.default_rng(0).normal(size=(6, 20))
-    widths = [compute_half_width(prefix) for prefix in range(10)]
-
-    assert_correct(max(widths) == pytest.approx(min(widths)), widths)
-
-
 @xfail_with_trigger("from the second failure on, an unseen branch may no longer fail whole")
 def test_scattered_failures_do_not_raise_the_lower_bound_of_means(has_trigger):
     perfect, lowered = (

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from forkline import Record, pool
+from forkline import Record, explain, pool
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import get_width, name_scores
 
@@ -69,6 +69,21 @@ def test_means_that_carry_passes_over_are_covered(retrying_count):
         return [build_shard(n, 100 * n, row, is_mean=True) for n, row in rows]
 
     assert_coverage(draw_records, 0.5)
+
+
+@pytest.mark.parametrize("repeating_count", [1, 20])
+def test_means_of_epochs_name_lists_of_repeats_if_those_would_narrow_them(repeating_count):
+    passes = np.random.default_rng(0).random((20, 5, 50)) < 0.7
+    records = [
+        build_shard(n, 50 * n, row, is_mean=True)
+        for n in range(20)
+        for row in passes[n, : 5 if n < repeating_count else 1]
+    ]
+
+    explanation = explain(records)
+
+    assert ("unequal_repeats" in explanation.result.warnings) == (repeating_count > 1)
+    assert ("list of repeats" in explanation.recommendations[0].message) == (repeating_count > 1)
 
 
 def test_lone_prompt_among_unequal_inputs_in_flat_lists_is_covered():

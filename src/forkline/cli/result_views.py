@@ -47,7 +47,8 @@ WARNINGS: dict[str, str] = {
     ),
     "unequal_repeats": (
         "tests have unequal repeats or failures were retried, so only first attempts count; if the "
-        "records do not show which those are, the interval covers either case"
+        "records do not show which those are, the interval covers either case, unless you send "
+        "lists of repeats"
     ),
     "informative_branch_size": (
         "a branch's size predicts its score, as when good parents are forked more often, so the "

@@ -46,6 +46,8 @@ def load_kernels() -> None:
     )
     # Three distinct records on the same tests are compared with a reference.
     explain({"worker_id": str(w), "scores": {str(n): n > w for n in range(8)}} for w in range(3))
+    # Records with equal means are ranked by their overlaps.
+    explain({"worker_id": str(w), "scores": {str(n): n != w for n in range(8)}} for w in range(3))
     # Only runs whose branches differ are asked which branches share their tests.
     runs = [
         [

@@ -1,6 +1,7 @@
 """One partition's scores for a fixed record set, averaged by group and test."""
 
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Any
@@ -30,6 +31,7 @@ from forkline.pooling.scores.score_queries import (
     Grouping,
     HolderSetsQuery,
     KeyedSums,
+    NeighborHashesQuery,
     NewScoresQuery,
     ReexecutionRule,
     ReferenceScoresQuery,
@@ -40,6 +42,7 @@ from forkline.records.record_limits import MAX_REPEATS
 
 # A fit alternates between the table of the branches and that of one other grouping.
 _MAX_CACHED_TABLE_COUNT = 2
+_CHUNK_ENTRY_COUNT = 2**15  # bounds the memory of temporary arrays
 
 
 @dataclass(frozen=True, eq=False)
@@ -243,6 +246,21 @@ class SelectedScores:
         log_arrays = self._get_score_arrays(self._get_min_repeat_count(is_metric))
         kernels.count_new_scores(log_arrays, order, query.order.has_retries, scratch, counts)
         return counts
+
+    def iterate_entries(self, query: NeighborHashesQuery) -> Iterator[tuple[Array, Array, Array]]:
+        """Yield the record position, key and label of each score and other ID, in chunks."""
+        is_metric = self._find_metric_segments(query.metric)
+        log_arrays = self._get_score_arrays(self._get_min_repeat_count(is_metric))
+        is_used = (is_metric | (self.log.segments[:, SUBJECT] < CONTEXT)) & (self.positions >= 0)
+        segments = np.flatnonzero(is_used & (query.colors[self.positions] != 0))
+        all_sizes, scale = self.log.segments[:, KEY_COUNT], (float(query.lowest), float(query.unit))
+        chunk_indexes = np.cumsum(all_sizes[segments]) // _CHUNK_ENTRY_COUNT
+        for chunk in np.split(segments, np.flatnonzero(np.diff(chunk_indexes)) + 1):
+            sizes = all_sizes[chunk]
+            keys, labels = np.empty((2, sizes.sum()), np.int64)
+            buffer = np.empty(sizes.max(initial=0))
+            kernels.label_entries(log_arrays, chunk, scale, buffer, (keys, labels))
+            yield np.repeat(self.positions[chunk].astype(np.int64), sizes), keys, labels
 
     def find_repeat_limit(self, metric: str, is_selected: Array) -> int:
         """Return the fewest repeats that any record has for a key that `is_selected`."""

@@ -86,7 +86,7 @@ class FilledScores(SelectedScores):
         is_matching, is_unscored = np.ones(self.key_count, np.bool_), self._counts[:, 1] == 0
         for name, value in where.items():
             column = self.tags.get_column(name)
-            is_untagged = column.codes == len(column.values)
+            is_untagged = column.codes == len(column.hashes)
             is_matching &= column.find_keys(value) | (is_unscored & is_untagged)
         return is_matching
 

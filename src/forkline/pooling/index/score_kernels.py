@@ -821,6 +821,29 @@ def label_holders(log: Any, order: Any, limits: Any, states: Any, labels: Any) -
 
 
 @compile_kernel
+def label_entries(log: Any, segments: Any, scale: Any, buffer: Any, output: Any) -> None:
+    """Write each key of `segments`, and its rounded score or else the subject of its segment."""
+    (lowest, unit), (keys, labels), count = scale, output, 0
+    for segment in segments:
+        row = log[0][segment]
+        for i in range(row[KEY_COUNT]):
+            keys[count + i], labels[count + i] = get_key(log[1], row, i), row[SUBJECT]
+        if row[SUBJECT] >= 0:
+            means = _load_means(log, segment, buffer)
+            for i in range(len(means)):
+                labels[count + i] = np.int64((means[i] - lowest) / unit + 0.5)
+        count += row[KEY_COUNT]
+
+
+@compile_kernel
+def add_edge_hashes(sources: Any, targets: Any, labels: Any, colors: Any, sums: Any) -> None:
+    """Add a hash of each edge's label and of its source's color to the sum of its target."""
+    for i in range(len(labels)):
+        state = multiply_fold(np.uint64(colors[sources[i]]) ^ SHARED_SEED[0], SHARED_SEED[1])
+        sums[targets[i]] += multiply_fold(state ^ np.uint64(labels[i]), SHARED_SEED[2] ^ state)
+
+
+@compile_kernel
 def rank_context(
     log: Any, segments: Any, positions: Any, labels: Any, test_counts: Any, answer: Any
 ) -> None:

@@ -13,6 +13,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_table import Cells, CellTable, SelectedScores
 from forkline.pooling.index.filled_scores import FilledScores
 from forkline.pooling.index.key_table import find_keys
+from forkline.pooling.index.score_graph import hash_neighbors, list_edges
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
 from forkline.pooling.scores import score_queries as queries
@@ -73,6 +74,10 @@ class ScoreSnapshot:
                     return self.selection.count_differing_scores(query)
                 case queries.ReferenceScoresQuery():
                     return self.selection.compare_references(query)
+                case queries.NeighborHashesQuery():
+                    return hash_neighbors(self.selection, query)
+                case queries.ScoreEdgesQuery():
+                    return list_edges(self.selection, query)
                 case queries.RepeatLimitQuery():
                     is_selected = self._select_tests(query.sample)
                     return self.selection.find_repeat_limit(query.sample.metric, is_selected)
@@ -222,7 +227,7 @@ class ScoreSnapshot:
         if sample.cluster_by is not None:
             column = self._get_tag(sample, sample.cluster_by)
             sizes = np.bincount(
-                subset.take_rows(column.codes)[is_selected], minlength=len(column.values) + 1
+                subset.take_rows(column.codes)[is_selected], minlength=len(column.hashes) + 1
             )[:-1]
             cluster_sizes = KeyedSums.from_rows(column.hashes[sizes > 0], sizes[sizes > 0, None])
         lowest, highest, lowest_cell, highest_cell = limits.ravel().tolist()
@@ -346,13 +351,11 @@ class ScoreSnapshot:
         values, sums = (self._get_base(sample)[1][is_selected] * scale).astype(np.int64), {}
         for name in sorted(names)[: queries.MAX_SLICED_TAG_COUNT]:
             column = self._get_tag(sample, name)
-            codes, totals = column.codes[is_selected], np.zeros(len(column.values) + 1, np.int64)
+            codes, totals = column.codes[is_selected], np.zeros(len(column.hashes) + 1, np.int64)
             np.add.at(totals, codes, values)
-            counts = np.bincount(codes)[: len(column.values)]
-            sums[name] = {
-                column.values[code]: [int(counts[code]), int(totals[code])]
-                for code in np.flatnonzero(counts)[: query.max_value_count + 1].tolist()
-            }
+            counts = np.bincount(codes)[: len(column.hashes)]
+            listed = column.decode_values(counts > 0, query.max_value_count + 1)
+            sums[name] = {value: [int(counts[n]), int(totals[n])] for value, n in listed.items()}
         return sums
 
     def _find_changed_tests(self, sample: Sample, limit: int) -> queries.ChangedTests:

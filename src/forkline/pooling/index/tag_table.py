@@ -1,17 +1,17 @@
 """The tags of one partition's tests, as a chosen set of records gives them."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from typing import Any
 
 import msgspec
 import numpy as np
-import xxhash
 
-from forkline.compiled.intrinsics import compile_kernel, multiply_fold
+from forkline.compiled.intrinsics import compile_kernel, copy_bytes, multiply_fold
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.key_table import TABLE_SEED
 from forkline.pooling.index.score_index import ScoreLog, compare_texts
+from forkline.pooling.kinds import SHARED_SEED
+from forkline.pooling.scores.metric_columns import select_most_common
 from forkline.records.kernels.message_pack import read_container, read_string
 
 _decode_tags = msgspec.msgpack.Decoder(dict[str, str]).decode
@@ -19,34 +19,56 @@ _decode_tags = msgspec.msgpack.Decoder(dict[str, str]).decode
 
 @dataclass(frozen=True)
 class TagColumn:
-    """One tag. `codes` has each key's index in the sorted `values`, or else `len(values)`."""
+    """One tag. `codes` has the index of each key's value in `hashes`, or else `len(hashes)`."""
 
-    values: list[str]
+    hashes: Array  # of the distinct values, sorted; the same in every process
+    data: Array  # the values in UTF-8, from offset 1
+    spans: Array  # of each value in `data`
     codes: Array
     conflict_count: int = 0  # the keys on whose value the records disagree
 
+    @classmethod
+    def from_spans(cls, data: Array, spans: Array, texts: Array, variants: Any) -> "TagColumn":
+        """Give each key the smallest value among its row of `spans`, in `texts`, and `variants`.
+
+        A span that starts at 0 is no value. `variants` is as for `_choose_smallest`.
+        """
+        texts, has_conflict = texts.copy(), np.zeros(len(texts), np.bool_)
+        _choose_smallest(data, spans, variants, texts, has_conflict)
+        is_chosen = np.zeros(len(spans), np.bool_)
+        is_chosen[texts] = True
+        chosen = np.flatnonzero(is_chosen & (spans[:, 0] > 0))
+        hashes, codes = np.unique(_hash_values(data, spans[chosen]), return_inverse=True)
+        text_codes = np.full(len(spans), len(hashes), np.int32)
+        value_spans = np.empty((len(hashes), 2), np.int64)
+        text_codes[chosen], value_spans[codes] = codes, spans[chosen]
+        values = np.zeros(1 + np.diff(value_spans).sum(), np.uint8)
+        _move_values(data, value_spans, values)
+        conflict_count = int(np.count_nonzero(has_conflict))
+        return cls(hashes, values, value_spans, text_codes.take(texts), conflict_count)
+
     def find_keys(self, value: str) -> Array:
         """Return whether each key has `value`."""
-        code = self.values.index(value) if value in self.values else -1
-        is_equal: Array = self.codes == code
-        return is_equal
+        data = np.frombuffer(value.encode(), np.uint8).copy()
+        is_equal = self.hashes == _hash_values(data, np.array([[0, len(data)]]))
+        return np.append(is_equal, False).take(self.codes)
 
-    @cached_property
-    def hashes(self) -> Array:
-        """A hash of each value, the same in every process."""
-        digests = (xxhash.xxh3_64_intdigest(value.encode()) >> 1 for value in self.values)
-        return np.fromiter(digests, np.int64, len(self.values))
+    def decode_values(self, is_used: Array, max_count: int) -> dict[str, int]:
+        """Return the codes of the `max_count` smallest values for which `is_used`, in order."""
+        codes = np.empty(max_count + 1, np.int64)
+        codes = codes[: select_most_common(self.data, self.spans, is_used.astype(np.int64), codes)]
+        values = (self.data[start:end].tobytes().decode() for start, end in self.spans[codes])
+        return dict(zip(values, codes.tolist(), strict=True))
 
     def unite(self, other: "TagColumn", other_keys: Array) -> "TagColumn":
         """Return the smaller of each key's value and that of its key in `other`, if it has one."""
-        values = sorted({*self.values, *other.values})
-        codes = {value: code for code, value in enumerate(values)}
-        own_codes, other_codes = (
-            np.array([*map(codes.get, column.values), len(values)], np.int32).take(column.codes)
-            for column in (self, other)
-        )
-        other_codes = np.append(other_codes, np.int32(len(values))).take(other_keys)
-        return TagColumn(values, np.minimum(own_codes, other_codes))
+        other_codes = np.append(other.codes, np.int32(len(other.hashes))).take(other_keys)
+        own_hashes, other_hashes = np.append(self.hashes, -1), np.append(other.hashes, -1)
+        keys = np.flatnonzero(own_hashes[self.codes] != other_hashes[other_codes])
+        rows = np.column_stack([np.zeros_like(keys), keys, other_codes[keys] + len(own_hashes)])
+        spans = np.vstack([self.spans, [0, 0], other.spans + len(self.data), [0, 0]])
+        variants = rows, np.zeros(1, np.int32)
+        return TagColumn.from_spans(np.r_[self.data, other.data], spans, self.codes, variants)
 
 
 class TagTable:
@@ -85,21 +107,34 @@ class TagTable:
         spans = np.zeros((len(self._is_used), 2), np.int64)  # (0, 0) if a text lacks the tag
         encoded_name = np.frombuffer(name.encode(), np.uint8)
         _locate_values(log.text_bytes, log.text_spans, self._is_used, encoded_name, spans)
-        texts, has_conflict = self._first_texts.copy(), np.zeros(len(self._first_texts), np.bool_)
         variants = log.other_tags, self._row_positions
-        _choose_smallest(log.text_bytes, spans, variants, texts, has_conflict)
-        is_chosen = np.zeros(len(spans), np.bool_)
-        is_chosen[texts] = True
-        chosen_texts = np.flatnonzero(is_chosen & (spans[:, 0] > 0))
-        chosen_values = [
-            log.text_bytes[start:end].tobytes().decode()
-            for start, end in spans[chosen_texts].tolist()
-        ]
-        values = sorted(set(chosen_values))
-        codes = {value: code for code, value in enumerate(values)}
-        text_codes = np.full(len(spans), len(values), np.int32)
-        text_codes[chosen_texts] = [codes[value] for value in chosen_values]
-        return TagColumn(values, text_codes.take(texts), int(np.count_nonzero(has_conflict)))
+        return TagColumn.from_spans(log.text_bytes, spans, self._first_texts, variants)
+
+
+def _hash_values(data: Array, spans: Array) -> Array:
+    hashes = np.empty(len(spans), np.int64)
+    _hash_spans(data, spans, hashes)
+    return hashes
+
+
+@compile_kernel
+def _hash_spans(data: Any, spans: Any, hashes: Any) -> None:
+    for index in range(len(spans)):
+        state = SHARED_SEED[0]
+        for byte in data[spans[index, 0] : spans[index, 1]]:
+            state = multiply_fold(state ^ np.uint64(byte), SHARED_SEED[1])
+        hashes[index] = state >> np.uint64(1)
+
+
+@compile_kernel
+def _move_values(data: Any, spans: Any, values: Any) -> None:
+    """Copy each of `spans` from `data` to `values`, from offset 1, and update it."""
+    offset = 1
+    for index in range(len(spans)):
+        size = spans[index, 1] - spans[index, 0]
+        copy_bytes(data, spans[index, 0], values, offset, size)
+        spans[index, 0], spans[index, 1] = offset, offset + size
+        offset += size
 
 
 @compile_kernel

@@ -21,6 +21,8 @@ _QUANTILE_BITS = 32
 # Beyond this, Student's t is within 2e-6 of the normal distribution.
 _MAX_DEGREES_OF_FREEDOM = 1e6
 _MAX_MARGIN_GROWTH = 0.75  # at which the upper margin of non-negative scores is four times t's
+# It is irrational, so that no simple fraction lies halfway between two levels.
+LEVEL_COUNT = math.pi * 1e7
 
 
 def sum_ordered(values: Floats) -> float:
@@ -80,6 +82,26 @@ def hash_integers(values: Array) -> Array:
     for _ in range(3):
         hashes = (hashes ^ (hashes >> np.uint64(29))) * np.uint64(0x9E3779B97F4A7C15)
     return hashes
+
+
+def hash_keys(first_key: Array, *keys: Array) -> Array:
+    """Return an unsigned 64-bit hash of each row of the integer columns."""
+    hashes = hash_integers(first_key)
+    for key in keys:
+        hashes = hash_integers(hashes ^ key.astype(np.uint64))
+    return hashes
+
+
+def has_ties(*keys: Array) -> bool:
+    """Return whether two rows are equal in all columns of `keys`."""
+    order = np.lexsort(keys)
+    return bool(np.all([key[order[1:]] == key[order[:-1]] for key in keys], axis=0).any())
+
+
+def round_levels(values: Floats) -> Floats:
+    """Return `values` as multiples of a small fraction of the largest, without rounding errors."""
+    levels: Floats = np.rint(values / (np.abs(values).max() or 1.0) * LEVEL_COUNT)
+    return levels
 
 
 def generate_signs(seeds: Integers, vector_count: int) -> list[Floats]:

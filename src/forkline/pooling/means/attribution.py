@@ -1,5 +1,7 @@
 """Attributes an interval's width to its causes."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from forkline.pooling.means.arithmetic import normalize_weights, sum_ordered
@@ -35,6 +37,17 @@ def compute_variance_shares(fit: Fit, confidence: float) -> tuple[VarianceShares
         fork_effects=max(0.0, 1 - evidence_share - kind_share),
     )
     return shares, kind_shares
+
+
+def compute_attempt_share(fit: Fit, confidence: float) -> float:
+    """Return the share of the squared width that allows for retries and carried passes."""
+    fits = fit, *fit.readings
+    if not any(any(each.attempt_shifts) for each in fits):
+        return 0.0
+    first, *readings = (replace(each, attempt_shifts=[0.0, 0.0]) for each in fits)
+    inner = compute_margins(replace(first, readings=tuple(readings)), confidence).half_width
+    outer = compute_margins(fit, confidence).half_width
+    return 1 - (inner / outer) * (inner / outer) if outer else 0.0
 
 
 def find_limiting_factor(fit: Fit, shares: VarianceShares) -> LimitingFactor:

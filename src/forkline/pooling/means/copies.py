@@ -72,7 +72,7 @@ def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[li
 
     readings = [rows]
     if covers or is_tied.any():
-        orders = _list_orders(ties, np.flatnonzero(is_tied), branch_depth)
+        orders = yield from _list_orders(ties, np.flatnonzero(is_tied), branch_depth)
         # In the estimate, a clone beside workers that are no clones is kept, so that none adds a
         # branch. If any replicates differ, all ties stay, because dropping them would bias it.
         forks, order = columns.node_parents[nodes], orders[0][~may_be_chance[orders[0]]]
@@ -126,7 +126,7 @@ def _list_covers(
     if covered_count == id_count:
         covers = [is_original]
     elif not is_pool and (is_partition or is_original.sum() < 3):
-        orders = [sets[order] for order in _list_orders(ties, rows, branch_depth)]
+        orders = [sets[order] for order in (yield from _list_orders(ties, rows, branch_depth))]
         covers = yield from gather_rounds(_find_partition(view, o, is_original) for o in orders)
         covers += yield from _list_layers(view, orders[-1], is_original)
     return rows, [cover[sets] for cover in covers]
@@ -193,27 +193,34 @@ def _compute_cross_set_tie_rate(estimates: Floats, sets: Integers) -> float:
     return (same_value - same_both) / max(1, all_pairs - same_set)
 
 
-def _list_orders(ties: TieBreaker, rows: Integers, branch_depth: int | None) -> list[Integers]:
+def _list_orders(
+    ties: TieBreaker, rows: Integers, branch_depth: int | None
+) -> Rounds[list[Integers]]:
     """Sort `rows` by branch size, by fork and by sample count, and in reverse."""
-    columns = ties.columns
+    if not len(rows):
+        return [rows]
+    columns, ranks = ties.columns, (yield from ties.rank_records())
     nodes, counts = columns.node_indexes, columns.sample_counts.astype(np.float64)
     branches = find_branch_nodes(nodes, columns.node_parents, branch_depth, counts)
     sizes, counts = np.bincount(branches)[branches[rows]], counts[rows]
-    forks = _rank_groups(ties, columns.node_parents[nodes], rows)
-    branch_ranks = _rank_groups(ties, branches, rows)
+    forks = _rank_groups(columns, ranks, columns.node_parents[nodes], rows)
+    branch_ranks = _rank_groups(columns, ranks, branches, rows)
     keys = columns.estimates[rows], forks, counts, branch_ranks, counts * (sizes == 1), sizes
-    last = ties.get_record_hashes(rows), ties.rank_nodes(nodes[rows])
-    orders = [rows[np.lexsort((*last, *keys, first_key))] for first_key in (sizes, forks, counts)]
+    orders = [rows[np.lexsort((ranks[rows], *keys, first))] for first in (sizes, forks, counts)]
     return orders + [order[::-1] for order in orders]
 
 
-def _rank_groups(ties: TieBreaker, nodes: Integers, rows: Integers) -> Integers:
-    """Rank `nodes[rows]` by the estimates of their records."""
-    values = np.unique(ties.columns.estimates, return_inverse=True)[1]
+def _rank_groups(
+    columns: RecordColumns, ranks: Integers, nodes: Integers, rows: Integers
+) -> Integers:
+    """Rank `nodes[rows]` by the estimates of their records, and then by their `ranks`."""
+    values = np.unique(columns.estimates, return_inverse=True)[1]
     offsets = 2.0 * values - values.max()
     used, indexes = np.unique(nodes[rows], return_inverse=True)
     sums = [np.bincount(nodes, each)[used] for each in (offsets, None, np.square(offsets))]
-    return np.argsort(np.lexsort((ties.rank_nodes(used), *sums)))[indexes]
+    last_ranks = np.zeros(nodes.max() + 1, np.int64)
+    np.maximum.at(last_ranks, nodes, ranks)
+    return np.argsort(np.lexsort((last_ranks[used], *sums)))[indexes]
 
 
 def _drop_clones(outcomes: Integers, order: Integers) -> Mask:

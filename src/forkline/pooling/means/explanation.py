@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from forkline.pooling.means.arithmetic import compute_critical_value
-from forkline.pooling.means.attribution import compute_variance_shares
+from forkline.pooling.means.attribution import compute_attempt_share, compute_variance_shares
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import Margins, build_interval
 from forkline.pooling.means.recommendations import list_recommendations
@@ -24,7 +24,10 @@ def explain_means(columns: RecordColumns, options: MethodOptions) -> Rounds[Expl
     """Explain the result of at least one record. The caller fills in `most_shared_evidence`."""
     fit, result = yield from pool_means(columns, options)
     shares, kind_shares = compute_variance_shares(fit, options.confidence)
-    recommendations = yield from list_recommendations(columns, fit, shares, kind_shares)
+    attempt_share = compute_attempt_share(fit, options.confidence)
+    recommendations = yield from list_recommendations(
+        columns, fit, shares, kind_shares, attempt_share
+    )
     zeros = np.zeros(len(columns.estimates), np.int64)
     [(shared_evidence_count, _)] = yield [DistinctQuery(zeros, min_holder_count=2)]
     moments = fit.moments

@@ -1,14 +1,22 @@
 """The difference between two runs that are pooled as means."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from forkline.pooling.differences import combine_margins, get_verdict
-from forkline.pooling.means.arithmetic import compute_critical_value, sum_ordered
+from forkline.pooling.means.arithmetic import (
+    compute_critical_value,
+    hash_keys,
+    round_levels,
+    sum_ordered,
+)
 from forkline.pooling.means.fit import Fit
 from forkline.pooling.means.interval import Margins, build_interval, compute_margins
 from forkline.pooling.means.pairing import Side, compute_covariance
 from forkline.pooling.means.statistics import pool_means
+from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
 from forkline.pooling.queries import (
     DistinctQuery,
     Integers,
@@ -43,7 +51,9 @@ def compute_mean_comparison(
     )
     common_id_count, common_test_count = (counts_a + counts_b - union_counts).tolist()
     confidence = options.confidence
-    side_a, side_b = _build_side(union, columns_a, fit_a), _build_side(union, columns_b, fit_b)
+    side_a, side_b = yield from route_queries(
+        _UNION_SIDE, _build_sides(union, runs, (fit_a, fit_b))
+    )
     covariance = yield from route_queries(
         _UNION_SIDE, compute_covariance(union, side_a, side_b, confidence)
     )
@@ -118,10 +128,24 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
     return np.array([count for count, _ in answers])
 
 
-def _build_side(union: RecordColumns, columns: RecordColumns, fit: Fit) -> Side:
-    rows = fit.units.rows
-    order = np.lexsort((fit.design.variances, columns.test_set_hashes[rows]))
-    return Side(fit, _find_union_rows(union, columns.record_ids[rows]), np.argsort(order))
+def _build_sides(
+    union: RecordColumns, runs: Sequence[RecordColumns], fits: Sequence[Fit]
+) -> Rounds[list[Side]]:
+    rows = [_find_union_rows(union, runs[n].record_ids[fits[n].units.rows]) for n in (0, 1)]
+    levels = [round_levels(fit.design.variances) for fit in fits]
+    # Evidence sets are ranked, because names decide whether a record of both runs is one row.
+    all_rows, sides = np.concatenate(rows), np.repeat([0, 1], list(map(len, rows)))
+    keys = (union.evidence_set_indexes * len(union.estimates) + union.test_set_indexes)[all_rows]
+    _, firsts, sets = np.unique(keys, return_index=True, return_inverse=True)
+
+    def build_side(side: int) -> Rounds[Side]:
+        colors = np.zeros(len(firsts), np.uint64)
+        np.add.at(colors, sets, hash_keys(np.concatenate(levels), sides == side))
+        ranks = yield from rank_records([colors], EvidenceOverlaps(union, all_rows[firsts]))
+        order = np.lexsort((levels[side], ranks[sets[sides == side]]))
+        return Side(fits[side], rows[side], np.argsort(order))
+
+    return gather_rounds(map(build_side, (0, 1)))
 
 
 def _find_union_rows(union: RecordColumns, record_ids: NDArray[np.uint8]) -> Integers:

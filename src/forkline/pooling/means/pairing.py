@@ -37,7 +37,7 @@ class Side:
 
     fit: Fit
     rows: Integers
-    ranks: Integers  # of the units, by their tests and variances and so independent of names
+    ranks: Integers  # of the units, by their overlaps and variances; independent of names
 
     def center(self, vector: Floats) -> Floats:
         """Remove the run's mean from `vector`, which is in units of standard errors."""

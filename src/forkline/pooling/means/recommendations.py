@@ -15,9 +15,14 @@ _MIN_VARIANCE_SHARE = 0.05
 
 
 def list_recommendations(
-    columns: RecordColumns, fit: Fit, shares: VarianceShares, kind_shares: dict[str, float]
+    columns: RecordColumns,
+    fit: Fit,
+    shares: VarianceShares,
+    kind_shares: dict[str, float],
+    attempt_share: float,
 ) -> Rounds[list[Recommendation]]:
     """Return a change for each cause of at least 5% of the squared width, largest first."""
+    attempt_share = min(attempt_share, shares.fork_effects)
     sample_share = shares.shared_evidence - sum(kind_shares.values())
     prompt_share = sample_share * (yield from _measure_prompt_fraction(columns, fit))
     kind_shares = kind_shares | {"prompt": kind_shares.get("prompt", 0.0) + prompt_share}
@@ -34,7 +39,13 @@ def list_recommendations(
             "Workers agree better than their evidence IDs allow. Declare what they share and vary"
             " it, or check that their precisions are not understated.",
         ),
-        _describe_fork_change(fit, shares.fork_effects),
+        _describe_fork_change(fit, shares.fork_effects - attempt_share),
+        (
+            "declare_evidence",
+            attempt_share,
+            "Means on the same tests may be retries that keep earlier passes. Send per-test scores"
+            " with a list of repeats for each test.",
+        ),
     ]
     candidates += [("fix_kinds", x, _describe_kind_change(kind)) for kind, x in kind_shares.items()]
     return [

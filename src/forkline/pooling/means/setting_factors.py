@@ -10,12 +10,14 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.arithmetic import has_ties, hash_keys, round_levels
 from forkline.pooling.means.holder_queries import (
     MAX_SET_COUNT,
     SET_HASH_BITS,
     LargestSetsQuery,
     SetMembersQuery,
 )
+from forkline.pooling.means.tie_breaks import TieBreaker
 from forkline.pooling.means.views import MIN_SAMPLE_ID_COUNT
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds, gather_rounds
 from forkline.pooling.scores.input_sets import (
@@ -57,6 +59,7 @@ def find_setting_factors(
     has_test_outputs = bool(is_listed_by_test) and kind == KIND_MASKS["observation"]
     common_count = id_sets.sums[id_sets.keys >> SET_HASH_BITS == len(rows), 0].sum()
     sample_id_counts = sample_counts if has_samples else test_counts[rows] * is_listed_by_test
+    ties = TieBreaker(columns)
 
     def arrange_sets(keys: Integers, are_shards: bool | None = None) -> Rounds[list[Integers]]:
         """`are_shards` selects those ambiguous `keys` that are shards, or the others."""
@@ -76,8 +79,12 @@ def find_setting_factors(
         sets, members = pairs // len(hashes), units[pairs % len(hashes)]
         sizes = np.bincount(sets)
         # Ties go by the estimates, because a key depends on the workers' names.
-        ranks = np.unique(np.abs(residuals), return_inverse=True)[1]
-        order = np.lexsort((np.bincount(sets, np.square(ranks)[members]), -sizes))
+        ranks = np.unique(round_levels(np.abs(residuals)), return_inverse=True)[1]
+        order = np.lexsort(set_keys := [np.bincount(sets, np.square(ranks)[members]), -sizes])
+        # The order of disjoint sets has no effect.
+        if has_ties(*set_keys) and np.bincount(members).max() > 1:
+            member_hashes = hash_keys((yield from ties.rank_records())[rows]) >> np.uint64(36)
+            order = np.lexsort([np.bincount(sets, member_hashes[members]), *set_keys])
         members = members[np.argsort(np.argsort(order)[sets], kind="stable")]
 
         # An ID that only a few units lack is common to the run, unless those share another.

@@ -10,7 +10,11 @@ from forkline.pooling.means.arithmetic import (
     normalize_weights,
     sum_ordered,
 )
-from forkline.pooling.means.attribution import compute_variance_shares, find_limiting_factor
+from forkline.pooling.means.attribution import (
+    compute_attempt_share,
+    compute_variance_shares,
+    find_limiting_factor,
+)
 from forkline.pooling.means.fit import Fit, fit_records
 from forkline.pooling.means.interval import (
     build_interval,
@@ -33,6 +37,8 @@ from forkline.schema import MethodOptions
 # Below this fraction of the discounts' sum, the expected Q is rounding error.
 _MIN_EXPECTED_Q = 1e-7
 _SAME_WEIGHTS_TOLERANCE = 1e-10
+
+_MAX_UNREPORTED_ATTEMPT_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
 
 
 def build_empty_result(columns: RecordColumns) -> Result:
@@ -76,6 +82,7 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
         "informative_branch_size": any(map(_has_informative_sizes, (fit, *fit.readings))),
+        "unequal_repeats": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_ATTEMPT_SHARE,
     }
     return fit, msgspec.structs.replace(
         build_empty_result(columns),

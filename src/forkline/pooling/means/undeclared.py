@@ -11,16 +11,16 @@ import numpy as np
 from forkline.pooling.means.arithmetic import (
     compute_chi_squared_ratio,
     generate_signs,
+    round_levels,
     sum_ordered,
 )
 from forkline.pooling.means.moments import Design, Moments
-from forkline.pooling.means.tie_breaks import TieBreaker
+from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
 from forkline.pooling.means.units import Units
 from forkline.pooling.queries import Floats, RecordColumns, Rounds, gather_rounds
 
 _TEST_LEVEL = 0.001
 _PROBE_COUNT = 4
-_RANK_RESOLUTION = 1e-7
 # Below this fraction of M, the expected spread is rounding error.
 _MIN_EXPECTED_SPREAD = 1e-6
 
@@ -79,9 +79,9 @@ def _estimate_squared_trace(
     weights = moments.weights
     # Neither a change of units nor a clone under a new name changes these ranks.
     distances = np.abs(units.estimates - moments.mean)
-    levels = np.rint(distances / (distances.max() or 1.0) / _RANK_RESOLUTION)
-    hashes = TieBreaker(columns).get_record_hashes(units.rows)
-    ranks = np.argsort(np.lexsort((hashes, columns.evidence_set_hashes[units.rows], levels)))
+    keys = [round_levels(values) for values in (distances, weights, variances)]
+    ranks = yield from rank_records(keys, EvidenceOverlaps(columns, units.rows))
+    ranks = np.argsort(np.lexsort((ranks, keys[0])))
     probes = [np.sqrt(weights) * signs for signs in generate_signs(ranks, _PROBE_COUNT)]
     images = yield from gather_rounds(
         moments.view.multiply_covariances(variances, probe - weights * sum_ordered(probe))

@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import are_discrete, sum_by_group
+from forkline.pooling.means.arithmetic import are_discrete, has_ties, sum_by_group
 from forkline.pooling.means.branches import find_branch_nodes
 from forkline.pooling.means.covariance import build_view
 from forkline.pooling.means.tie_breaks import TieBreaker
@@ -112,9 +112,8 @@ def build_units(
     # Ties go by estimate, because record ID order changes when all estimates are shifted.
     keys = columns.estimates[records], -branch_sizes, -sample_counts, -overlaps, workers
     order = np.lexsort(repeat_keys := [key[is_repeated] for key in keys])
-    if np.all([np.diff(key[order]) == 0 for key in repeat_keys], axis=0).any():
-        last = ties.rank_nodes(nodes[is_repeated]), ties.get_record_hashes(repeats)
-        order = np.lexsort([*last, *repeat_keys])
+    if has_ties(*repeat_keys):
+        order = np.lexsort([(yield from ties.rank_records())[repeats], *repeat_keys])
     selected = order[np.diff(repeaters[order], prepend=-1) > 0]
     rows[repeaters[selected]] = repeats[selected]
     offsets = columns.estimates[records] - columns.estimates[rows][workers]

@@ -10,6 +10,7 @@ import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import HIGHEST, LOWEST, SQUARED_DEVIATIONS
+from forkline.pooling.means.arithmetic import has_ties, round_levels
 from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet
 from forkline.pooling.scores.score_queries import ReferenceScoresQuery
@@ -62,7 +63,10 @@ def _test_groups(
 
     counts = np.minimum(sizes // 2, np.clip(_MAX_PAIR_COUNT // len(rows), 2, _MAX_REFERENCE_COUNT))
     is_used = np.arange(counts.max()) < counts[:, None]
-    order = np.lexsort((factor.records.fingerprints, means, groups))
+    means, ranks = round_levels(means - best_scores.max()), positions
+    if has_ties(means, groups):
+        ranks = (yield from factor.records.rank_records(metric))[positions]
+    order = np.lexsort((ranks, means, groups))
     starts = np.cumsum(sizes) - sizes
     references = order[starts[:, None] + np.arange(counts.max()) * is_used]
     limits = np.where(is_used, thresholds[references], np.inf)

@@ -8,6 +8,7 @@ import numpy as np
 
 from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
+from forkline.pooling.means.arithmetic import has_ties
 from forkline.pooling.means.setting_factors import arrange_factors
 from forkline.pooling.queries import Integers, Rounds, gather_rounds
 from forkline.pooling.scores.factors import Factor, RecordSet, rate_minority
@@ -51,8 +52,14 @@ def _find_kind_factors(records: RecordSet, metric: str, kind: int) -> Rounds[lis
     # The setting of one record counts only in a run of one branch, which has no other term for it.
     min_holder_count = 1 if kind & SETTING_KINDS else 2
     branches = records.tree_factors[0].grouping
-    query = HolderSetsQuery(metric, branches, records.content_ranks, kind, min_holder_count)
+    ranks = np.arange(len(records.columns.estimates), dtype=np.int32)
+    query = HolderSetsQuery(metric, branches, ranks, kind, min_holder_count)
     setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
+    can_overlap = records.columns.view_sizes[kind].max() > 1
+    if can_overlap and has_ties(np.r_[setting_labels, ambiguous_labels] >> LABEL_HASH_BITS):
+        # The hashes order equally even sets, so they must not depend on record IDs.
+        query = replace(query, ranks=(yield from records.rank_records(metric)))
+        setting_labels, ambiguous_labels, test_sets = yield from _list_sets(records, query)
     rows = yield from _arrange_ambiguous_sets(records, query, ambiguous_labels, test_sets)
     if len(setting_labels):
         labels, shares = yield from _rank_sets(records, query, setting_labels)

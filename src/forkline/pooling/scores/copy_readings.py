@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from forkline.pooling.means.arithmetic import sum_ordered
+from forkline.pooling.means.arithmetic import has_ties, sum_ordered
 from forkline.pooling.queries import Rounds
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT
@@ -68,13 +68,16 @@ def find_readings(run: RecordSet, metric: str) -> Rounds[list[RecordSet]]:
             is_varied = np.bincount(units, variances[positions]) >= _MIN_CLONE_VARIANCE
             is_copy = is_unanimous[positions] | (records.clone_branch_counts > 0) & is_varied[units]
             limits = (np.bincount(units, ~is_copy) == 0)[units] - 1
-            ranks = run.content_ranks[positions]
-            last_ranks = np.zeros(units.max() + 1, ranks.dtype)
-            np.maximum.at(last_ranks, units, ranks)
+            if limits.max() < 0:
+                return records
             # A fork ranks with the larger branches, so one reading keeps it and omits a lone clone.
             is_fork = np.isin(records.tree_factors[0].labels, run.columns.node_parents[1:])
             is_fork &= records.tree_factors[0].labels > 0
-            order = np.lexsort((last_ranks, is_fork, np.bincount(units, sizes)))[::sign]
+            keys = is_fork, np.bincount(units, sizes)
+            last_ranks = np.zeros(len(is_fork), np.int32)
+            if has_ties(*keys):
+                np.maximum.at(last_ranks, units, (yield from run.rank_records(metric))[positions])
+            order = np.lexsort((last_ranks, *keys))[::sign]
             ranks = (np.argsort(order) + 1)[units] * (limits + 1)
         is_suspect = (limits >= 0) & (ranks > ranks.min())
         branch_share = is_by_branch * np.mean(np.bincount(units, is_suspect) > 0)

@@ -5,7 +5,7 @@ further forks, and the prompts and other IDs that some records share (`context_f
 """
 
 import hashlib
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
@@ -15,11 +15,12 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.means.tie_breaks import TieBreaker
-from forkline.pooling.queries import Floats, Integers, RecordColumns
+from forkline.pooling.means.tie_breaks import link_paths, rank_records
+from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
-from forkline.pooling.scores.score_queries import AttemptRule, Grouping
+from forkline.pooling.scores.score_overlaps import ScoreOverlaps
+from forkline.pooling.scores.score_queries import AttemptRule, Grouping, Sample
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
 # for each distinct lineage or worker, and adds no term; see `fork_sizes.py`.
@@ -40,6 +41,8 @@ class RecordSet:
     attempt_rule: AttemptRule | None = None
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
+    # The cache of `rank_records`, which all readings of a run share.
+    _ranks_by_metric: dict[str, Array] = field(default_factory=dict)
 
     @cached_property
     def test_counts(self) -> Integers:
@@ -49,13 +52,17 @@ class RecordSet:
     def fingerprints(self) -> Floats:
         return self.columns.metrics.fingerprints[self.positions]
 
-    @cached_property
-    def content_ranks(self) -> Array:
-        """Of each record in `columns`: its rank in an order that no renaming changes."""
-        ties = TieBreaker(replace(self.columns, estimates=self.columns.metrics.fingerprints))
-        nodes = self.columns.node_indexes
-        keys = ties.get_record_hashes(np.arange(len(nodes))), ties.rank_nodes(nodes)
-        return np.argsort(np.lexsort(keys)).astype(np.int32)
+    def rank_records(self, metric: str) -> Rounds[Array]:
+        """Rank all records in `columns`, in an order that no renaming changes."""
+        if metric not in self._ranks_by_metric:
+            columns, nodes = self.columns, self.columns.node_indexes
+            run = RecordSet(columns, np.arange(len(nodes)), self.branch_depth)
+            grouping = run.build_factor("branches", np.zeros_like(nodes)).grouping
+            overlaps = ScoreOverlaps(columns, Sample(metric, grouping, {}, None))
+            edges = [link_paths(nodes, columns.node_parents)]
+            ranks = yield from rank_records([run.test_counts], overlaps, edges)
+            self._ranks_by_metric[metric] = ranks.astype(np.int32)
+        return self._ranks_by_metric[metric]
 
     @property
     def tree_factors(self) -> list["Factor"]:

@@ -146,7 +146,7 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     attempted = log.summaries[:, score_index.ATTEMPTED_TEST_COUNT][segments]
     totals = np.bincount(subjects[segments], attempted).astype(np.int64)
     listed = np.empty(MAX_METRICS_PER_RECORD + 1, np.int64)
-    listed = listed[: _select_most_common(log.text_bytes, log.text_spans, totals, listed)]
+    listed = listed[: select_most_common(log.text_bytes, log.text_spans, totals, listed)]
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
     context_sizes = total_counts[(subjects < CONTEXT) & (positions >= 0)]
     by_name = _ColumnsByName(log, positions, counts)
@@ -158,7 +158,7 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
 
 
 @compile_kernel
-def _select_most_common(text_bytes: Any, spans: Any, totals: Any, selected: Any) -> int:
+def select_most_common(text_bytes: Any, spans: Any, totals: Any, selected: Any) -> int:
     """Fill all but the last element of `selected` by insertion sort, and return the count."""
     count = 0
     for subject in range(len(totals)):

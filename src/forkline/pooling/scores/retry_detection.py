@@ -11,7 +11,7 @@ from typing import Literal
 import numpy as np
 from scipy import special
 
-from forkline.pooling.means.arithmetic import round_quantile
+from forkline.pooling.means.arithmetic import has_ties, round_quantile
 from forkline.pooling.queries import Integers, Rounds
 from forkline.pooling.scores.attempt_counts import SIGNIFICANCE, analyze_attempt_counts
 from forkline.pooling.scores.attempt_groups import find_attempt_groups
@@ -77,7 +77,11 @@ def _detect_retried_failures(
     error = math.sqrt(mean * (1 - mean) / totals.test_count)
     if has_many_passes or 2 * shift <= error:
         return "none"
-    grouping = run.group_attempts(attempts, np.unique(attempts))
+    counts, ranks = np.bincount(column.positions, pass_counts, len(attempts)), run.positions
+    if has_ties(counts, attempts):
+        ranks = yield from run.rank_records(metric)
+    order = np.lexsort((ranks, -counts))  # The record with the most passes stands for its group.
+    grouping = run.group_attempts(attempts, order[np.unique(attempts[order], return_index=True)[1]])
     [histogram] = yield [AttemptsQuery(Sample(metric, grouping, {}, None))]
     (min_n, (base_count, _, base_unfailing_count)), *rows = zip(
         histogram.keys.tolist(), histogram.sums.tolist(), strict=True

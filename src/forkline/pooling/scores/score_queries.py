@@ -21,6 +21,7 @@ CONTEXT_GROUPS_PER_RECORD = 8  # of each kind
 SETTING_KINDS = KIND_MASKS["prompt"] | KIND_MASKS["base_model"]
 LABEL_HASH_BITS = 36
 MAX_HOLDER_SET_COUNT = 2**16
+MAX_EDGE_COUNT = 2**16  # of the graph that orders tied records
 FULL_CONTEXT_SHARE = 2**20
 TEST_SHARE_SCALE = 2**40
 # The exponent of the least significant bit of a float64 whose exponent field is 0.
@@ -320,6 +321,47 @@ class ReferenceScoresQuery(MergedQuery):
 
     def merge_answers(self, answers: Sequence[Array]) -> Any:
         return np.sum(answers, axis=0, dtype=np.int32)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class NeighborHashesQuery(MergedQuery):
+    """For each record, a sum of hashes over its IDs, modulo 2**64. No name enters them.
+
+    Each covers the record's score on the ID, and the `colors` and scores of all of its holders.
+    """
+
+    metric: str
+    colors: Integers  # of each record; one with 0 is left out
+    lowest: float
+    unit: float  # scores are rounded to multiples of it, above `lowest`
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
+@register_query_type
+@dataclass(frozen=True)
+class ScoreEdgesQuery(MergedQuery):
+    """The edges from records to their IDs and from tests to their tags' values, in sorted rows.
+
+    A row has a source, a target, a label and a number of IDs. A record is its position, and any
+    other vertex a negative hash. IDs with equal holders, scores and tags are one vertex, so the
+    colors of `records` must be distinct. The answer is None if it exceeds MAX_EDGE_COUNT.
+    """
+
+    records: NeighborHashesQuery
+    tag_names: list[str]
+
+    def merge_answers(self, answers: Sequence[Integers | None]) -> Integers | None:
+        if len(parts := [item for item in answers if item is not None]) < len(answers):
+            return None
+        rows = np.concatenate(parts)
+        rows = rows[np.lexsort(rows.T[2::-1])]
+        starts = np.flatnonzero(np.diff(rows[:, :3], axis=0, prepend=~rows[:1, :3]).any(axis=1))
+        if len(starts) > MAX_EDGE_COUNT:
+            return None
+        return np.column_stack([rows[starts, :3], np.add.reduceat(rows[:, 3], starts)])
 
 
 @register_query_type

@@ -17,7 +17,7 @@ const WARNINGS = new Map(
     possible_worker_effects:
       "Workers without a lineage may have effects of their own, which widen the interval. If they are only shards of one evaluation, declare branch_depth=0.",
     unequal_repeats:
-      "Tests have unequal numbers of repeats, as when failures are retried. Only first attempts count. If the records do not show which those are, the interval covers either case.",
+      "Tests have unequal numbers of repeats, as when failures are retried. Only first attempts count. If the records do not show which those are, the interval covers either case, unless you send lists of repeats.",
     informative_branch_size:
       "A branch's size predicts its score, as when good parents are forked more. The estimate may be biased.",
   }),
