@@ -8,6 +8,8 @@
 
 **Fix.** It reads the current labels. A node's archive, on which a gate passed too, stores those that the run has when it is built.
 
-**Cost.** None.
+**Wrong guess.** The first fix took an open run's labels from the node's cache; the same tester showed that.
+
+**Cost.** A comparison reads each open run from etcd. In an outage it takes 2 s longer, and names no winner.
 
 **Test.** `tests/cluster/test_edited_gap_label.py`, and `test_archive_has_the_edited_gap_label` in `tests/cli/test_export_decisions.py`.

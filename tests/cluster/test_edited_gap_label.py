@@ -14,3 +14,20 @@ def test_gap_label_withholds_the_verdict_until_it_is_removed(cluster):
         assert client.compare("a", "b").verdict == "inconclusive"
         client.edit_labels("a", {GAP_LABEL: None})
         assert client.compare("a", "b").verdict != "inconclusive"
+
+
+def test_every_node_withholds_the_verdict_of_an_open_run_with_a_new_gap_label(cluster):
+    def list_verdicts():
+        verdicts = []
+        for url in cluster.urls:
+            with forkline.Client(url, use_run_nodes=False) as node_client:
+                verdicts.append(node_client.compare("open-a", "open-b").verdict)
+        return verdicts
+
+    with forkline.Client(cluster.urls) as client:
+        for name, scores in ("open-a", BETTER), ("open-b", WORSE):
+            client.create_run(name, expected_workers=20, score_range=(0, 1))
+            client.submit_many(name, [{"worker_id": f"w{n}", "scores": scores} for n in range(20)])
+        assert set(list_verdicts()) == {"a_higher"}
+        client.edit_labels("open-a", {GAP_LABEL: "a log is partial"})
+        assert set(list_verdicts()) == {"inconclusive"}

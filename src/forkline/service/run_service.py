@@ -1,5 +1,6 @@
 """The run operations of the HTTP API, each with a deadline."""
 
+import asyncio
 import contextlib
 import json
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Mapping, Sequence
@@ -70,6 +71,7 @@ T = TypeVar("T")
 # Fields of `PoolingOptions` that replace a run's own in one read. None replaces nothing.
 Overrides = Mapping[str, object]
 NO_OVERRIDES: Overrides = MappingProxyType({})
+LABEL_READ_SECONDS = 2.0  # A comparison of open runs is served without the store.
 EXPORT_SEAL_WAIT_SECONDS = 1.0
 
 
@@ -426,12 +428,23 @@ def complete_explanation(body: bytes, run: Run, options: PoolingOptions) -> byte
 async def _complete_comparison(lifecycle: Lifecycle, body: bytes, a: Run, b: Run) -> bytes:
     """Withhold the verdicts if the runs show a gap beyond their records."""
     item = msgspec.json.decode(body, type=Comparison)
-    gaps_a, gaps_b = [
-        list_uncounted_gaps(result, run.labels, await has_late_records(lifecycle, run))
-        + list_unbounded_gaps(sorted({*run.lost_disks} - {*result.lost_disks}), {})
-        for run, result in ((a, item.a), (b, item.b))
-    ]
+    gaps_a, gaps_b = await asyncio.gather(
+        _list_run_gaps(lifecycle, a, item.a), _list_run_gaps(lifecycle, b, item.b)
+    )
     return msgspec.json.encode(withhold_verdicts(item, gaps_a + gaps_b))
+
+
+async def _list_run_gaps(lifecycle: Lifecycle, run: Run, result: Result) -> list[str]:
+    if run.state == "open":  # Its value may be cached, and an edit of labels ends no cache entry.
+        try:
+            async with limit_duration(LABEL_READ_SECONDS, "the labels"):
+                run = await lifecycle.read_result_run(run.run_id)
+        except UnavailableError:
+            return [
+                f"the labels of run {run.run_id!r}, which may mark it as partial, are unavailable"
+            ]
+    gaps = list_uncounted_gaps(result, run.labels, await has_late_records(lifecycle, run))
+    return gaps + list_unbounded_gaps(sorted({*run.lost_disks} - {*result.lost_disks}), {})
 
 
 def _get_state(run: Run) -> ResultState:
