@@ -10,6 +10,6 @@
 rejected: the other program would take its space.
 
 **Cost.** About 1 MiB for each node, and one more transaction for each 256 KiB of growth. A copy-on-write file system needs new blocks to
-overwrite a page, so there the case stays open (`tests/known_issues/test_full_disks.py`).
+overwrite a page, so there the node [releases ballast](deletion-frees-no-space.md).
 
 **Test.** `test_small_writes_need_no_further_disk_space` in `tests/storage/test_sorted_table.py`.

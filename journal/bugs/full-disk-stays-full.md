@@ -19,7 +19,7 @@ once for each attempt. An archive waits for its missing copy while all other nod
 
 **Limits that remain.** Each needs a disk below the last eighth of its reserve, or a reserve well under the default.
 
-- Compaction needs room for the live part of one segment, up to 64 MiB.
+- Compaction needs room for the live part of one segment, up to 64 MiB. [Ballast](deletion-frees-no-space.md) now holds it.
 - A read, export or seal of an open run gets 507 if it must copy records to such a disk to have them on a majority. The guarantees say so.
   Without the copy, a later read could lack a record that this one returned, which would break one of them.
 

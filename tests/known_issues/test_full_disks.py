@@ -1,4 +1,4 @@
-"""Deletions and reads on disks that another program has filled to the last byte."""
+"""Reads on disks that another program has filled to the last byte."""
 
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.simulator.cluster import RESERVED_DISK_BYTES
@@ -7,29 +7,12 @@ from tests.simulator.test_recovery_faults import (
     submit_records,
 )
 from tests.simulator.unchecked_steps import (
-    create_sealed_run,
-    delete_run,
     get_outcome,
     get_result,
-    get_run,
     partition_machines,
     simulate,
     stop_cleanly,
 )
-
-
-@xfail_with_trigger("a copy-on-write file system, like the simulated one, refuses a tombstone")
-def test_run_can_be_deleted_from_disks_without_a_free_byte(has_trigger):
-    async def steps(cluster):
-        first = cluster.machines[0]
-        await create_sealed_run(first)
-        for machine in cluster.machines:
-            machine.file_system.free_bytes = 0 if has_trigger else RESERVED_DISK_BYTES // 2
-        outcome = await get_outcome(delete_run(first))
-        assert_correct(outcome == "ok", outcome)
-        assert (await get_outcome(get_run(first))).startswith("run_deleted")
-
-    simulate(steps)
 
 
 @xfail_with_trigger("a read must copy records to a majority, and no space is set aside for that")

@@ -215,6 +215,15 @@ class SimulatedDisk:
         else:
             self._file_system.sync_directory(path)
 
+    def resize(self, path: str, size: int) -> None:
+        file = self._file_system.files.get(path, File())
+        if size - len(file.cached) > self._file_system.free_bytes:
+            raise InjectedDiskError(errno.ENOSPC, f"no space for {path}")
+        self._raise_fault()
+        if path not in self._file_system.files:
+            self._file_system.link({path: file})
+        file.cached = file.durable = file.cached[:size].ljust(size, b"\0")
+
     def rename(self, source: str, target: str) -> None:
         self._notify("rename " + target.rpartition(".")[2])
         self._raise_fault()

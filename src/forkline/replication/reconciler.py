@@ -47,6 +47,12 @@ from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
 from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
+from forkline.storage.ballast import (
+    TOMBSTONE_BYTES,
+    get_ballast_bytes,
+    release_ballast,
+    resize_ballast,
+)
 
 POLL_INTERVAL_SECONDS = 0.5
 # Of all nodes together. A poll only follows up: confirmations bring each urgent change at once.
@@ -544,10 +550,37 @@ class Reconciler:
         free_bytes = store.log.disk.get_free_bytes()
         # Files that are missing may return, and then match the old checkpoint with the others.
         first_number = store.log.first_new_number if self._has_damaged_streams() else 0
-        # Repairs can use all of their share, and a deletion must free space even then.
-        kept_bytes = min(int(reserved_bytes * REPAIR_RESERVE_FRACTION), free_bytes // 2)
         is_urgent = free_bytes < 2 * reserved_bytes
         await store.compact(
-            max_copy_bytes=free_bytes - kept_bytes, is_urgent=is_urgent, first_number=first_number
+            max_copy_bytes=self._compute_max_copy_bytes(free_bytes),
+            is_urgent=is_urgent,
+            first_number=first_number,
         )
         await store.log.remove_recycled_files(is_urgent=is_urgent)
+        if not store.log.released_segments:  # else the free space is about to change
+            await self._adjust_ballast(first_number)
+
+    def _compute_max_copy_bytes(self, free_bytes: int) -> int:
+        """Repairs can use all of their share, and a deletion must free space even then."""
+        return free_bytes - min(self._get_repair_floor_bytes(), free_bytes // 2)
+
+    def _get_repair_floor_bytes(self) -> int:
+        return int(self._replica.context.settings.reserved_disk_bytes * REPAIR_RESERVE_FRACTION)
+
+    async def _adjust_ballast(self, first_number: int) -> None:
+        """Hold the space for tombstones and one compaction, until a compaction needs it."""
+        store, disk = self._replica.store, self._replica.store.log.disk
+        reserved_bytes = self._replica.context.settings.reserved_disk_bytes
+        free_bytes, size = disk.get_free_bytes(), get_ballast_bytes(disk)
+        pending_bytes = store.get_min_copy_bytes(first_number)
+        if pending_bytes > self._compute_max_copy_bytes(free_bytes):
+            await release_ballast(disk, size)
+            return
+        copy_bytes = store.get_max_copy_bytes()
+        margin_bytes = min(self._get_repair_floor_bytes(), max(copy_bytes, TOMBSTONE_BYTES))
+        target_size = copy_bytes + margin_bytes
+        if size < target_size:
+            spare_bytes = max(free_bytes - max(reserved_bytes // 2, 2 * pending_bytes), 0)
+            await resize_ballast(disk, min(target_size, size + spare_bytes))
+        elif free_bytes < 2 * reserved_bytes:
+            await resize_ballast(disk, target_size)

@@ -62,6 +62,7 @@ class BatchStore:
         self.version = 0
         self._live_bytes: Counter[int] = Counter()  # by segment number
         self._written_bytes: Counter[int] = Counter()  # likewise, with the dropped batches
+        self._shared_numbers: set[int] = set()  # of the segments that several streams have written
 
     async def load(self) -> None:
         await self.log.disk.run(functools.partial(self.log.replay, self._index_entries))
@@ -148,23 +149,37 @@ class BatchStore:
         if is_urgent and not self.log.released_segments:
             await self._empty_sparsest_segment(max_copy_bytes, first_number)
 
+    def get_min_copy_bytes(self, first_number: int) -> int:
+        """Return the least that an urgent compaction must copy, or 0 if it can free nothing."""
+        return min(
+            (self._live_bytes[n] for n in self._list_sparse_numbers(first_number)), default=0
+        )
+
+    def get_max_copy_bytes(self) -> int:
+        """Return the most that freeing one segment can need to copy after any deletion."""
+        sizes = [self.log.segments[number].size for number in self._shared_numbers]
+        return max([min(self.log.segment_bytes, READ_BYTES), *sizes])  # the first: a new segment
+
+    def _list_sparse_numbers(self, first_number: int) -> list[int]:
+        """Return the segments with live and dropped batches, the sparsest first."""
+        fractions = [
+            (self._live_bytes[number] / self._written_bytes[number], number)
+            for number in self.log.segments
+            if number >= first_number and self._live_bytes[number]
+        ]
+        return [n for fraction, n in sorted(fractions) if fraction <= MAX_URGENT_LIVE_FRACTION]
+
     async def _empty_sparsest_segment(self, max_copy_bytes: int, first_number: int) -> None:
         now = asyncio.get_running_loop().time()
-        candidates = [
-            (self._live_bytes[number] / self._written_bytes[number], number)
-            for number, segment in self.log.segments.items()
-            if number >= first_number
-            and 0 < self._live_bytes[number] <= max_copy_bytes
-            and (
-                segment is not self.log.active_segment
-                or now - segment.changed_at > IDLE_SEGMENT_SECONDS
-            )
-        ]
-        live_fraction, number = min(candidates, default=(1.0, 0))
-        if live_fraction <= MAX_URGENT_LIVE_FRACTION:
-            if self.log.segments[number] is self.log.active_segment:
-                self.log.rotate_segment()
-            await self._empty_segment(self.log.segments[number])
+        for number in self._list_sparse_numbers(first_number):
+            segment = self.log.segments[number]
+            is_active = segment is self.log.active_segment
+            is_idle = not is_active or now - segment.changed_at > IDLE_SEGMENT_SECONDS
+            if is_idle and self._live_bytes[number] <= max_copy_bytes:
+                if is_active:
+                    self.log.rotate_segment()
+                await self._empty_segment(segment)
+                return
 
     async def _empty_segment(self, segment: Segment) -> None:
         for stream_id, stream in list(self.streams.items()):
@@ -176,6 +191,7 @@ class BatchStore:
                     self._append_batch(batch)
         if not self._live_bytes[segment.number]:
             del self._live_bytes[segment.number], self._written_bytes[segment.number]
+            self._shared_numbers.discard(segment.number)
             await self.log.release_segment(segment)
 
     async def _read_positions(
@@ -246,6 +262,8 @@ class BatchStore:
         stream.segment_bytes[segment_number] += size
         self._live_bytes[segment_number] += size
         self._written_bytes[segment_number] += size
+        if stream.segment_bytes[segment_number] < self._written_bytes[segment_number]:
+            self._shared_numbers.add(segment_number)
 
 
 _EMPTY_STREAM = StoredStream()

@@ -59,6 +59,9 @@ class Disk(Protocol):
     def sync(self, path: str) -> None:
         """fsync a file or directory, and evict it from the page cache."""
 
+    def resize(self, path: str, size: int) -> None:
+        """Truncate the file, or extend it with allocated blocks. It is not fsynced."""
+
     def rename(self, source: str, target: str) -> None: ...
 
     def remove(self, path: str) -> None:
@@ -147,6 +150,13 @@ class LocalDisk:
             os.fsync(descriptor)
             # After a failed fsync, the cache can hold bytes that never reached the disk.
             os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def resize(self, path: str, size: int) -> None:
+        with self._open_file(path, os.O_RDWR | os.O_CREAT) as descriptor:
+            if (old_size := os.fstat(descriptor).st_size) < size:
+                os.posix_fallocate(descriptor, old_size, size - old_size)
+            else:
+                os.ftruncate(descriptor, size)
 
     def rename(self, source: str, target: str) -> None:
         os.rename(self.get_absolute_path(source), self.get_absolute_path(target))

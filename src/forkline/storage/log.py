@@ -91,7 +91,7 @@ class Log:
         self.congested_until = -math.inf  # event loop time
         self._window_started_at, self._committing_seconds = -math.inf, 0.0
         self._rng = rng
-        self._segment_bytes = segment_bytes
+        self.segment_bytes = segment_bytes
         self._next_number = 1
         self._commit_memory: CommitMemory | None = None
         self._open_commit: _Commit | None = None
@@ -158,7 +158,7 @@ class Log:
         )
         segment.size += size
         self.unsynced_bytes += size
-        if segment.size >= self._segment_bytes:
+        if segment.size >= self.segment_bytes:
             self.rotate_segment()
         return segment.number, offset
 

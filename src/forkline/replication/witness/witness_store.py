@@ -19,11 +19,12 @@ from typing import Literal, TypeVar
 import msgspec
 
 from forkline.call_batching import CallBatcher
-from forkline.errors import CorruptDataError
+from forkline.errors import CorruptDataError, StorageFullError
 from forkline.metadata.group_layout import Layout
 from forkline.metadata.model import Generation, Node, Run
 from forkline.replication.witness.listing_index import IndexPage, list_index_keys, search_index
 from forkline.schema import RunFilter
+from forkline.storage.ballast import TOMBSTONE_BYTES, release_ballast
 from forkline.storage.disk import Disk
 from forkline.storage.sorted_table import SortedTable
 
@@ -213,7 +214,9 @@ class WitnessStore:
         """Store everything with one fsync. Each of `changes` is (stored copy, its replacement)."""
         header = msgspec.structs.replace(header, write_count=self.header.write_count + 1)
         values: dict[str, bytes | None] = {HEADER_KEY: msgspec.msgpack.encode(header)}
+        has_new_tombstone = False
         for previous, copy in changes:
+            has_new_tombstone |= _is_tombstone(copy) and not _is_tombstone(previous)
             old_keys, new_keys = _list_empty_keys(previous), _list_empty_keys(copy)
             values |= {key: b"" if key in new_keys else None for key in sorted(old_keys ^ new_keys)}
             if changed := copy or previous:
@@ -221,7 +224,7 @@ class WitnessStore:
                 values[COPIES_PREFIX + changed.run.run_id] = encoded
         if nodes is not None:
             values[NODES_KEY] = msgspec.msgpack.encode(nodes)
-        await self._run_operation(self._table.write, values)
+        await self._write_values(values, has_new_tombstone)
         for listener in self.write_listeners:
             await listener(header.write_count)
         self.header = header
@@ -244,6 +247,14 @@ class WitnessStore:
     async def clear_header(self) -> None:
         """Make a table that has no runs empty."""
         await self._run_operation(self._table.write, dict.fromkeys((HEADER_KEY, NODES_KEY)))
+
+    async def _write_values(self, values: dict[str, bytes | None], may_use_ballast: bool) -> None:
+        try:
+            await self._run_operation(self._table.write, values)
+        except StorageFullError:
+            if not (may_use_ballast and await release_ballast(self._disk, TOMBSTONE_BYTES)):
+                raise
+            await self._run_operation(self._table.write, values)
 
     def _read_values(self, keys: Iterable[str]) -> dict[str, bytes]:
         values: dict[str, bytes] = {}
@@ -270,6 +281,10 @@ def _format_uncovered_key(revision: int, run_id: str) -> str:
 
 def _format_expiry_key(uptime_seconds: float, run_id: str) -> str:
     return f"{EXPIRY_PREFIX}{round(uptime_seconds * 1000):016d}/{run_id}"
+
+
+def _is_tombstone(copy: RunCopy | None) -> bool:
+    return copy is not None and copy.run.is_deleted
 
 
 def _list_empty_keys(copy: RunCopy | None) -> set[str]:
