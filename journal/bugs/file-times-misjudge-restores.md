@@ -21,6 +21,13 @@ without a write for each acknowledgement that a copy cannot undo: chmod after a 
 A position in a file's content: `cp -a` restores that file too.
 
 **Cost.** A rename and a directory fsync for each group commit, and for each local checkpoint. One more checkpoint for each segment.
-A tool that walks the directory of a busy node can report a vanished marker.
+A tool that walks the directory of a busy node can report a vanished marker. The p99 of acknowledgements, in alternating trials of
+`python -m benchmarks.main_job --seconds 12` on 32 AMD EPYC cores:
+
+| Records a second | File system | Trials | Before, ms | After, ms |
+|--:|---|--:|--:|--:|
+| 45,000 | ext4 without a journal | 2 | 29-34 | 32-34 |
+| 100,000 | The same | 3 | 62-2,038 | 128-415 |
+| 9,300 | ext4 with a journal, on a loop device | 3 | 30-33 | 36-42 |
 
 **Tests.** `tests/replication/test_restore_markers.py`, `tests/cluster/test_restored_files.py` and `tests/cluster/test_changed_attributes.py`.
