@@ -185,6 +185,7 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     floor_interval: Interval | None = None  # the distinct tests as independent observations
     cluster_count: int | None = None  # with `cluster_by`
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
+    undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
 
 
 class VarianceShares(msgspec.Struct, frozen=True, kw_only=True):
@@ -306,6 +307,8 @@ class SliceDifference(ScoreDifference, frozen=True, kw_only=True):
 
     tag: str
     value: str
+    # The runs disagree on which common tests have `value`. Only those that have it in both count.
+    has_tag_conflicts: bool = False
 
 
 class ChangedTest(msgspec.Struct, frozen=True, kw_only=True):

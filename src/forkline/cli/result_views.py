@@ -97,7 +97,13 @@ def summarize_result(result: Result) -> str:
 
 def list_warnings(result: Result) -> list[str]:
     """Return what a reader must know before relying on `result`."""
-    warnings = [WARNINGS.get(name, name) for name in result.warnings]
+    texts = dict(WARNINGS)
+    if (tag := result.undeclared_cluster_tag) is not None:
+        texts["missing_cluster_tag"] = (
+            f"the tag {tag!r} may mark clusters, and widens the interval; pass --cluster-by none "
+            "if its values are fixed or describe outcomes"
+        )
+    warnings = [texts.get(name, name) for name in result.warnings]
     if 0 < result.unscored_record_count < result.record_count:
         count = format_count(result.unscored_record_count, "record")
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
@@ -145,6 +151,8 @@ def describe_widening(
             f"{numbers.format_interval(interval, sign)}."
         )
         sentences.append(f"By weight: {causes}.")
+        if any(part.option == "--allow-different-tests" for part in gated.missing_parts):
+            sentences.append("If the sides differ by design, pass --allow-different-tests.")
     if gated.other_readings:
         sentences.append(
             f"The interval {numbers.format_interval(interval, sign)} allows for this: "

@@ -80,10 +80,12 @@ def apply_gate_rule(comparison: Comparison, gate: FilledGate) -> Comparison:
     (a, b), assumptions = gate.inputs, gate.assumptions
     verdict, reason = _compute_verdict(comparison, a, b, assumptions, gate)
 
-    def decide_subset(item: D) -> D:
+    def decide_subset(item: D, has_tag_conflicts: bool = False) -> D:
         # The weight of what is missing is known only for the headline's tests.
-        is_undecided = reason or (
-            item.has_informative_branch_size and not assumptions.allow_informative_branch_size
+        is_undecided = (
+            reason
+            or (item.has_informative_branch_size and not assumptions.allow_informative_branch_size)
+            or (has_tag_conflicts and not assumptions.allow_different_tests)
         )
         return replace(item, verdict="inconclusive" if is_undecided else get_verdict(item.interval))
 
@@ -105,7 +107,7 @@ def apply_gate_rule(comparison: Comparison, gate: FilledGate) -> Comparison:
             name: replace(item, verdict=decide_metric(name))
             for name, item in comparison.metrics.items()
         },
-        slices=[decide_subset(item) for item in comparison.slices],
+        slices=[decide_subset(item, item.has_tag_conflicts) for item in comparison.slices],
     )
 
 

@@ -10,6 +10,7 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_table import SelectedScores
 from forkline.pooling.index.score_index import (
+    ATTEMPTS_START,
     KEY_COUNT,
     MAX_REPEAT_COUNT,
     MIN_REPEAT_COUNT,
@@ -42,6 +43,7 @@ class FilledScores(SelectedScores):
         sources, repeat_counts = np.full(record_count, -1), np.ones(record_count, np.int64)
         sources[scores.positions[scored]] = scored
         repeat_counts[scores.positions[scored]] = log.summaries[scored, MAX_REPEAT_COUNT]
+        repeat_counts = np.minimum(repeat_counts, fill.max_repeat_count)
 
         key_counts = log.segments[targets, KEY_COUNT]
         segments, summaries = log.segments.copy(), log.summaries.copy()
@@ -92,9 +94,11 @@ class FilledScores(SelectedScores):
 
     def count_missing_scores(self, where: dict[str, str]) -> Array:
         """Return this partition's answer to a `MissingCountsQuery`."""
-        attempt_counts, score_counts = self._counts[self.match_tags(where)].T
+        is_matching, moments = self.match_tags(where), np.zeros(3, np.int64)
+        _sum_attempt_moments(self._original._log_arrays, self._records[0], is_matching, moments)
+        attempt_counts, score_counts = self._counts[is_matching].T
         unscored_count = np.count_nonzero((attempt_counts > 0) & (score_counts == 0))
-        return np.array([(attempt_counts - score_counts).sum(), unscored_count])
+        return np.array([(attempt_counts - score_counts).sum(), unscored_count, *moments])
 
     def sum_record_moments(self, query: RecordMomentsQuery) -> Array:
         """Return this partition's answer to `query`."""
@@ -122,6 +126,20 @@ def _count_scores(log: Any, records: Any, counts: Any) -> None:
 
 
 @compile_kernel
+def _sum_attempt_moments(log: Any, sources: Any, is_matching: Any, moments: Any) -> None:
+    segments, keys, _, _, repeats = log
+    for index in sources:
+        source = segments[index]
+        for i in range(source[KEY_COUNT] if index >= 0 else 0):
+            if is_matching[get_key(keys, source, i)]:
+                start = source[ATTEMPTS_START]
+                count = np.int64(repeats[start + i]) if start >= 0 else 1
+                moments[0] += 1
+                moments[1] += count
+                moments[2] += count * count
+
+
+@compile_kernel
 def _average_present_scores(log: Any, records: Any, factor: float, output: Any) -> None:
     """Average each test's scores times `factor` into `means`, which start as the fill value."""
     segments, keys, passes, scores, repeats, repeat_limit = log
@@ -138,7 +156,7 @@ def _average_present_scores(log: Any, records: Any, factor: float, output: Any) 
             index, count = indexes[get_key(keys, source, i)], 1
             if source[REPEATS_START] >= 0:
                 count = int(repeats[source[REPEATS_START] + i])
-            filled_count = repeat_counts[record] - count
+            filled_count = max(0, repeat_counts[record] - count)
             if filled_count < used_count:
                 total = filled_count * means[index] + 0.0
                 for position in range(offset, offset + used_count - filled_count):

@@ -49,8 +49,8 @@ from forkline.records.record_limits import MAX_REPEATS
 # kind mask. KEY_COUNT includes KNOWN_COUNT, and TOTAL_COUNT counts the keys of all partitions.
 ROW, SUBJECT, KNOWN_START, KNOWN_COUNT, NEW_START, KEY_COUNT, TOTAL_COUNT = range(7)
 # The scores of a metric start in `passes` or in `values`, and the other start is -1.
-# REPEATS_START is -1 if every test has one score.
-PASSES_START, VALUES_START, REPEATS_START = range(7, 10)
+# REPEATS_START is -1 if every test has one score. ATTEMPTS_START is the same with null scores.
+PASSES_START, VALUES_START, REPEATS_START, ATTEMPTS_START = range(7, 11)
 TAGS = CONTEXT = -1
 # Columns of `summaries`, which describe a metric's segment over all partitions. Only the first
 # three count null scores. FINGERPRINT and the next three are of the tests' means.
@@ -63,7 +63,7 @@ _SEGMENTS, _PASSES, _VALUES, _REPEATS, _OTHER_TAGS, _NAMES = range(6)
 _LISTED_KEY_COUNT, _METRIC_NAMES_SIZE, _MAX_KEY_COUNT, _MAX_VALUE_COUNT = range(6, 10)
 # Rows of the integer scratch array. The first three have an element for each key of a record: its
 # number of scores, where they start, and the indexes of the keys that a segment lists, in order.
-_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _LIST = range(5)
+_COUNTS, _STARTS, _ORDER, _NEW_ORDER, _ATTEMPT_COUNTS, _LIST = range(6)
 _KEY_INDEX_SIZE = 4
 _NO_TAGS, _FIRST_TAGS = -2, -1  # of an entry; any other has the index of its text
 
@@ -117,7 +117,7 @@ class ScoreIndex:
         self._summaries = GrowingArray(np.float64, FIRST_SPREAD + 1)
         self._key_columns = GrowingArray(np.int64), GrowingArray(np.bool_), GrowingArray(np.int32)
         self._arrays = (
-            GrowingArray(np.int64, REPEATS_START + 1),
+            GrowingArray(np.int64, ATTEMPTS_START + 1),
             GrowingArray(np.uint8),
             GrowingArray(np.float64),
             GrowingArray(np.uint16),
@@ -242,7 +242,7 @@ def _measure_records(data: Any, records: Any, sizes: Any) -> None:
             sizes[_SEGMENTS] += 1
             sizes[_METRIC_NAMES_SIZE] += name_size
             sizes[_LISTED_KEY_COUNT] += min(key_count, value_count)
-            sizes[_REPEATS] += min(key_count, value_count)
+            sizes[_REPEATS] += min(key_count, value_count) * (1 + has_null)
             sizes[_PASSES] += value_count * (is_pass_fail or has_null)
             sizes[_VALUES] += value_count * (has_null or not is_pass_fail)
 
@@ -305,9 +305,12 @@ def _append_records(
             subject = intern_text(texts, 0, data, name_offset, name_offset + name_size)
             summary = summaries[lengths[_SEGMENTS]]
             _count_attempts(counts, values, has_null, summary)
+            for i in range(len(counts) if has_null else 0):
+                log[4][_ATTEMPT_COUNTS, i] = counts[i]
             summary[IS_PASS_FAIL] = _drop_nulls(counts, values) if has_null else is_pass_fail
             segment = arrays[_SEGMENTS][_append_segment(log, holder, subject)]
             _append_scores(log, segment, counts, values, summary, roots)
+            _append_attempt_counts(log, segment, has_null and summary[MAX_REPEAT_COUNT] > 1)
             max_total_count, offset = max(max_total_count, segment[TOTAL_COUNT]), next_offset
         test_count = 0
         for i in range(len(masks)):
@@ -389,7 +392,20 @@ def _append_segment(log: Any, holder: Any, subject: int) -> Any:
     segment[NEW_START] = lists[2][new_list] // _KEY_INDEX_SIZE
     segment[KEY_COUNT], segment[TOTAL_COUNT] = key_count, total_count
     segment[PASSES_START] = segment[VALUES_START] = segment[REPEATS_START] = -1
+    segment[ATTEMPTS_START] = -1
     return index
+
+
+@compile_inline_helper
+def _append_attempt_counts(log: Any, segment: Any, may_have_null_repeats: bool) -> None:
+    """Store the _ATTEMPT_COUNTS of the latest segment's keys, unless they equal its repeats."""
+    segment[ATTEMPTS_START] = segment[REPEATS_START]
+    if may_have_null_repeats:
+        arrays, lengths, scratch = log[0], log[1], log[4]
+        segment[ATTEMPTS_START] = start = lengths[_REPEATS]
+        lengths[_REPEATS] += segment[KEY_COUNT]
+        for i in range(segment[KEY_COUNT]):
+            arrays[_REPEATS][start + i] = scratch[_ATTEMPT_COUNTS, scratch[_ORDER, i]]
 
 
 @compile_inline_helper

@@ -97,6 +97,8 @@ class ScoreSnapshot:
                     return self.selection.count_missing_scores(query.where)
                 case RecordMomentsQuery() if isinstance(self.selection, FilledScores):
                     return self.selection.sum_record_moments(query)
+                case queries.SliceAgreementQuery():
+                    return self._count_slice_agreement(query)
                 case queries.SliceSumsQuery():
                     return self._sum_slices(query)
                 case queries.ChangedTestsQuery():
@@ -340,6 +342,19 @@ class ScoreSnapshot:
             self._cache[key] = (groups >= 0) & (other_groups >= 0), pairs
         is_pair, pairs = self._cache[key]
         return _count_values(pairs.take(_list_selected(is_pair & self._select_tests(sample))))
+
+    def _count_slice_agreement(self, query: queries.SliceAgreementQuery) -> Array:
+        assert self._other
+        own, other = (scores.tags.get_column(query.tag) for scores in (self.selection, self._other))
+        is_own = own.find_keys(query.value)
+        is_other = self._join_column(other.find_keys(query.value), False)
+        masks = (
+            is_own != is_other,
+            own.codes < len(own.hashes),
+            self._join_column(other.codes < len(other.hashes), False),
+        )
+        is_selected = self._select_tests(query.sample)
+        return np.array([np.count_nonzero(is_selected & mask) for mask in masks])
 
     def _sum_slices(self, query: queries.SliceSumsQuery) -> dict[str, dict[str, list[int]]]:
         sample, scale = query.sample, query.scale

@@ -15,6 +15,7 @@ from forkline.pooling.queries import (
     map_queries,
     register_query_type,
 )
+from forkline.records.record_limits import MAX_REPEATS
 
 MOMENT_SCALE = 2**40  # a record has fewer than 2**23 tests, so its sums fit in int64
 
@@ -29,6 +30,7 @@ class Fill:
     metric: str
     value: float
     is_indicator: bool = False
+    max_repeat_count: int = MAX_REPEATS  # up to which a test is filled in
 
 
 @register_query_type
@@ -52,7 +54,11 @@ class _SumQuery(MergedQuery):
 @register_query_type
 @dataclass(frozen=True)
 class MissingCountsQuery(_SumQuery):
-    """Within a `FilledQuery`: the missing scores of a slice, and its tests without any score."""
+    """Within a `FilledQuery`: the missing scores of a slice, and its tests without any score.
+
+    Then follow the sums of 1, a and a**2 over each record's scored tests in the slice, where a is
+    the test's number of attempts in that record, null ones included.
+    """
 
     where: dict[str, str]
 

@@ -32,36 +32,53 @@ from forkline.results import (
     ScoreSummary,
 )
 
+# Fewer tests can have equally many attempts by chance, although their failures were omitted.
+_MIN_EVEN_SLICE_TEST_COUNT = 20
+
 
 @dataclass(frozen=True)
 class BoundedRun(PooledRun):
     """`filled_runs` have the missing scores at each end of the range, if there are both."""
 
     filled_runs: tuple[PooledRun, ...] = ()
+    max_repeat_count: int = MAX_REPEATS  # of their fills
 
 
-def add_missing_scores(pooled: PooledRun) -> Rounds[BoundedRun]:
-    """Return `pooled` with `missing_scores` and `filled_estimates` in its result."""
+def add_missing_scores(
+    pooled: PooledRun, max_repeat_count: int = MAX_REPEATS
+) -> Rounds[BoundedRun]:
+    """Return `pooled` with `missing_scores` and `filled_estimates` in its result.
+
+    A test should have the most attempts of any in its record, up to `max_repeat_count`.
+    """
     run, result = pooled.run, pooled.result
-    bounded = BoundedRun(**vars(pooled))
+    bounded = BoundedRun(**vars(pooled), max_repeat_count=max_repeat_count)
     if not run.columns.metrics.count_missing_scores(run.metric):
         return bounded
     assert result.estimate is not None
     sample = run.build_sample(run.metric).limit_repeats(MAX_REPEATS)
     digest = sample.grouping.digest + b"all attempts"
     totals = TotalsQuery(sample.regroup(replace(sample.grouping, attempt_rule=None, digest=digest)))
-    indicator = Fill(run.metric, 1.0, is_indicator=True)
+    mean_fill = Fill(run.metric, result.estimate, max_repeat_count=max_repeat_count)
+    indicator = replace(mean_fill, value=1.0, is_indicator=True)
     [counts, indicators, scores] = yield [
         FilledQuery(MissingCountsQuery(sample.where), indicator),
         FilledQuery(totals, indicator),
-        FilledQuery(totals, Fill(run.metric, result.estimate)),
+        FilledQuery(totals, mean_fill),
     ]
-    count, test_count = counts.tolist()
+    count, test_count, scored_count, attempt_count, attempt_squares = counts.tolist()
     if not count:
         return bounded
+    # If all tests of a slice have one number of attempts, no score has determined that number.
+    has_equal_attempts = scored_count * attempt_squares == attempt_count * attempt_count
+    is_even = has_equal_attempts and scored_count >= _MIN_EVEN_SLICE_TEST_COUNT
+    if sample.where and is_even and max_repeat_count == MAX_REPEATS:
+        summaries = run.columns.metrics.by_name[run.metric].summaries
+        if attempt_count < scored_count * summaries[:, score_index.MAX_REPEAT_COUNT].max():
+            return (yield from add_missing_scores(pooled, attempt_count // scored_count))
     estimates, filled_runs = [], []
     for value in result.score_range or ():
-        fill, needs_pass_rates = Fill(run.metric, value), bool(result.repeated_pass_rates)
+        fill, needs_pass_rates = replace(mean_fill, value=value), bool(result.repeated_pass_rates)
         filled_runs.append((yield from _pool_filled_run(run, fill, needs_pass_rates)))
         filled = filled_runs[-1].result
         assert filled.estimate is not None
@@ -114,7 +131,9 @@ def add_missing_differences(
     if all(ranges) and any(pooled.result.missing_scores for pooled in runs):
         for ends in (0, 1), (1, 0):
             fills = [
-                Fill(metric, bounds[end]) if pooled.filled_runs else None
+                Fill(metric, bounds[end], max_repeat_count=pooled.max_repeat_count)
+                if pooled.filled_runs
+                else None
                 for pooled, bounds, end in zip(runs, ranges, ends, strict=True)
             ]
             sides = [

@@ -113,6 +113,7 @@ class SampleFit:
     has_informative_sizes: bool = False  # of forks, at some depth
     # Of a difference: the fewest tests that the lower and the upper pseudo-score stand for.
     min_pseudo_weights: tuple[float, float] = (1.0, 1.0)
+    undeclared_cluster_tag: str | None = None  # see `cover_clusters`
 
     @property
     def mean(self) -> float:

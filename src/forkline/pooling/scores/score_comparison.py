@@ -16,6 +16,7 @@ from forkline.pooling.scores.score_explanation import select_slices
 from forkline.pooling.scores.score_queries import ChangedTests, Sample
 from forkline.pooling.scores.score_scale import ScoreScale, compute_unseen_step
 from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
+from forkline.pooling.scores.tag_clusters import has_outcome_name
 from forkline.results import (
     ChangedTest,
     ComparedTestCounts,
@@ -50,6 +51,9 @@ def compare_scores(a: PooledRun, b: PooledRun, *, needs_slices: bool = True) -> 
     # The scores select the slices, so those that are left out count too.
     slice_confidence = 1 - (1 - confidence) / max(1, slice_count)
     slice_confidence = min(slice_confidence, math.nextafter(1, 0))
+    resolved = yield from gather_rounds(map(_resolve_tag_conflicts, slice_samples))
+    slice_samples = [item for item, _ in resolved]
+    conflicting_tags = [item.slice_tags for item, has_conflicts in resolved if has_conflicts]
     for side, run in enumerate(runs):
         limited = yield from route_queries(side, run.limit_repeats(slice_samples))
         slice_samples = list(map(_swap_runs, limited))
@@ -57,7 +61,10 @@ def compare_scores(a: PooledRun, b: PooledRun, *, needs_slices: bool = True) -> 
     for batch in max((run.split_samples(slice_samples) for run in runs), key=len):
         slices += [
             SliceDifference(
-                **msgspec.structs.asdict(_summarize_difference(scale, item)), tag=tag, value=value
+                **msgspec.structs.asdict(_summarize_difference(scale, item)),
+                tag=tag,
+                value=value,
+                has_tag_conflicts={tag: value} in conflicting_tags,
             )
             for item in (yield from _fit_differences(runs, batch, slice_confidence))
             if item
@@ -99,6 +106,21 @@ def compare_scores(a: PooledRun, b: PooledRun, *, needs_slices: bool = True) -> 
         a_higher_tests=_list_changed_tests(higher_in_a, offset, "a", "b"),
         b_higher_tests=_list_changed_tests(higher_in_b, offset, "b", "a"),
     )
+
+
+def _resolve_tag_conflicts(sample: Sample) -> Rounds[tuple[Sample, bool]]:
+    """Return a slice, and whether the runs disagree on its tests.
+
+    Such a tag may describe each run's outcomes, so the slice then has only the tests that `where`
+    selects in both runs. A tag that only one run has applies to both, unless it names an outcome.
+    """
+    [(tag, value)] = sample.slice_tags.items()
+    query = queries.SliceAgreementQuery(replace(sample, slice_tags={}), tag, value)
+    [counts] = yield [SideQuery(0, query)]
+    conflict_count, *tagged_counts = counts.tolist()
+    if not (conflict_count and (all(tagged_counts) or has_outcome_name(tag))):
+        return sample, False
+    return replace(sample, where=sample.where | sample.slice_tags), True
 
 
 def _get_sum_scale(fit: SampleFit) -> float:

@@ -428,6 +428,23 @@ class TagConflictsQuery(MergedQuery):
 
 @register_query_type
 @dataclass(frozen=True)
+class SliceAgreementQuery(MergedQuery):
+    """Counts the tests of a comparison's `sample` by each run's own value of `tag`.
+
+    The counts are of tests that have `value` in exactly one run, any value in this run, and any
+    value in the other.
+    """
+
+    sample: Sample
+    tag: str
+    value: str
+
+    def merge_answers(self, answers: Sequence[Integers]) -> Any:
+        return np.sum(answers, axis=0)
+
+
+@register_query_type
+@dataclass(frozen=True)
 class SliceSumsQuery(MergedQuery):
     """For each value of each tag, the test count and the sum of the values times `scale`.
 

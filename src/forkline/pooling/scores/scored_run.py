@@ -189,6 +189,8 @@ def pool_scores(
     )
     counts = build_empty_result(columns)
     cluster_count = len(totals.cluster_sizes.keys) + count_unclustered_tests(totals)
+    warnings = _list_warnings(run, fit, worker_interval)
+    cluster_tag = fit.undeclared_cluster_tag if "missing_cluster_tag" in warnings else None
     result = msgspec.structs.replace(
         counts,
         method=SCORE_METHOD_VERSION,
@@ -206,7 +208,7 @@ def pool_scores(
         limiting_factor=_find_limiting_factor(fit, shares),
         score_model=scale.model,
         score_range=scale.bounds,
-        warnings=_list_warnings(run, fit, worker_interval),
+        warnings=warnings,
         worker_effects_interval=worker_interval,
         metric=metric,
         where=dict(sorted(options.where.items())),
@@ -214,6 +216,7 @@ def pool_scores(
         repeated_pass_rates=pass_rates,
         cluster_count=None if options.cluster_by is None else cluster_count,
         tag_conflict_count=conflict_count,
+        undeclared_cluster_tag=cluster_tag,
     )
     return PooledRun(run, fit, shares, result)
 

@@ -1,7 +1,9 @@
 """Finds the tags that may mark clusters in a run without `cluster_by`, and covers that reading."""
 
 import math
+import re
 import sys
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 
 from forkline.pooling.means.arithmetic import compute_chi_squared_ratio
@@ -15,6 +17,12 @@ _MAX_FIXED_VALUE_COUNT = 7
 _MAX_VALUE_COUNT = 1024  # that are read to rank a tag
 _MAX_TAG_COUNT = 2  # in each ranking
 _TEST_LEVEL = 0.5  # divided among the candidates
+_WORD_PATTERN = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
+_OUTCOME_WORD_PATTERN = re.compile(
+    r"fail(ed|ing|ure)?s?|passed|errors?|exceptions?|status|exit(code)?|returncode|reason|outcome"
+    r"|result|verdict",
+    re.IGNORECASE,
+)
 
 
 @dataclass(frozen=True)
@@ -31,13 +39,17 @@ def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTag
         return ClusterTags([], 0)
     magnitude = max(map(abs, column.observed_range)) or 1.0
     scale = float(get_fixed_point_scale(column.test_counts.sum())) / magnitude
-    [sums] = yield [SliceSumsQuery(sample, min(scale, sys.float_info.max), _MAX_VALUE_COUNT)]
+    scale = min(scale, sys.float_info.max)
+    [sums] = yield [SliceSumsQuery(sample, scale, _MAX_VALUE_COUNT)]
+    extremes = [int(score * scale) for score in column.observed_range]
     # The squares of truncated and of very uneven tags are not comparable with the others.
     rankings: dict[tuple[bool, bool], list[tuple[float, int, str]]] = {}
     for tag, values in sums.items():
         test_count, total = map(sum, zip((0, 0), *values.values(), strict=True))
         size_squares = sum(count * count for count, _ in values.values())
         if test_count < size_squares and len(values) > _MAX_FIXED_VALUE_COUNT:
+            if _is_outcome(tag, values.values(), extremes):
+                continue
             residuals = [part - count * total / test_count for count, part in values.values()]
             effective_count = test_count * test_count / size_squares
             variance = math.fsum(item * item for item in residuals) / (1 - 1 / effective_count)
@@ -46,6 +58,24 @@ def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTag
             rankings.setdefault(key, []).append((-square, -size_squares, tag))
     names = [tag for key in sorted(rankings) for *_, tag in sorted(rankings[key])[:_MAX_TAG_COUNT]]
     return ClusterTags(names, sum(map(len, rankings.values())))
+
+
+def has_outcome_name(tag: str) -> bool:
+    """Return whether a word of `tag`, such as that of `exit_status`, names a test's outcome."""
+    return any(map(_OUTCOME_WORD_PATTERN.fullmatch, _WORD_PATTERN.findall(tag)))
+
+
+def _is_outcome(tag: str, sums: Collection[list[int]], extremes: list[int]) -> bool:
+    """Return whether `tag` is named like an outcome, and all smaller values have one extreme.
+
+    Only the largest value may have other scores. `sums` has each value's test count and total.
+    They alone cannot tell an outcome from clusters that pass or fail whole.
+    """
+    if extremes[0] == extremes[1] or not has_outcome_name(tag):
+        return False
+    *others, largest = sorted(sums)
+    rows = others if largest[0] > others[-1][0] else sums
+    return any(all(total == count * score for count, total in rows) for score in extremes)
 
 
 def cover_clusters(
@@ -58,12 +88,16 @@ def cover_clusters(
     if not fit or not (fits := [item for item in clustered_fits if item]):
         return fit
     level = _TEST_LEVEL / tags.candidate_count
-    squares = [item.total_square for item in fits if _do_clusters_differ(item, level)]
-    excess = max([fit.total_square, *squares]) - fit.total_square
+    differing_fits = [item for item in fits if _do_clusters_differ(item, level)]
+    widest = max([fit, *differing_fits], key=lambda item: item.total_square)
+    excess = widest.total_square - fit.total_square
+    coarsest = max(fits, key=lambda item: item.mean_cluster_size)
     return replace(
         fit,
         cluster_square=fit.cluster_square + excess,
-        mean_cluster_size=max(item.mean_cluster_size for item in fits),
+        mean_cluster_size=coarsest.mean_cluster_size,
+        # Without an excess, the clusters' size alone can widen the interval.
+        undeclared_cluster_tag=(widest if excess else coarsest).sums.query.sample.cluster_by,
     )
 
 

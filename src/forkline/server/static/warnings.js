@@ -47,6 +47,10 @@ export function listWarnings(run, result) {
       `An operator accepted the loss of the disks of ${result.lost_disks.join(", ")}. Acknowledged records may be missing.`,
     result.tag_conflict_count > 0 &&
       `The records disagree on ${formatCount(result.tag_conflict_count)} tags.`,
-    ...(result.warnings ?? []).map(describeWarning),
+    ...(result.warnings ?? []).map((name) =>
+      name === "missing_cluster_tag" && result.undeclared_cluster_tag
+        ? `The tag ${result.undeclared_cluster_tag} may mark clusters, and widens the interval. If its values are fixed or describe outcomes, declare cluster_by=none.`
+        : describeWarning(name),
+    ),
   ].filter(Boolean);
 }

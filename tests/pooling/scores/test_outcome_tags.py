@@ -1,0 +1,95 @@
+"""A tag that describes a run's outcomes neither selects a winner nor marks clusters."""
+
+import numpy as np
+import pytest
+
+from forkline import compare, pool
+from forkline.cli.result_views import list_warnings
+from forkline.pooling.comparison import compare_stored
+from forkline.pooling.pool import encode_records
+from forkline.schema import PoolingOptions
+from tests.pooling.scores.score_builders import build_record, get_bounds, name_scores
+
+
+def build_tagged_run(scores, tag, values):
+    tags = {test: {tag: str(value)} for test, value in name_scores(values).items() if value != ""}
+    return [build_record(0, name_scores(scores.tolist()), tags=tags)]
+
+
+def draw_failure_counts(tag):
+    rng = np.random.default_rng(0)
+    counts = (rng.random(2000) > 0.7) * rng.integers(1, 13, 2000)
+    return build_tagged_run(counts == 0, tag, counts)
+
+
+@pytest.mark.parametrize("error_rate_a", [0, 0.1])
+@pytest.mark.parametrize("other_value", ["submitted", "done", ""])
+def test_equal_models_with_different_statuses_have_no_winning_slice(other_value, error_rate_a):
+    rng, runs = np.random.default_rng(0), []
+    for error_rate in error_rate_a, 0.8:
+        passes = rng.random(600) < 0.6
+        values = np.where(~passes & (rng.random(600) < error_rate), "error", other_value)
+        runs.append(build_tagged_run(passes, "status", values))
+
+    slices = compare(*runs).slices
+
+    assert bool(slices) == bool(other_value or error_rate_a)
+    for item in slices:
+        expected = compare(*runs, where={item.tag: item.value})
+        assert item.verdict == expected.verdict == "inconclusive"
+        assert item.difference == expected.difference
+        assert item.test_count == expected.test_counts.common
+
+
+def test_retagged_test_leaves_the_verdicts_of_other_slices():
+    values = ["c", "go", "rust"] * 50
+    a = build_tagged_run(np.ones(150), "language", values)
+    b = build_tagged_run(np.zeros(150), "language", ["go", *values[1:]])
+
+    slices = compare(a, b).slices
+
+    assert [(item.test_count, item.verdict) for item in slices] == [
+        (49, "inconclusive"),
+        (50, "inconclusive"),
+        (50, "a_higher"),
+    ]
+    stored, options = [list(encode_records(run)) for run in (a, b)], PoolingOptions()
+    assert compare_stored(*stored, options, 7) == compare_stored(*stored, options)
+
+
+@pytest.mark.parametrize("tag", ["failed_tests", "exitCode", "Error type", "STATUS"])
+def test_outcome_tag_that_determines_the_scores_marks_no_clusters(tag):
+    result = pool(draw_failure_counts(tag))
+
+    assert (result.interval, result.warnings) == (result.floor_interval, ())
+
+
+def test_error_statuses_beside_one_status_with_mixed_scores_mark_no_clusters():
+    rng = np.random.default_rng(0)
+    statuses = (rng.random(2000) > 0.7) * rng.integers(1, 10, 2000)
+    passes = (statuses == 0) & (rng.random(2000) < 0.6)
+
+    result = pool(build_tagged_run(passes, "exit_status", statuses))
+
+    assert result.interval == result.floor_interval
+
+
+def assert_is_clustered(records, tag):
+    result, expected = pool(records), pool(records, cluster_by=tag)
+    assert get_bounds(result.interval) == pytest.approx(get_bounds(expected.interval))
+    [warning] = list_warnings(result)
+    assert warning.startswith(f"the tag {tag!r} ")
+    assert "--cluster-by none" in warning
+
+
+@pytest.mark.parametrize("tag", ["repo", "passage", "reasoning_type"])
+def test_clusters_that_pass_or_fail_whole_are_covered_and_named(tag):
+    assert_is_clustered(draw_failure_counts(tag), tag)
+
+
+@pytest.mark.parametrize("rates", [[0.1, 0.9] * 6, [0, 1] * 6, [0] + [1] * 11, [1] * 12])
+def test_equally_large_clusters_under_an_outcome_name_are_covered(rates):
+    rng, values = np.random.default_rng(0), np.arange(1200) % 12
+    passes = rng.random(1200) < np.take(rates, values)
+
+    assert_is_clustered(build_tagged_run(passes, "error_type", values), "error_type")
