@@ -19,6 +19,7 @@ told the old processes of their successors. An open run's records had the rule f
   `--allow-missing-nodes` does, and are admitted. The replicas do that, since a pass over all runs can outlast any request.
 - A removal is already the operator's decision. The handoff marks the runs, which wait for it.
 - A run's streams can be on other nodes than its home. So a tombstone is not confirmed either while a majority of a stream's disks is replaced and not given up.
+  The status names such a deletion once a request has met it; the simulator found that it passed at first.
 
 | Option | Outcome |
 |---|---|

@@ -156,11 +156,14 @@ def test_no_deletion_is_confirmed_beside_the_old_processes_of_a_stream_majority(
         await replace_behind_partition(cluster, originals)
         for request in delete_run, get_run:
             assert f"accept-loss {run_id}" in await get_outcome(request(home[0], run_id))
+        assert f"accept-loss {run_id}" in str(await get_problems(home[0]))
         await submit_records(originals[0], [1], run_id)
         for machine in originals:
             machine.lose_power()
         await accept_losses(third, run_id)
         await delete_run(home[0], run_id)
         await assert_is_deleted(third, run_id)
+        await asyncio.sleep(3)
+        assert await get_problems(home[0]) == []
 
     simulate(steps, node_count=6)

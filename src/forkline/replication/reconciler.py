@@ -45,6 +45,7 @@ from forkline.replication.replica_messages import (
 )
 from forkline.replication.witness.confirmation import ConfirmedRuns
 from forkline.replication.witness.store_witness import Witness
+from forkline.replication.witness.witness_messages import ReportDeletionBlocker
 from forkline.rpc.transport import Handlers
 from forkline.schema import ReplicaStatus
 from forkline.storage.ballast import (
@@ -93,6 +94,7 @@ class Reconciler:
         self._registry = replica.context.registry
         self._archiver = archiver
         self._witness = witness
+        self._deletion_blockers: dict[str, Blocker] = {}  # by stream ID
         self._runs = runs
         self._repairer = Repairer(replica, Jobs(group))
         self._reconcile_jobs: Jobs[str] = Jobs(group)
@@ -130,6 +132,7 @@ class Reconciler:
             GetStatus: self.get_status,
             InspectCopy: self._archiver.inspect_copy,
             ListChangedStreams: self.list_changed_streams,
+            ReportDeletionBlocker: self.report_deletion_blocker,
             ListBlockers: self.list_blockers,
             ListOpenStreamIds: self.list_open_stream_ids,
             ListOpenStreams: self.list_open_streams,
@@ -270,7 +273,15 @@ class Reconciler:
         for run in self._orphaned_runs.values():
             if self._witness.needs_copy(run):  # no notification follows a slot that has moved away
                 blockers |= find_removed_quorum(run, self._removed_names)
+        for stream_id in list(self._deletion_blockers):
+            copy = await self._witness.read_copy(get_run_id(stream_id))
+            if copy and copy.run.is_deleted and not copy.run.is_unconfirmed:
+                self._deletion_blockers.pop(stream_id, None)
+        blockers |= self._deletion_blockers
         return self._replica.run_blockers | blockers | self._replica.blockers
+
+    async def report_deletion_blocker(self, request: ReportDeletionBlocker) -> None:
+        self._deletion_blockers[request.stream_id] = Blocker(damaged_nodes=request.replaced_nodes)
 
     async def list_changed_streams(self, request: ListChangedStreams) -> StreamChanges:
         store, base_version = self._replica.store, self._replica.epoch * VERSIONS_PER_EPOCH

@@ -22,6 +22,7 @@ from forkline.replication.witness.witness_messages import (
     ReadCopy,
     RecallOpenRun,
     RecallRun,
+    ReportDeletionBlocker,
     RetirementReply,
     RetireStream,
     StaleMetadataError,
@@ -30,7 +31,7 @@ from forkline.replication.witness.witness_messages import (
     WitnessRuns,
 )
 from forkline.rpc.liveness import IsolatedError
-from forkline.rpc.transport import Endpoint
+from forkline.rpc.transport import Endpoint, call_replicas
 
 # How long a caller waits for further replies when it could also proceed without them.
 OPTIONAL_REPLY_SECONDS = 0.5
@@ -344,6 +345,9 @@ class ConfirmedRuns:
         ]
         removed_count = len(stream.replicas) - len(names)
         if replaced_names and len(replaced_names) + removed_count >= stream.majority:
+            report = ReportDeletionBlocker(stream.stream_id, tuple(replaced_names))
+            reports = dict.fromkeys(replaced_names, report)
+            await call_replicas(self._context.transport, reports, object, OPTIONAL_REPLY_SECONDS)
             raise DamagedMajorityError(
                 f"the disks of {format_nodes(replaced_names)} were replaced, so their old "
                 f"processes may still serve the deleted run {tombstone.run_id}. Stop those, and "

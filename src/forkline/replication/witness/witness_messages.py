@@ -46,6 +46,13 @@ class RetirementReply(QuorumReply, frozen=True):
     is_damaged: bool  # the disk is not the one on which the node has served the stream
 
 
+class ReportDeletionBlocker(PeerRequest, frozen=True):
+    """Name the stream in `ListBlockers` until its run's tombstone is confirmed. Reply: None."""
+
+    stream_id: str
+    replaced_nodes: tuple[str, ...]
+
+
 class CheckStore(PeerRequest, frozen=True):
     """Adopt `epochs`, and fail if a new comparison finds the store behind the node's disk.
 
