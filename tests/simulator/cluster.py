@@ -7,7 +7,7 @@ import re
 import zlib
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Coroutine, Mapping
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
 from types import UnionType
 from typing import Any
@@ -210,7 +210,9 @@ class Cluster:
                 names.update(*(stream.replicas for stream in run.streams))
         for run_id, names in self.copy_holders.items():
             if LAYOUT_KEY in writes or RUNS_PREFIX + run_id in writes:
-                names.update(*(home.names for home in self.list_homes(run_id)))
+                # A recovery can rewrite a run before it replaces a damaged layout.
+                with suppress(CorruptDataError):
+                    names.update(*(home.names for home in self.list_homes(run_id)))
 
     def _record_message(self, source: str, target: str, kind: str, body: bytes) -> None:
         self._add_to_trace(f"  {source} > {target} {kind}", body)

@@ -168,6 +168,9 @@ class SimulatedTable:
     def verify_structure(self) -> None:
         """The simulated table has no index."""
 
+    def verify_next_entries(self) -> bool:
+        return True  # the file is replaced whole, so it cannot mix old and new entries
+
     def discard(self) -> None:
         raise AssertionError("the simulator does not corrupt the table")
 

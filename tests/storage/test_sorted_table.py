@@ -1,10 +1,13 @@
 """The SQLite table that holds a node's copy of the metadata."""
 
-from contextlib import closing
+import random
+import sqlite3
+from contextlib import closing, suppress
 
 import pytest
 
 from forkline.errors import CorruptDataError
+from forkline.storage import sorted_table
 from forkline.storage.sorted_table import SqliteTable
 
 
@@ -73,3 +76,69 @@ def test_small_writes_need_no_further_disk_space(tmp_path):
         for value in b"a", b"b":
             table.write({f"runs/{index}": value * 1000 for index in range(100)})
     assert get_file_sizes() == expected
+
+
+def verify_entries(table):
+    while not table.verify_next_entries():
+        pass
+
+
+def write_two_versions(table, path):
+    """Return the file's content from before the deletion of runs/000."""
+    verify_entries(table)
+    table.write({f"runs/{index:03}": b"sealed " for index in range(600)})
+    old_content = path.read_bytes()
+    table.write({"runs/000": b"deleted"})
+    return old_content
+
+
+@pytest.mark.parametrize("damaged_key", [b"suns/b", b"puns/b", b"runs/c"])
+def test_key_that_the_index_hides_is_not_reported_as_absent(tmp_path, damaged_key):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        table.write(dict.fromkeys(["runs/a", "runs/b", "runs/d"], b"deleted"))
+    before_index_key, _, after_index_key = path.read_bytes().rpartition(b"runs/b")
+    path.write_bytes(before_index_key + damaged_key + after_index_key)
+    with closing(SqliteTable(path)) as table:
+        with pytest.raises(CorruptDataError):
+            table.scan("runs/b", "runs/b\x01", 1)
+        for key in "runs/a", "runs/d":
+            with suppress(CorruptDataError):
+                assert table.scan(key, f"{key}\x01", 1) == {key: b"deleted"}
+
+
+def test_file_that_is_overwritten_while_open_is_neither_read_nor_written(tmp_path):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        path.write_bytes(write_two_versions(table, path))
+        with pytest.raises(CorruptDataError, match="overwritten"):
+            table.write({"header": b""})
+        with pytest.raises(CorruptDataError, match="overwritten"):
+            table.scan("runs/", "runs/1", 1)
+
+
+def test_old_pages_under_a_current_header_fail_the_verification(tmp_path):
+    path = tmp_path / "table"
+    with closing(SqliteTable(path)) as table:
+        old_content = write_two_versions(table, path)
+    path.write_bytes(path.read_bytes()[:100] + old_content[100:])
+    with closing(SqliteTable(path)) as table:
+        table.verify_structure()
+        with pytest.raises(CorruptDataError, match="digest"):
+            verify_entries(table)
+
+
+@pytest.mark.parametrize("has_digest", [False, True])
+def test_writes_and_restarts_during_a_verification_are_no_damage(tmp_path, monkeypatch, has_digest):
+    monkeypatch.setattr(sorted_table, "VERIFICATION_PAGE_SIZE", 4)
+    rng, path = random.Random(0), tmp_path / "table"
+    for _ in range(10):
+        with closing(SqliteTable(path)) as table:
+            if has_digest:
+                verify_entries(table)
+            for _ in range(rng.randrange(1, 20)):
+                keys = map(str, rng.sample(range(30), 15))
+                table.write({key: rng.choice([None, b"", rng.randbytes(9)]) for key in keys})
+                table.verify_next_entries()
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchall() != [(0,)]

@@ -1,10 +1,12 @@
 """A durable map from text keys to bytes, in key order. `SqliteTable` implements it on a file."""
 
 import errno
+import functools
+import operator
 import os
 import sqlite3
 import threading
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Protocol
@@ -23,10 +25,20 @@ _CREATE = (
     "CREATE TABLE IF NOT EXISTS entries"
     " (key TEXT PRIMARY KEY, value BLOB NOT NULL, checksum BLOB NOT NULL)"
 )
-_SCAN = "SELECT key, value, checksum FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+_SELECT = "SELECT key, value, checksum FROM entries WHERE"
+_SCAN = f"{_SELECT} key >= ? AND key < ? ORDER BY key LIMIT ?"
+_SCAN_AFTER = f"{_SELECT} key > ? ORDER BY key LIMIT ?"
+_SELECT_NEIGHBORS = (
+    f"SELECT * FROM ({_SELECT} key < ? ORDER BY key DESC LIMIT 1)"
+    f" UNION ALL SELECT * FROM ({_SELECT} key >= ? ORDER BY key LIMIT 1)"
+)
+VERIFICATION_PAGE_SIZE = 500
+_USER_VERSION_OFFSET = 60  # of a big-endian, signed 32-bit integer in the database header
 # SQLite quotes a damaged schema in its message, which Python then fails to decode.
 SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
 _IO_ERROR_CODES = (sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_BUSY)
+
+_Row = tuple[str, bytes, bytes]  # key, value and checksum
 
 
 class SortedTable(Protocol):
@@ -47,36 +59,61 @@ class SortedTable(Protocol):
     def verify_structure(self) -> None:
         """Read the whole table. A damaged index hides rows from `scan` without an error."""
 
+    def verify_next_entries(self) -> bool:
+        """Continue a pass that finds hidden and outdated entries. Returns whether it has ended."""
+
     def discard(self) -> None:
         """Make the table empty, whatever state it is in."""
 
 
 class SqliteTable:
-    """Opens its file at the first use, in a time that does not depend on the file's size."""
+    """Opens its file at the first use, in a time that does not depend on the file's size.
+
+    Row checksums show neither a missing row nor an old one, so SQLite's `user_version` holds a
+    digest of all rows. 0 means unknown, as in the files of earlier releases.
+    """
 
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
         self._lock = threading.Lock()
+        # It stays open with the connection: closing any descriptor releases SQLite's POSIX lock.
+        self._descriptor = -1
+        self._stored_digest = 0
+        self._digest: int | None = None  # of all rows; a pass determines an unknown one
+        self._verified_key = ""  # up to which the current pass has read
+        self._verified_digest = 0  # of the rows up to `_verified_key`
 
     def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
         with self._use_connection() as connection:
             rows = connection.execute(_SCAN, (start, end, limit)).fetchall()
-        for key, value, checksum in rows:
-            is_well_formed = isinstance(key, str) and isinstance(value, bytes)
-            if not is_well_formed or checksum != _compute_checksum(key, value):
-                raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
+            # A search that a damaged key of the index has misdirected ends next to that key.
+            self._verify_rows(
+                rows or connection.execute(_SELECT_NEIGHBORS, (start, start)).fetchall()
+            )
         return {key: value for key, value, _ in rows}
 
     def write(self, changes: Mapping[str, bytes | None]) -> None:
         """Uses few statements: each must take the interpreter lock back from the event loop."""
         rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
         deleted_keys = [(key,) for key, value in changes.items() if value is None]
-        with self._use_connection() as connection, connection:
-            _execute_in_pages(
-                connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
+        with self._use_connection() as connection:
+            keys = [(key,) for key in changes]
+            old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", keys)
+            self._verify_rows(old_rows)
+            changed_rows = old_rows + rows
+            digest = None if self._digest is None else self._digest ^ _compute_digest(changed_rows)
+            with connection:
+                _execute_in_pages(
+                    connection, "DELETE FROM entries WHERE key IN ({})", "?", deleted_keys
+                )
+                _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
+                if digest is not None:
+                    connection.execute(f"PRAGMA user_version = {digest}")
+            self._digest, self._stored_digest = digest, digest or 0
+            self._verified_digest ^= _compute_digest(
+                row for row in changed_rows if row[0] <= self._verified_key
             )
-            _execute_in_pages(connection, "REPLACE INTO entries VALUES {}", "(?, ?, ?)", rows)
         with suppress(StorageFullError), self._use_connection() as connection:
             self._reserve_space(connection)
 
@@ -85,6 +122,24 @@ class SqliteTable:
             [(verdict,)] = connection.execute("PRAGMA integrity_check(1)").fetchall()
         if verdict != "ok":
             raise CorruptDataError(f"{self._path}: {verdict}")
+
+    def verify_next_entries(self) -> bool:
+        with self._use_connection() as connection:
+            after = self._verified_key
+            rows = connection.execute(_SCAN_AFTER, (after, VERIFICATION_PAGE_SIZE)).fetchall()
+            self._verify_rows(rows)
+            if (keys := [after, *(key for key, _, _ in rows)]) != sorted(set(keys)):
+                raise CorruptDataError(f"{self._path}: the index is out of order after {after!r}")
+            digest = self._verified_digest ^ _compute_digest(rows)
+            if len(rows) == VERIFICATION_PAGE_SIZE:
+                self._verified_key, self._verified_digest = keys[-1], digest
+                return False
+            if self._digest not in (None, digest):
+                raise CorruptDataError(
+                    f"{self._path}: the entries have digest {digest}, expected {self._digest}"
+                )
+            self._digest, self._verified_key, self._verified_digest = digest, "", 0
+            return True
 
     def discard(self) -> None:
         self.close()
@@ -95,6 +150,18 @@ class SqliteTable:
             if self._connection is not None:
                 self._connection.close()
                 self._connection = None
+                os.close(self._descriptor)
+
+    def _verify_rows(self, rows: Iterable[_Row]) -> None:
+        """Under its exclusive lock, SQLite does not notice that the file was overwritten."""
+        if os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != self._stored_digest.to_bytes(
+            4, signed=True
+        ):
+            raise CorruptDataError(f"{self._path}: another program has overwritten the file")
+        for key, value, checksum in rows:
+            is_well_formed = isinstance(key, str) and isinstance(value, bytes)
+            if not is_well_formed or checksum != _compute_checksum(key, value):
+                raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
 
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
@@ -145,19 +212,24 @@ class SqliteTable:
             # Otherwise the pages that one transaction adds and frees are a hole in the file.
             connection.execute("PRAGMA secure_delete = ON")
             connection.execute(_CREATE)
-        except SQLITE_ERRORS:
+            [(self._stored_digest,)] = connection.execute("PRAGMA user_version").fetchall()
+            self._descriptor = os.open(self._path, os.O_RDONLY)
+        except (*SQLITE_ERRORS, OSError):
             connection.close()
             raise
+        self._digest, self._verified_key, self._verified_digest = self._stored_digest or None, "", 0
         return connection
 
 
 def _execute_in_pages(
     connection: sqlite3.Connection, template: str, row_text: str, rows: Sequence[tuple[object, ...]]
-) -> None:
+) -> list[_Row]:
+    results: list[_Row] = []
     for start in range(0, len(rows), MAX_STATEMENT_ROWS):
         page = rows[start : start + MAX_STATEMENT_ROWS]
         statement = template.format(", ".join([row_text] * len(page)))
-        connection.execute(statement, [value for row in page for value in row])
+        results += connection.execute(statement, [value for row in page for value in row])
+    return results
 
 
 def rename_damaged_database(database_path: Path) -> None:
@@ -169,3 +241,8 @@ def rename_damaged_database(database_path: Path) -> None:
 
 def _compute_checksum(key: str, value: bytes) -> bytes:
     return xxhash.xxh3_64_digest(key.encode() + value)
+
+
+def _compute_digest(rows: Iterable[_Row]) -> int:
+    """Return the XOR of the checksums' first 31 bits."""
+    return functools.reduce(operator.xor, (int.from_bytes(row[2]) for row in rows), 0) >> 33

@@ -8,7 +8,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from forkline.concurrency import Coalescer, discard_outcome, repeat_forever
+from forkline.concurrency import Coalescer, discard_outcome, repeat_forever, retry_until_available
 from forkline.context import NodeContext
 from forkline.errors import StorageFullError, UnavailableError
 from forkline.metadata.group_layout import SLOT_COUNT, Layout, LayoutId, Names, get_slot
@@ -77,6 +77,7 @@ class Witness:
         self._pending_fields: dict[str, object] = {}  # of the header
         self._is_check_pending = False
         self.has_all_runs = False  # whether this process has found or made its copies complete
+        self.is_table_verified = False  # whether this process has compared it with its digest
         self.is_admitted = False  # whether its home group has checked the store for this process
         self.is_continuous = False  # whether this process provably continues an admitted one
         self.other_claim: str | None = None  # from `describe_other_claim`
@@ -206,7 +207,14 @@ class Witness:
             await asyncio.gather(*(self.require_stored(copy.run) for copy in copies.values()))
 
     async def run(self) -> None:
-        await repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(repeat_forever(self._cover_copies, COVER_INTERVAL_SECONDS))
+            await retry_until_available(self._verify_entries)
+
+    async def _verify_entries(self) -> None:
+        with self._defer_fatal_errors():
+            await self.copies.verify_entries()
+        self.is_table_verified = True
 
     async def _cover_copies(self) -> None:
         if not self.refusal:

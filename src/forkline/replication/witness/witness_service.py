@@ -79,6 +79,8 @@ class WitnessService:
         if layout_id and request.needs_sweep:
             if not self._poller.is_disk_current:  # the disk may be old
                 raise UnavailableError(f"{self._replica.name} is still copying the metadata")
+            if not witness.is_table_verified:
+                raise UnavailableError(f"{self._replica.name} is still verifying its metadata")
             await self._prepare_vote(witness.layout.layout_id)
         elif layout_id:
             if witness.refusal:

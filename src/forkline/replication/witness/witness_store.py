@@ -243,6 +243,12 @@ class WitnessStore:
 
     async def verify_structure(self) -> None:
         await self._run_operation(self._table.verify_structure)
+        await self.verify_entries()
+
+    async def verify_entries(self) -> None:
+        """Compare the table with its digest, in pages between which other operations can run."""
+        while not await self._run_operation(self._table.verify_next_entries):
+            pass
 
     async def clear_header(self) -> None:
         """Make a table that has no runs empty."""
