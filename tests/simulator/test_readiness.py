@@ -1,8 +1,11 @@
 """A health check fails on a node that cannot serve, and only then."""
 
 import asyncio
+from unittest import mock
 
 from forkline.metadata.endpoints import MetadataQuotaError
+from forkline.service.cluster_service import ClusterService
+from tests.simulator import progress
 from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
@@ -83,3 +86,17 @@ def test_members_stay_ready_after_most_nodes_were_drained_and_stopped():
         assert await check_ready(first) == "ok"
 
     simulate(steps, node_count=7)
+
+
+def test_removed_node_is_not_ready_until_it_restarts():
+    async def steps(cluster):
+        machine = cluster.machines[-1]
+        assert await check_ready(machine) == "ok"
+        with mock.patch.object(ClusterService, "_require_stopped"):  # a paused node passes that
+            await progress.run_operation(cluster, ClusterService.remove_node, machine.node_name)
+        await asyncio.sleep(10)
+        assert "was removed" in await check_ready(machine)
+        await restart_with_settings([machine])
+        assert await check_ready(machine) == "ok"
+
+    simulate(steps, node_count=4)

@@ -169,6 +169,10 @@ class ClusterService:
             await asyncio.wait_for(
                 context.directory.get_node(context.settings.name), STATUS_TIMEOUT_SECONDS
             )
+            if context.settings.name in context.directory.list_removed_names():  # it may rejoin
+                await asyncio.wait_for(context.directory.refresh(), STATUS_TIMEOUT_SECONDS)
+        if context.settings.name in context.directory.list_removed_names():
+            raise UnavailableError("the node was removed; stop it, or restart it to rejoin")
         member_names = [node.name for node in self._list_nodes() if node.membership == "member"]
         await context.liveness.require_contact(member_names)
 

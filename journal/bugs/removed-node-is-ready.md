@@ -1,0 +1,13 @@
+# A removed node passed its readiness check
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A paused node was removed. After it resumed, `/readyz` answered 200, although it counts toward no quorum.
+
+**Cause.** The check did not read the node's own membership.
+
+**Fix.** It gives 503 until the node restarts, by which it rejoins.
+
+**Cost.** None for members.
+
+**Test.** `test_removed_node_is_not_ready_until_it_restarts` in `tests/simulator/test_readiness.py`.
