@@ -24,8 +24,12 @@ from tests.simulator.test_recovery_faults import (
 from tests.simulator.unchecked_steps import (
     create_sealed_run,
     delete_run,
+    get_cluster_status,
     get_outcome,
+    get_stored_run,
+    set_draining,
     simulate,
+    stop_cleanly,
 )
 
 CAPACITY_BYTES = 400_000
@@ -174,3 +178,52 @@ def test_drain_replaces_a_node_that_fills_after_it_was_chosen(monkeypatch, node_
         assert {item for item in cluster.machines if list_paths(item, ".archive")} == expected
 
     simulate(steps, node_count=node_count)
+
+
+@pytest.mark.parametrize("small_index", [0, 1])
+@pytest.mark.parametrize("has_joined_later", [False, True])
+def test_archive_avoids_a_node_on_which_it_has_not_fitted(
+    monkeypatch, small_index, has_joined_later
+):
+    async def steps(cluster):
+        async def download_unless_small(manager, peer, stream, path):
+            if manager._replica.name == small.node_name:
+                raise InjectedDiskError(errno.ENOSPC, f"no space for {path}")
+            return await download(manager, peer, stream, path)
+
+        await create_sealed_run(cluster.machines[0])
+        holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
+        others = [machine for machine in cluster.machines if machine not in holders]
+        small, download = others.pop(small_index), ArchiveManager._download_archive
+        monkeypatch.setattr(ArchiveManager, "_download_archive", download_unless_small)
+        for is_draining in (True, False) if has_joined_later else ():
+            await set_draining(holders[1], small.node_name, is_draining)
+            await asyncio.sleep(30)
+        assert not (await get_cluster_status(holders[1])).problems
+        await drain_node(cluster, holders[0])
+        await asyncio.sleep(30)
+        run = get_stored_run(cluster)
+        assert {*run.primary_stream.replicas} == {item.node_name for item in holders[1:] + others}
+        await asyncio.sleep(30)
+        assert get_stored_run(cluster) == run
+        assert not (await get_cluster_status(holders[1])).problems
+
+    simulate(steps, node_count=5)
+
+
+def test_node_that_has_copied_an_archive_does_not_report_it_as_missing(monkeypatch):
+    async def steps(cluster):
+        await create_sealed_run(cluster.machines[0])
+        holders = [machine for machine in cluster.machines if list_paths(machine, ".archive")]
+        [target] = {*cluster.machines} - {*holders}
+        await stop_cleanly(holders[2:])  # so the move waits after the copy
+        await set_draining(holders[1], holders[0].node_name, True)
+        await asyncio.sleep(30)
+        assert list_paths(target, ".archive")
+        nodes = (await get_cluster_status(target)).nodes
+        assert [node.replica.missing_archive_count for node in nodes if node.replica] == [0] * 3
+        assert not warnings
+
+    warnings = []
+    monkeypatch.setattr(reconciler.logger, "warning", lambda *arguments: warnings.append(arguments))
+    simulate(steps, node_count=4)

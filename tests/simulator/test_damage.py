@@ -369,7 +369,8 @@ def test_status_reports_archives_that_no_node_holds():
         await asyncio.sleep(CONVERGENCE_SECONDS)
         assert await read_problems(script) == []
         volumes = await empty_disks(replicas)
-        home_problem, *problems = await read_problems(script)
+        run_problem, home_problem, *problems = await read_problems(script)
+        assert "the sealed records of run run have no intact copy" in run_problem
         assert "accept-loss --all" in home_problem
         assert [" lacks the archives of 1 " in problem for problem in problems] == [True] * 3
         await swap_volumes(replicas[:1], volumes[:1])

@@ -275,3 +275,26 @@ def test_repeated_acceptance_names_a_run_that_was_archived_since():
         assert await accept_all_losses(script, machine) == []
 
     run_script(steps)
+
+
+@pytest.mark.parametrize("has_lost_roster", [False, True])
+@pytest.mark.parametrize("remedy", ["return", "delete"])
+def test_status_names_the_remedies_for_lost_sealed_records(has_lost_roster, remedy):
+    async def steps(script: Script) -> None:
+        machine = script.list_replicas()[0]
+        client = await create_roster_run(script, machine)
+        await seal_and_decode(client, machine)
+        await asyncio.sleep(SETTLING_SECONDS)
+        client.checker.may_have_loss, files = True, {}
+        for stream in reversed(client.checker.stored.streams[: 1 + has_lost_roster]):
+            files |= await remove_archives(script, stream)
+        [problem] = [item for item in await read_problems(script) if "of run x" in item]
+        assert "`forkline runs delete`" in problem
+        if remedy == "return":
+            machine.file_system.link(files)
+            await script.restart(machine)
+        else:
+            assert await client.delete_run(machine) == "ok"
+        await progress.wait_for_status(script.cluster)
+
+    run_script(steps)

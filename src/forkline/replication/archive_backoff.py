@@ -23,7 +23,7 @@ class ArchiveBackoff:
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
-        self._conditions: dict[str, _RetryCondition] = {}  # by stream ID
+        self._conditions: dict[str, _RetryCondition] = {}  # by stream ID, in deadline order
 
     @contextmanager
     def guard_write(self, stream_id: str) -> Iterator[None]:
@@ -33,16 +33,12 @@ class ArchiveBackoff:
             StorageFullError: the archive does not fit, or recently did not in as much free space.
         """
         disk, loop = self._replica.archives.disk, asyncio.get_running_loop()
-        condition = self._conditions.get(stream_id)
-        if (
-            condition
-            and loop.time() < condition.deadline
-            and disk.get_free_bytes() < condition.min_free_bytes
-        ):
+        if self.is_waiting(stream_id):
+            condition = self._conditions[stream_id]
             raise StorageFullError(
                 f"the archive of {stream_id!r} waits for {condition.min_free_bytes} free bytes"
             )
-        self.forget_stream(stream_id)
+        self._conditions.pop(stream_id, None)
         try:
             with convert_no_space_errors(f"the archive of {stream_id!r}"):
                 yield
@@ -52,7 +48,19 @@ class ArchiveBackoff:
                 disk.get_free_bytes() + int(reserved_bytes * REPAIR_RESERVE_FRACTION) + 1,
                 loop.time() + MAX_BACKOFF_SECONDS,
             )
+            self._remove_expired_conditions(loop.time())
             raise
 
-    def forget_stream(self, stream_id: str) -> None:
-        self._conditions.pop(stream_id, None)
+    def is_waiting(self, stream_id: str) -> bool:
+        """This outlasts the stream's move to another node, so that it does not move back."""
+        condition = self._conditions.get(stream_id)
+        return (
+            condition is not None
+            and asyncio.get_running_loop().time() < condition.deadline
+            and self._replica.archives.disk.get_free_bytes() < condition.min_free_bytes
+        )
+
+    def _remove_expired_conditions(self, now: float) -> None:
+        conditions = self._conditions
+        while conditions and conditions[oldest_id := next(iter(conditions))].deadline <= now:
+            del conditions[oldest_id]

@@ -123,6 +123,10 @@ class ArchiveManager:
         is_replicating = stream.stream_id in self._replicating_ids
         return is_replicating or get_membership(self._context).lacks_replicas(stream)
 
+    def lacks_space(self, stream_id: str) -> bool:
+        """Whether the stream's archive recently did not fit in as much free space."""
+        return self._backoff.is_waiting(stream_id)
+
     async def reconcile_stream(self, run: Run, stream: Stream) -> None:
         """Bring the disk in line with `stream`.
 
@@ -130,7 +134,7 @@ class ArchiveManager:
             ForklineError: work remains; call again later.
         """
         has_left = run.is_deleted or self._replica.name not in stream.replicas
-        if stream.kind != "records" and (has_left or stream.is_abandoned):
+        if (stream.kind != "records" or run.sealed_at) and (has_left or stream.is_abandoned):
             self._replica.run_blockers.pop(stream.stream_id, None)
         if stream.is_abandoned and not run.is_deleted:
             await self._free_abandoned_stream(run, stream)
@@ -154,7 +158,7 @@ class ArchiveManager:
                     return
                 try:
                     await self._obtain_archive(run, stream)
-                except UnavailableError:
+                except (UnavailableError, StorageFullError):
                     await self._report_loss(run, stream)
                     raise
             await self._report_loss(run, stream)
@@ -187,21 +191,29 @@ class ArchiveManager:
         return CopyState(is_unverified or archives.has_intact_archive(stream_id), batches)
 
     async def _report_loss(self, run: Run, stream: Stream) -> None:
-        """Publish whether a stream that its run can do without is lost.
+        """Publish whether the final `stream` is lost.
 
         An unsealed run must refuse records, maybe on other nodes, so the store says it. For sealed
         runs, unmounted volumes would then cause a commit each.
         """
         stream_id, blockers = stream.stream_id, self._replica.run_blockers
-        if run.result and stream.kind == "records":
-            return
         has_archive = self._archives.has_intact_archive(stream_id)
-        is_lost = not has_archive and await is_stream_lost(self._context, stream)
+        has_records = has_archive or (
+            stream.manifest is not None
+            and not self._replica.store.find_missing(stream_id, stream.manifest)
+        )
+        is_lost = not has_records and await is_stream_lost(self._context, stream)
         if run.result:
-            if has_archive:
+            is_sealed = stream.kind == "records"
+            if has_archive or (is_sealed and not is_lost):
                 blockers.pop(stream_id, None)
-            elif is_lost and len(blockers) < MAX_BLOCKER_COUNT:
-                blockers[stream_id] = Blocker(missing_nodes=tuple(sorted(stream.replicas)))
+            # Without this blocker, that of the run's roster would advise `accept-loss`.
+            elif is_lost and (
+                len(blockers) < MAX_BLOCKER_COUNT
+                or (is_sealed and any(other.stream_id in blockers for other in run.streams))
+            ):
+                names = tuple(sorted(stream.replicas))
+                blockers[stream_id] = Blocker(missing_nodes=names, is_sealed=is_sealed)
         elif has_archive if stream.is_missing else is_lost:
             changed = set_missing(run, stream_id, is_lost)
             if committed := await self._context.registry.replace_run(changed, run):
@@ -349,7 +361,6 @@ class ArchiveManager:
         self._replica.streams.retire(stream)
         self._replica.store.drop_stream(stream.stream_id)
         self._closed_since.pop(stream.stream_id, None)
-        self._backoff.forget_stream(stream.stream_id)
         self._holders.pop(stream.stream_id, None)
         for stream_ids in self._mismatched_ids, self._attempted_ids, self._archived_ids:
             stream_ids.discard(stream.stream_id)
@@ -511,7 +522,8 @@ class ArchiveManager:
         if membership.lacks_replicas(stream):
             self._replicating_ids.add(stream.stream_id)
         replicas = await self._plan_move(run, stream, membership)
-        if len(replicas) < len(stream.replicas) and membership.lacks_replicas(stream):
+        awaits_copies = replicas == stream.replicas and self.lacks_copies(stream)
+        if len(replicas) < len(stream.replicas) or awaits_copies:
             replicas = await self._replace_full_replicas(run, stream, membership, replicas)
         if len(replicas) <= len(stream.replicas):
             if replicas in ((), stream.replicas) and membership.lacks_replicas(stream):
@@ -527,7 +539,7 @@ class ArchiveManager:
         """Like `plan_next_replicas`, but adds no full node. A roster must follow its records."""
         replicas = plan_next_replicas(run, stream, membership)
         while len(replicas) > len(stream.replicas) and stream.kind != "roster":
-            requests = {replicas[-1]: GetLoad()}
+            requests = {replicas[-1]: GetLoad(stream.stream_id)}
             transport = self._context.transport
             loads = await call_replicas(transport, requests, NodeLoad, CHECK_TIMEOUT_SECONDS)
             if not any(load.is_storage_full for load in loads.values()):
@@ -548,7 +560,7 @@ class ArchiveManager:
             return staying
         holders = {self._replica.name, *await self._find_holders(stream)}
         members = membership.list_members(stream.replicas)
-        requests = {name: GetLoad() for name in members if name not in holders}
+        requests = {name: GetLoad(stream.stream_id) for name in members if name not in holders}
         transport = self._context.transport
         loads = await call_replicas(transport, requests, NodeLoad, CHECK_TIMEOUT_SECONDS)
         full_nodes = {

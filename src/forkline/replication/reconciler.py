@@ -227,7 +227,8 @@ class Reconciler:
         return await replica.check_archive(CheckArchive(stream))
 
     async def get_load(self, request: GetLoad) -> NodeLoad:
-        return NodeLoad(len(self.poller.open_run_ids), self._is_storage_full())
+        is_full = self._is_storage_full() or self._archiver.lacks_space(request.stream_id)
+        return NodeLoad(len(self.poller.open_run_ids), is_full)
 
     def _is_storage_full(self) -> bool:
         replica = self._replica
@@ -410,6 +411,8 @@ class Reconciler:
     def _note_missing_archives(self, run: Run, *, has_failed: bool) -> None:
         if not run.is_deleted and any(self._lacks_records(s, has_failed) for s in run.streams):
             self._missing_archives.add(run.run_id)
+        elif has_failed and run.version >= self._pending_versions[run.run_id]:
+            self._missing_archives.discard(run.run_id)  # the job failed after it had copied them
 
     def _lacks_records(self, stream: Stream, has_failed: bool) -> bool:
         """Whether this node should hold a final stream, and has neither its archive nor batches."""

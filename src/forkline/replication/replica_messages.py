@@ -131,6 +131,7 @@ class Blocker(msgspec.Struct, frozen=True):
     removed_nodes: tuple[str, ...] = ()  # see `find_removed_quorum`
     is_acceptable: bool = False  # whether the stream can close without `removed_nodes`
     missing_nodes: tuple[str, ...] = ()  # had the only copies of a final stream of the run
+    is_sealed: bool = False  # whether `missing_nodes` had the sealed records, which cannot change
     awaits_roster: bool = False
     is_restoring: bool = False
     seal_error: str = ""  # why a seal that has long begun does not finish
@@ -225,6 +226,8 @@ class GetStatus(PeerRequest, frozen=True):
 
 class GetLoad(PeerRequest, frozen=True):
     """Reply: `NodeLoad`."""
+
+    stream_id: str = ""  # the node also counts as full if this stream's archive has not fitted
 
 
 class NodeLoad(msgspec.Struct, frozen=True):

@@ -32,10 +32,16 @@ def find_missing_streams(run: Run) -> Blocker | None:
 
 
 def group_blockers(blockers: Iterable[tuple[str, Blocker]]) -> dict[Blocker, list[str]]:
-    """Return the stream IDs of each distinct blocker."""
+    """Return the stream IDs of each distinct blocker.
+
+    No other loss can be accepted in a run whose sealed records are lost, so those are omitted.
+    """
+    blockers = list(blockers)
+    lost_run_ids = {get_run_id(stream_id) for stream_id, blocker in blockers if blocker.is_sealed}
     groups: dict[Blocker, list[str]] = {}
     for stream_id, blocker in blockers:
-        groups.setdefault(blocker, []).append(stream_id)
+        if blocker.is_sealed or get_run_id(stream_id) not in lost_run_ids:
+            groups.setdefault(blocker, []).append(stream_id)
     return groups
 
 
@@ -52,6 +58,12 @@ def describe_blocker(blocker: Blocker, stream_ids: Sequence[str]) -> str:
         return (
             f"the roster of {runs} is not stored: create the run again with the same roster, or "
             "delete it"
+        )
+    if blocker.is_sealed:
+        return (
+            f"the sealed records of {runs} have no intact copy on "
+            f"{format_nodes(blocker.missing_nodes)}. Restart one on its original data directory, "
+            "or save the result and run `forkline runs delete`"
         )
     if blocker.missing_nodes:
         return (
