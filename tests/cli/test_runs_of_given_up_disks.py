@@ -2,12 +2,14 @@
 
 import shutil
 
+import pytest
+
 import forkline
 from forkline.backup import restore_backup, write_backup
 from forkline.node.local_process import wait_until_ready
 from tests.cli.edited_runs import restore_edited_run
 from tests.cli.test_interrupted_restore import create_run
-from tests.cluster.helpers import list_archives, wait_until
+from tests.cluster.helpers import count_archives, list_archives, wait_until
 
 WORSE_RECORDS = [
     {
@@ -35,6 +37,34 @@ def test_gates_refuse_a_sealed_run_with_lost_disks(open_client, run_command, tmp
         run_command(*gate, "--allow-incomplete")
     create_run(client, "worse", WORSE_RECORDS)
     assert "lost disks of n0, n1" in client.compare("a", "worse").verdict_reason
+
+
+def test_gates_refuse_a_sealed_run_after_the_loss_of_its_late_records_is_accepted(
+    start_cluster, run_command, tmp_path
+):
+    cluster = start_cluster()
+    with forkline.Client(cluster.urls) as client:
+        create_run(client, "a")
+        wait_until(lambda: count_archives(cluster) == [1] * 3)
+        sealed_paths = {path for node in cluster.nodes for path in list_archives(node)}
+        with pytest.raises(forkline.RunSealedError):
+            client.submit_many("a", WORSE_RECORDS)
+        wait_until(lambda: count_archives(cluster) == [2] * 3)
+
+        def lose_late_records():
+            """Until the store says that they are archived, the nodes rebuild the files."""
+            for node in cluster.nodes:
+                for path in {*list_archives(node)} - sealed_paths:
+                    path.unlink()
+            return client.accept_losses(all_runs=True) == ["a"]
+
+        wait_until(lose_late_records)
+        assert not write_backup(client, tmp_path / "backup").failures
+    [archive_path] = (tmp_path / "backup").rglob("*.archive")
+    for source in "a", archive_path:
+        gate = "check", source, "--at-least=0", f"--url={cluster.urls[0]}"
+        assert "lost disks" in run_command(*gate, exit_code=4).stderr
+        run_command(*gate, "--allow-incomplete")
 
 
 def test_retention_keeps_a_pinned_run_after_a_forced_recovery_and_a_restore(
