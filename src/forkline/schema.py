@@ -275,6 +275,11 @@ class RestoreCompletion(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     may_lack_pin: bool = False
     owner: RestoreOwner | None = None
     is_deleted: bool = False  # delete the run instead, unless it has served a client
+    sealed_at: UnixTime | None = None  # of a deleted run
+
+    def __post_init__(self) -> None:
+        if self.sealed_at is not None and not self.is_deleted:
+            raise ValueError(f"sealed_at={self.sealed_at} requires is_deleted")
 
 
 class RunContent(msgspec.Struct, frozen=True, kw_only=True):

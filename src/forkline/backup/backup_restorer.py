@@ -123,7 +123,9 @@ def _restore_run(client: Client, directory: Path, entry: RunEntry) -> None:
         _require_same_description(target, entry)
     if entry.state == "deleted":
         with contextlib.suppress(RunDeletedError):
-            deletion = RestoreCompletion(labels={}, is_pinned=False, is_deleted=True)
+            deletion = RestoreCompletion(
+                labels={}, is_pinned=False, is_deleted=True, sealed_at=run.sealed_at
+            )
             client.finish_restore(run_id, deletion)
     else:
         _add_content(client, directory, entry, target, content or client.get_run_content(run_id))

@@ -232,11 +232,12 @@ class Lifecycle:
         *,
         pin_version: int | None = None,
         is_restore: bool = False,
+        sealed_at: float | None = None,
     ) -> None:
         """Replace the run by a tombstone, and have the reachable replicas refuse its appends.
 
         With `pin_version`, leave a run that has another, or may lack a pin. With `is_restore`,
-        raise `ConflictError` for one that has served a client.
+        raise `ConflictError` for one that has served a client. `sealed_at` is that of the backup.
         """
 
         def erase_run(run: Run) -> Run:
@@ -250,6 +251,7 @@ class Lifecycle:
                 config=RunConfig(),
                 edited_labels=None,
                 result=None,
+                sealed_at=sealed_at if run.sealed_at is None else run.sealed_at,
                 restoration=None,
                 is_restoring=False,
                 streams=streams,

@@ -135,7 +135,7 @@ async def finish_restore(
         return replace(run, is_restoring=False, is_suspended=False, restore_owner=None)
 
     if completion.is_deleted:
-        await lifecycle.delete_run(run_id, guard, is_restore=True)
+        await lifecycle.delete_run(run_id, guard, is_restore=True, sealed_at=completion.sealed_at)
         return
     run = require_live(await lifecycle.runs.modify_run(run_id, guard.wrap_change(apply_completion)))
     if (run.labels, run.is_pinned) != (completion.labels, completion.is_pinned):
