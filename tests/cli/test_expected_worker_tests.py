@@ -40,8 +40,8 @@ def omit_attempts(records, score, fraction, rng):
     ]
 
 
-def gate_comparison(a, b):
-    assumptions = dataclasses.replace(ASSUMPTIONS, expected_worker_tests=TEST_COUNT)
+def gate_comparison(a, b, **options):
+    assumptions = dataclasses.replace(ASSUMPTIONS, expected_worker_tests=TEST_COUNT, **options)
     item = forkline.compare(a, b, score_range=(0, 1))
     sides = GateInput("a", item.a), GateInput("b", item.b)
     gated = compute_difference_interval(item, *sides, assumptions)
@@ -107,3 +107,27 @@ def test_flat_ids_beyond_the_sample_count_are_omitted_attempts(sample_count, omi
     if omitted_count:
         assert f"lacks {omitted_count} attempts" in gated.missing_parts[0].description
         assert gated.interval.lower < 0.5
+
+
+@pytest.mark.parametrize("design", ["shards", "pairs"])
+def test_allow_different_tests_waives_no_declared_attempt(design):
+    rng = random.Random(0)
+    a, b = (generate_records(design, rate, rng) for rate in (0.65, 0.7))
+    reported = omit_attempts(omit_attempts(a, 0, 0.8, rng)[::-1], 0, 0.8, rng)
+    b.append({"worker_id": "further", "scores": {f"further-{n}": n % 2 for n in range(TEST_COUNT)}})
+    lower = forkline.compare(a, b).interval.lower
+    assert gate_comparison(reported, b, allow_different_tests=True).lower <= lower + 1e-9
+
+
+@pytest.mark.parametrize("execution_count", [1, 2])
+def test_unscored_flat_ids_weigh_one_sample_each(execution_count):
+    """If the 20 unscored attempts of each worker fail, the score is about 0.5."""
+    rng = random.Random(0)
+    records = [
+        {"worker_id": f"w{w}", "estimate": (mean := rng.uniform(0.63, 0.87))}
+        | {"precision": 40 / (mean * (1 - mean))}
+        | {"sample_count": 40, "evidence": DESIGNS["shards"](w)}
+        for w in range(40)
+        for _ in range(execution_count)
+    ]
+    assert gate_records(records, expected_worker_tests=TEST_COUNT).interval.lower < 0.5

@@ -119,3 +119,17 @@ def test_late_workers_replace_missing_ones_only_if_they_are_on_the_roster(
             run_id, build_workers(range(first_late_index, first_late_index + 10), "a", 0)
         )
     run_on_cluster("check", run_id, "--at-least=0.7", exit_code=exit_code)
+
+
+def test_observation_of_a_late_execution_is_no_missing_test(client, run_on_cluster, run_id):
+    def build_mean(worker, estimate, output):
+        evidence = [*(f"t{worker}-{n}" for n in range(50)), f"{output}-{worker}"]
+        fields = {"estimate": estimate + worker / 500, "precision": 1000, "sample_count": 50}
+        return fields | {"worker_id": f"w{worker}", "evidence": evidence}
+
+    for name, estimate in (run_id, 0.8), (f"{run_id}-b", 0.6):
+        records = [build_mean(worker, estimate, "output") for worker in range(20)]
+        create_run(client, name, records, expected_workers=20)
+    with pytest.raises(forkline.RunSealedError):
+        client.submit(run_id, build_mean(3, 0.81, "other"))
+    run_on_cluster("compare", run_id, f"{run_id}-b", "--at-least=0")

@@ -136,7 +136,8 @@ class FilledGate:
                     f"{self.inputs[side].name} lacks {count:,} attempt{'s' * (count > 1)}, such as "
                     f"{len(omitted[index]):,} of worker {run.workers[index].worker_id!r}"
                 )
-                total, option = count + sum(run.sizes), self._attempt_option
+                sizes = run.scored_sizes if self.assumptions.expected_worker_tests else run.sizes
+                total, option = count + sum(sizes), self._attempt_option
                 parts.append(MissingPart(description, count / total, total, option, side=side))
         return parts
 

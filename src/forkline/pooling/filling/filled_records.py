@@ -52,10 +52,10 @@ class RecordFiller:
     options: PoolingOptions
     end: int
 
-    def add_tests(self, stored: bytes, tests: Sequence[AbsentTest]) -> bytes:
-        """Return the record `stored` with `tests` too."""
+    def add_tests(self, stored: bytes, tests: Sequence[AbsentTest], min_sample_count: int) -> bytes:
+        """Return the record `stored` with `tests` too. A mean gains at least `min_sample_count`."""
         fields = _decode_record(stored)
-        return self._encode_filled(fields, fields, tests)
+        return self._encode_filled(fields, fields, tests, min_sample_count)
 
     def build_workers(
         self,
@@ -126,7 +126,11 @@ class RecordFiller:
         }
 
     def _encode_filled(
-        self, fields: _Fields, template: _Fields, tests: Sequence[AbsentTest]
+        self,
+        fields: _Fields,
+        template: _Fields,
+        tests: Sequence[AbsentTest],
+        min_sample_count: int = 0,
     ) -> bytes:
         """Add `tests` to `fields`, each with as many samples as a test of `template` has."""
         assert self.result.score_range
@@ -138,7 +142,8 @@ class RecordFiller:
             fields |= {"tags": fields.get("tags", {}) | tags} if tags else {}
         else:
             ratio = max(1, len(ids)) / max(1, len(_get_test_ids(template)))
-            fields |= self._combine_means(fields, max(1, round(template["sample_count"] * ratio)))
+            added_count = max(1, min_sample_count, round(template["sample_count"] * ratio))
+            fields |= self._combine_means(fields, added_count)
             _get_test_ids(fields).extend(ids)
         return encode_mapping(fields)
 

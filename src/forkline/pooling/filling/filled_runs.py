@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
-from itertools import cycle, islice
+from itertools import chain, cycle, islice
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -60,6 +60,10 @@ class IncompleteRun:
         self._worker_count = sum(part.worker_count for part in parts)
         self._unnamed_count = sum(part.test_count for part in parts if part.side is None)
         self._omitted_count = sum(part.test_count for part in parts) - self._unnamed_count
+        if expected_worker_tests and not self._omitted_count:
+            # `allow_different_tests` waives no declared attempt at a test of the other side.
+            tests = chain.from_iterable(omitted_attempts.values())
+            self._omitted_count = sum(test.is_unknown for test in tests)
         if self._worker_count or self._unnamed_count:
             check_filled_count(self._count_missing_worker_tests() + self._unnamed_count)
         if self._worker_count and self._do_missing_workers_hold_other_tests():
@@ -175,6 +179,12 @@ class IncompleteRun:
             attempts[index] = attempts[index][: len(attempts[index]) - len(tests)] + tests
         return attempts
 
+    def _has_unscored_ids(self, worker_index: int) -> bool:
+        """Return whether the worker's ratio of samples to IDs understates a declared attempt."""
+        if not self._expected_worker_tests:
+            return False
+        return self._run.scored_sizes[worker_index] < self._run.sizes[worker_index]
+
     def count_added_tests(self, fill: _Fill) -> int:
         """Return how many IDs `fill` adds to the records of the workers that have reported."""
         return sum(map(len, [*self._omitted_attempts.values(), *fill.tests_by_worker.values()]))
@@ -185,7 +195,8 @@ class IncompleteRun:
         attempts = self._share_attempts(end) if fill.has_shared_attempts else self._omitted_attempts
         for index, (_, _, (first, *others)) in enumerate(self._run.workers):
             tests = attempts.get(index, []) + fill.tests_by_worker.get(index, [])
-            records += [filler.add_tests(first, tests) if tests else first, *others]
+            sample_count = len(attempts.get(index, [])) if self._has_unscored_ids(index) else 0
+            records += [filler.add_tests(first, tests, sample_count) if tests else first, *others]
         if positions := list(islice(cycle(fill.positions), self._worker_count)):
             tests = [test for test, _ in self._other_tests[self._omitted_count :]]
             records += filler.build_workers(

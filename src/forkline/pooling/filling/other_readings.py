@@ -52,7 +52,11 @@ def adds_tests_to_reported_workers(sealed: ReportedRun, run: GateInput) -> bool:
     late = ReportedRun(item for item in run.late_records if read_path(item)[-1] in worker_ids)
     if not late.workers:
         return False
-    return not np.isin(np.concatenate(late.test_hashes), np.concatenate(sealed.test_hashes)).all()
+    is_new = ~np.isin(np.concatenate(late.test_hashes), np.concatenate(sealed.test_hashes))
+    indexes = np.repeat(np.arange(len(late.workers)), list(map(len, late.test_hashes)))
+    # The IDs of a flat list beyond its `sample_count` may be observations.
+    other_id_counts = np.subtract(late.sizes, late.scored_sizes)
+    return bool((np.bincount(indexes, is_new, len(late.workers)) > other_id_counts).any())
 
 
 def _amend_input(run: GateInput, result: Result, records: Sequence[bytes]) -> GateInput:

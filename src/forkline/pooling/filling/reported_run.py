@@ -41,6 +41,14 @@ def hash_keys(keys: bytes) -> Array:
     return np.asarray(hashes)
 
 
+def _list_sample_counts(worker: Worker) -> list[int]:
+    """Return `count_mean_samples` for each set of IDs. Of its executions, the largest counts."""
+    counts: dict[bytes, int] = {}
+    for sections in map(canonical.split_sections, worker.records):
+        counts[sections.keys] = max(counts.get(sections.keys, 0), count_mean_samples(sections))
+    return list(counts.values())
+
+
 class ReportedRun:
     """The records of a run by worker. No attribute depends on their order or on copies."""
 
@@ -94,10 +102,7 @@ class ReportedRun:
     @cached_property
     def scored_sizes(self) -> list[int]:
         """`sizes`, without the tests that a worker's means name beyond their `sample_count`."""
-        counts = [
-            [count_mean_samples(canonical.split_sections(stored)) for stored in worker.records]
-            for worker in self.workers
-        ]
+        counts = list(map(_list_sample_counts, self.workers))
         if max(map(max, counts)) == 1:  # a sample is an episode with several tests
             return self.sizes
         return list(map(min, self.sizes, map(sum, counts)))
