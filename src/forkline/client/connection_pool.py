@@ -162,10 +162,10 @@ class ConnectionPool:
         self,
         url: str,
         request: ApiRequest,
-        on_send: Callable[[NodeConnection], None],
+        on_send: Callable[[str], None],
         on_silence: Callable[[int], None],
     ) -> ApiReply | AttemptFailure:
-        """Send `request` to the node at `url` once. `on_send` precedes each transmission.
+        """Send `request` to the node at `url` once. `on_send` precedes its first byte.
 
         It waits for the reply until it is cancelled. `on_silence` receives the number of
         consecutive periods of `READ_TIMEOUT_SECONDS` without progress.
@@ -180,7 +180,7 @@ class ConnectionPool:
                 )
                 return AttemptFailure(WrongClusterError(message), RetryScope.NOWHERE, True)
             self._unchecked_urls = ()
-            outcome = await self._send_once(url, request, on_send, on_silence)
+            outcome = await self._send_once(url, request, on_silence=on_silence)
         if isinstance(outcome, ApiReply) and not self.cluster_id:
             self.cluster_id = outcome.cluster_id
         return outcome
@@ -218,7 +218,7 @@ class ConnectionPool:
         self,
         url: str,
         request: ApiRequest,
-        on_send: Callable[[NodeConnection], None] = lambda connection: None,
+        on_send: Callable[[str], None] = lambda url: None,
         on_silence: Callable[[int], None] = lambda period_count: None,
     ) -> ApiReply | AttemptFailure:
         if (route := self._routes.get(url)) is None:
@@ -229,7 +229,7 @@ class ConnectionPool:
             return classify_connect_error(url, error, route.proxy and route.proxy.name)
         if isinstance(connection, AttemptFailure):
             return connection
-        on_send(connection)
+        on_send(url)
         try:
             return await self._exchange_request(connection, url, route, request, on_silence)
         except BaseException as error:

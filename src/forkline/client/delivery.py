@@ -15,7 +15,6 @@ from forkline.client.flow_control import CongestionWindow, HedgeBudget, draw_bac
 from forkline.client.http_connection import NodeConnection
 from forkline.client.node_selector import NodeSelector
 from forkline.client.outage_monitor import CHECK_INTERVAL_SECONDS, RESUME_SECONDS, OutageMonitor
-from forkline.client.upload_progress import UploadProgress
 from forkline.errors import (
     ForklineError,
     OverloadedError,
@@ -204,14 +203,13 @@ class _Delivery:
         self._hedges = session.large_body_hedges if self._is_large else session.small_body_hedges
         self._started_at = time.monotonic()
         self._attempts: dict[asyncio.Task[ApiReply | AttemptFailure], _Attempt] = {}
-        self._uploads: dict[object, UploadProgress] = {}  # by the task of an attempt in flight
         self._failures: dict[str, AttemptFailure] = {}  # the latest of each node
         self._unanswered_urls: list[str] = []  # one for each attempt that got past connecting
         self._has_ambiguous_failure = False
         self._repeat_seconds = self._scale_delay(REPEAT_DELAY_SECONDS)
         self._max_silent_periods = 1
         self._has_logged_refusal = False
-        self._timeout, self._timeout_seconds = asyncio.timeout(None), 0.0
+        self._timeout = asyncio.timeout(None)
         self._retry_url: str | None = None  # of an attempt just lost; the next round starts there
         self._round_count = 0
         self._round_failure: AttemptFailure | None = None  # the latest; a reply takes precedence
@@ -227,7 +225,7 @@ class _Delivery:
         return failure is not None and isinstance(failure.error, OverloadedError)
 
     async def run(self, deadline: float) -> ApiReply:
-        seconds = self._timeout_seconds = deadline - self._started_at
+        seconds = deadline - self._started_at
         self._timeout = asyncio.timeout(seconds)
         try:
             async with self._timeout:
@@ -271,9 +269,6 @@ class _Delivery:
         urls = self._select_urls()
         self._retry_url = None
         for url in urls:
-            while self._uploads and self._would_copy_miss_deadline():
-                if reply := await self._collect_replies(CHECK_INTERVAL_SECONDS):
-                    return reply
             is_full = len(self._list_busy_urls()) >= MAX_ATTEMPTS_IN_FLIGHT
             if self._is_refused or self._retry_url or is_full:
                 break
@@ -283,14 +278,6 @@ class _Delivery:
             self._raise_deadline_error()
         self._report_failed_round(sent_at)
         return None
-
-    def _would_copy_miss_deadline(self) -> bool:
-        now, copy_count = time.monotonic(), MAX_ATTEMPTS_IN_FLIGHT + MAX_LOST_ATTEMPTS
-        deadline = self._started_at + self._timeout_seconds
-        return any(
-            upload.needs_whole_uplink(now, deadline, copy_count)
-            for upload in self._uploads.values()
-        )
 
     def _select_urls(self) -> list[str]:
         urls = self._nodes.order_urls(self._request.run_id)
@@ -320,15 +307,9 @@ class _Delivery:
                 self._has_ambiguous_failure = True
                 self._nodes.suspect(url)
 
-        def handle_send(connection: NodeConnection) -> None:
-            if attempt not in self._uploads:
-                self._unanswered_urls.append(url)
-                attempt.add_done_callback(self._uploads.pop)
-            self._uploads[attempt] = UploadProgress(
-                len(self._request.body), connection.count_pending_bytes, time.monotonic()
-            )
-
-        send = self._session.pool.send(url, self._request, handle_send, handle_silence)
+        send = self._session.pool.send(
+            url, self._request, self._unanswered_urls.append, handle_silence
+        )
         attempt, sent_at = asyncio.create_task(send), time.monotonic()
         self._attempts[attempt] = _Attempt(url, sent_at)
         failover_seconds = self._options.failover_seconds + self._upload_seconds
@@ -395,8 +376,6 @@ class _Delivery:
                 timeout=min(deadline - time.monotonic(), CHECK_INTERVAL_SECONDS),
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            for upload in () if done else self._uploads.values():
-                upload.sample_progress(time.monotonic())
             if done or self._mark_lost_attempts() or time.monotonic() >= deadline:
                 break
         for task in done:

@@ -12,14 +12,6 @@ from typing import cast
 
 import httptools
 
-try:
-    import fcntl
-    import termios
-
-    _HAS_SEND_QUEUE_SIZE = sys.platform == "linux"
-except ImportError:  # on Windows
-    _HAS_SEND_QUEUE_SIZE = False
-
 MAX_BUFFERED_BYTES = 2**21  # reading pauses above this, so a slow consumer slows the sender
 # A TLS transport takes a write whole and then hides its progress, so a body is written in slices.
 BODY_SLICE_BYTES = 2**16
@@ -36,7 +28,6 @@ class NodeConnection(asyncio.Protocol):
     """Carries one exchange at a time. Every failure is an `OSError`."""
 
     _transport: asyncio.Transport
-    _socket: socket.socket
 
     def __init__(self) -> None:
         self.status = 0  # 0 until the reply's headers are complete
@@ -103,16 +94,6 @@ class NodeConnection(asyncio.Protocol):
         """Close the connection without flushing it."""
         self._transport.abort()
 
-    def count_pending_bytes(self) -> int:
-        """Count the request's unacknowledged bytes. Only Linux reports those in the socket."""
-        if self._transport.is_closing():
-            return 0
-        size = self._count_unsent_bytes()
-        if _HAS_SEND_QUEUE_SIZE and (descriptor := self._socket.fileno()) >= 0:
-            reply = fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4))
-            size += int.from_bytes(reply, sys.byteorder)
-        return size
-
     def _write_body(self) -> None:
         while self._unwritten_body and not (
             self._is_writing_paused or self._transport.is_closing()
@@ -147,10 +128,10 @@ class NodeConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._socket = transport.get_extra_info("socket")
-        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket = transport.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for name, value in _KEEPALIVE_OPTIONS.items():
-            self._socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
     def pause_writing(self) -> None:
         self._is_writing_paused = True
