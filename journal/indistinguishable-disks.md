@@ -59,5 +59,5 @@ of running machines.
 If etcd is restored to before a change, and A and B, which alone stored it, are emptied or rolled back across a reboot, no bit of that change
 is left anywhere. After rollbacks, the state is that after a power loss without the change, under which runs must be served unmarked.
 
-Empty or removed disks differ, as do successors on empty disks beside old processes: the nodes know that a majority was lost, and
-[wait for an operator](bugs/lost-home-majority.md).
+Empty or removed disks differ, as do successors on empty disks beside old processes: the nodes know that a majority was lost, and changes
+[wait for an operator](bugs/lost-home-majority.md). They still cannot tell whether etcd was restored, so reads are served without the change.

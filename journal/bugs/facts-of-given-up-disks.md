@@ -51,4 +51,4 @@ the argument returns when they are given up too. A backup is such a copy.
 [Gates and backups](marks-ignored-by-gates-and-backups.md) respect these marks too.
 
 **Without the option.** If etcd is restored first, and A and B alone had stored anything since the snapshot, no survivor can tell that there was a
-restore. Removing or replacing A and B then looks as it does after the loss of two disks, which [leaves the same marks](lost-home-majority.md).
+restore. Removing or replacing A and B then looks as it does after the loss of two disks, which [holds retention, but sets no `lost_disks`](lost-home-majority.md).

@@ -8,6 +8,8 @@ import signal
 import subprocess
 import sys
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 import forkline
 from forkline.cli.exit_codes import ExitCode
@@ -78,20 +80,35 @@ def test_lost_majority_is_refused_until_the_loss_is_accepted(start_cluster: Star
     assert (exit_code, "lost disks of node-0, node-1" in output) == (ExitCode.WRONG_STATE, True)
 
 
-def test_sealed_run_waits_for_a_lost_home_majority(start_cluster: StartCluster) -> None:
-    cluster = start_cluster()
-    records = generate_records(10)
+def create_archived_run(cluster: LocalCluster, run_id: str) -> list[Any]:
+    """Return the records of a new sealed run, once every node has its archive."""
+    records = generate_records(30)
     with forkline.Client(cluster.urls) as client:
-        create_sealed_run(client, "run", records)
-        wait_until(lambda: min(count_archives(cluster)) == 1, "every node has the archive")
+        create_sealed_run(client, run_id, records)
+    wait_until(lambda: min(count_archives(cluster)) == 1, "every node has the archive")
+    return records
+
+
+def test_lost_home_majority_serves_gates_and_backups_but_no_deletion(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = start_cluster()
+    records = create_archived_run(cluster, "run")
+    gate_arguments = "check", "run", "--at-least", "0"
+    expected_gate = run_command(cluster, *gate_arguments)
+    assert expected_gate[0] == 0, expected_gate
     for is_lost in False, True:
         cluster.stop()
         directories = [node.data_directory for node in cluster.nodes[:2]]
         for directory in directories:
             directory.rename(directory.with_name(f"unmounted-{directory.name}"))
         cluster.start()  # must return, although no open run is damaged
-        refusal = send_request(cluster.nodes[2], "GET", "/v1/runs/run")
+        refusal = send_request(cluster.nodes[2], "DELETE", "/v1/runs/run")
         assert (refusal.status_code, "accept-loss" in refusal.text) == (503, True)
+        assert run_command(cluster, *gate_arguments) == expected_gate
+        assert (
+            run_command(cluster, "cluster", "backup", str(tmp_path / f"backup-{is_lost}"))[0] == 0
+        )
         if is_lost:
             assert run_command(cluster, "cluster", "accept-loss", "--all", "--yes")[0] == 0
         else:
@@ -100,18 +117,17 @@ def test_sealed_run_waits_for_a_lost_home_majority(start_cluster: StartCluster) 
                 shutil.rmtree(directory)
                 directory.with_name(f"unmounted-{directory.name}").rename(directory)
             cluster.start()
+        assert run_command(cluster, *gate_arguments) == expected_gate
         with forkline.Client(cluster.urls) as client:
-            assert client.get_run("run").lost_disks == (["node-0", "node-1"] if is_lost else [])
+            assert client.get_run("run").may_lack_pin == is_lost
             assert_pools(client.get_result("run"), records)
             wait_until(lambda: client.get_cluster_status().is_healthy, "the status passes")
 
 
 def test_restarts_beside_a_stopped_node_and_missing_archives(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
-    records = generate_records(30)
+    records = create_archived_run(cluster, "sealed")
     with forkline.Client(cluster.urls) as client:
-        create_sealed_run(client, "sealed", records)
-        wait_until(lambda: min(count_archives(cluster)) == 1, "every node has the archive")
         client.create_run("open")
         cluster.kill_node(2)
         client.submit_many("open", records)

@@ -611,7 +611,7 @@ def list_without_audit() -> Patch:
 def confirm_on_replicas_only() -> Patch:
     """The run's replicas witness its changes, and nobody witnesses that its ID is unused."""
 
-    async def send_to_homes(runs, run, timeout_seconds):
+    async def send_to_homes(runs, run, timeout_seconds, is_read):
         return await runs._send_to_replicas(run.streams[0], run, timeout_seconds)
 
     is_absent = mock.AsyncMock(return_value=True)

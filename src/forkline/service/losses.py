@@ -42,7 +42,7 @@ async def accept_losses(
     damage_by_run = await _find_damage(context, nodes)
     run_ids = sorted(damage_by_run) if request.all_runs else sorted(set(request.run_ids))
     lost_by_run = await _find_lost_streams(context, run_ids)
-    node_names, waiting_ids = await _find_lost_nodes(context, nodes, request)
+    node_names, waiting_ids = await _find_lost_nodes(context, nodes, run_ids, request.all_runs)
     for run_id in () if request.all_runs else run_ids:
         if not (damage_by_run.get(run_id) or run_id in lost_by_run or run_id in waiting_ids):
             _require_earlier_acceptance(context, await lifecycle.runs.read_run(run_id))
@@ -81,25 +81,24 @@ def _require_earlier_acceptance(context: NodeContext, run: Run) -> None:
 
 
 async def _find_lost_nodes(
-    context: NodeContext, nodes: dict[str, Node], request: LossAcceptance
+    context: NodeContext, nodes: dict[str, Node], run_ids: list[str], all_runs: bool
 ) -> tuple[set[str], set[str]]:
-    """Return the nodes to give up, and the IDs of the named runs that wait for them.
+    """Return the nodes to give up, and those of `run_ids` that wait for them.
 
     They are lost quorums of home groups, or the replicas of a deletion that is not confirmed.
     """
     layout, _ = await context.registry.read_layout()
     homes = find_lost_homes(layout, nodes)
-    if request.all_runs:
-        return set().union(*homes.values()), set()
     names_by_run: dict[str, set[str]] = defaultdict(set)
-    for run in await context.registry.find_runs(sorted(set(request.run_ids))):
+    for run in await context.registry.find_runs(run_ids):
         for group, names in homes.items():
             has_lost_stream = any(len({*names} & {*s.replicas}) >= s.majority for s in run.streams)
             if has_lost_stream or group in layout.list_homes(run.run_id):
                 names_by_run[run.run_id].update(names)
         for stream in run.streams if run.is_deleted and run.is_unconfirmed else ():
             names_by_run[run.run_id].update(nodes.keys() & stream.replicas)
-    return set().union(*names_by_run.values()), set(names_by_run)
+    quorums = homes.values() if all_runs else ()
+    return set().union(*quorums, *names_by_run.values()), set(names_by_run)
 
 
 async def _accept_node_losses(

@@ -16,6 +16,7 @@ from forkline.metadata.registry import ConditionReader
 from forkline.replication.quorum import DamagedMajorityError, Quorums
 from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.witness.homes import HomeGroups, Voters
+from forkline.replication.witness.lost_homes import require_no_lost_home
 from forkline.replication.witness.witness_messages import (
     CheckStore,
     CopyReply,
@@ -99,6 +100,7 @@ class ConfirmedRuns:
     Appends and listings ask no home group. So a majority of each unarchived stream must fsync
     the value too, or a restored store could make its replicas forget a fence or drop their batches.
     A tombstone is confirmed only once no quorum of a stream can serve the run any more.
+    A read of a live run also counts the disks of a lost quorum; see `lost_homes`.
     """
 
     def __init__(self, context: NodeContext, quorums: Quorums) -> None:
@@ -120,7 +122,7 @@ class ConfirmedRuns:
     async def read_run(self, run_id: str) -> Run:
         """Return the confirmed run."""
         run, is_confirmed = await self.inspect_run(run_id)
-        return run if is_confirmed else await self.confirm_run(run)
+        return run if is_confirmed else await self.confirm_run(run, is_read=True)
 
     async def read_result_run(self, run_id: str) -> Run:
         """Like `read_run`, but a sealed run needs only its home group.
@@ -128,7 +130,9 @@ class ConfirmedRuns:
         Its list of late streams may therefore be incomplete.
         """
         run, is_confirmed = await self.inspect_or_recall(run_id)
-        return run if is_confirmed or _is_confirmed_final(run) else await self.confirm_run(run)
+        if is_confirmed or _is_confirmed_final(run):
+            return run
+        return await self.confirm_run(run, is_read=True)
 
     async def inspect_or_recall(self, run_id: str) -> tuple[Run, bool]:
         """Like `inspect_run`, but find a sealed run on the disks if the store fails or is slow."""
@@ -184,12 +188,14 @@ class ConfirmedRuns:
             except RunNotFoundError:
                 await self._require_absent(run_id)
                 raise
-            if await self._confirm_value(run, None):
+            if await self._confirm_value(run, None, is_read=False):
                 return run
 
-    async def confirm_run(self, run: Run, timeout_seconds: float | None = None) -> Run:
+    async def confirm_run(
+        self, run: Run, timeout_seconds: float | None = None, *, is_read: bool = False
+    ) -> Run:
         """Return `run`, or a later value if a witness has one, once a majority has it."""
-        while not await self._confirm_value(run, timeout_seconds):
+        while not await self._confirm_value(run, timeout_seconds, is_read and not run.is_deleted):
             later = await self._registry.find_run(run.run_id)
             if later is None or later.version <= run.version:
                 raise UnavailableError(f"the metadata store has an old value of run {run.run_id!r}")
@@ -198,7 +204,7 @@ class ConfirmedRuns:
 
     async def index_tombstone(self, tombstone: Run) -> None:
         """Have the home group store `tombstone`, which a list needs. The replicas may be down."""
-        await self._send_to_homes(tombstone, None)
+        await self._send_to_homes(tombstone, None, is_read=True)
 
     async def verify_run(self, run: Run) -> None:
         """Raise unless its home group and its replicas accept `run`, which has no checksum.
@@ -206,7 +212,8 @@ class ConfirmedRuns:
         Either of them may have copied it from the store after the damage.
         """
         await asyncio.gather(
-            self._send_to_homes(run, None), self._send_to_replicas(run.primary_stream, run, None)
+            self._send_to_homes(run, None, is_read=True),
+            self._send_to_replicas(run.primary_stream, run, None),
         )
 
     async def is_absent(self, run_id: str) -> bool:
@@ -215,6 +222,8 @@ class ConfirmedRuns:
 
     async def _verify_before_change(self, run: Run) -> None:
         """A commit gives a value a checksum, and can push a fork of its labels out of their log."""
+        if not run.is_deleted:
+            await require_no_lost_home(self._context, await self.homes.get_layout(), run.run_id)
         edit_count = run.request_logs.get("labels", RequestLog()).count
         if not run.has_checksum:
             await self.verify_run(run)
@@ -233,12 +242,13 @@ class ConfirmedRuns:
             await self._require_absent(run_id)
             raise
         try:
-            return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS), True
+            return await self.confirm_run(run, OPTIONAL_REPLY_SECONDS, is_read=True), True
         except (UnavailableError, StorageFullError):
             if not run.has_checksum:
                 await self.verify_run(run)
             if not _is_confirmed_final(run):
-                if any(r.outdated_run_ids for r in await self._send_to_homes(run, None)):
+                replies = await self._send_to_homes(run, None, is_read=True)
+                if any(reply.outdated_run_ids for reply in replies):
                     raise
                 return run, False
             await self._require_no_later_copy(run)  # a restored store can lack a deletion or a pin
@@ -253,7 +263,7 @@ class ConfirmedRuns:
         if not await self.is_absent(run_id):
             raise UnavailableError(f"run {run_id!r} is new, or the metadata store has lost it")
 
-    async def _confirm_value(self, run: Run, timeout_seconds: float | None) -> bool:
+    async def _confirm_value(self, run: Run, timeout_seconds: float | None, is_read: bool) -> bool:
         """Have the witnesses store `run`. Returns False if one of them has a later value."""
         if not run.has_checksum:
             await self.verify_run(run)
@@ -264,7 +274,7 @@ class ConfirmedRuns:
         # The home's request also serves a stream on the same nodes, unless the slot has moved.
         shared = [streams.pop(group.names) for group in homes if group.names in streams]
         calls = [self._send_to_replicas(s, run, timeout_seconds) for s in streams.values()]
-        gathered = await asyncio.gather(self._send_to_homes(run, timeout_seconds), *calls)
+        gathered = await asyncio.gather(self._send_to_homes(run, timeout_seconds, is_read), *calls)
         for stream in shared:
             if not any(reply.epochs.keys() == set(stream.replicas) for reply in gathered[0]):
                 gathered.append(await self._send_to_replicas(stream, run, timeout_seconds))
@@ -291,8 +301,10 @@ class ConfirmedRuns:
             await self._retire_streams(witnessed_run.run, RECALL_TIMEOUT_SECONDS)
         return witnessed_run.run, witnessed_run.is_confirmed
 
-    async def _send_to_homes(self, run: Run, timeout_seconds: float | None) -> list[WitnessReply]:
-        build_request = functools.partial(WitnessRuns, [run])
+    async def _send_to_homes(
+        self, run: Run, timeout_seconds: float | None, is_read: bool
+    ) -> list[WitnessReply]:
+        build_request = functools.partial(WitnessRuns, [run], is_read=is_read)
         return await self.homes.gather(run.run_id, build_request, WitnessReply, timeout_seconds)
 
     async def _send_to_replicas(

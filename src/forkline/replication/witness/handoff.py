@@ -119,6 +119,7 @@ class Handoffs:
         witness, nodes = self._witness, await self._context.directory.refresh()
         homes = find_lost_homes(layout, nodes)
         homes = {group: names for group, names in homes.items() if self._replica.name in names}
+        witness.is_in_lost_quorum = bool(homes)
         for names in homes.values():
             if list_unaccepted_names(names, nodes):
                 if names != witness.lost_names:

@@ -76,9 +76,8 @@ class HomeGroups:
 
     async def audit_homes(self, run_ids: list[str]) -> None:
         """Raise unless a quorum of every group accepts the store, and its values of `run_ids`."""
-        await self.gather(
-            None, functools.partial(AuditHome, run_ids=tuple(run_ids)), HomeReply, None
-        )
+        build_request = functools.partial(AuditHome, run_ids=tuple(run_ids), is_read=True)
+        await self.gather(None, build_request, HomeReply, None)
 
     async def gather(
         self,

@@ -1,17 +1,20 @@
 """Home groups of which a quorum is removed, or is on disks that lack its earlier votes.
 
 No node can show that the store has every value that such a group has confirmed, or that the old
-processes have stopped. So it confirms nothing until the disks return, or until an operator has
-given them up and its runs are marked. journal/bugs/lost-home-majority.md has the argument.
+processes have stopped. So it confirms no change, tombstone or absence until the disks return, or
+until an operator has given them up and its runs are marked. It serves reads of the store's live
+runs meanwhile. journal/bugs/lost-home-majority.md has the argument.
 """
 
 import asyncio
 import functools
 from collections.abc import Collection, Mapping
 
+from forkline.context import NodeContext
 from forkline.metadata.group_layout import HomeGroup, Layout, Names
 from forkline.metadata.model import MissingDisks, Node
 from forkline.metadata.registry import Registry
+from forkline.replication.quorum import DamagedMajorityError
 from forkline.replication.recovery.blockers import format_nodes
 from forkline.replication.witness.missing_disks import mark_lost_home
 
@@ -45,10 +48,22 @@ def describe_lost_home(lost_names: Names, nodes: Mapping[str, Node]) -> str:
 def advise_acceptance(lost_names: Names, run_id: str | None = None) -> str:
     return (
         f"the disks of {format_nodes(lost_names)} are empty, old or damaged, so their home group "
-        "confirms no run. Restart them on their original data directories, or stop their old "
-        f"processes and run `forkline cluster accept-loss {run_id or '--all'}`, after which all "
-        "sealed runs of that group have lost_disks"
+        "serves only reads. Restart them on their original data directories, or stop their old "
+        f"processes and run `forkline cluster accept-loss {run_id or '--all'}`"
     )
+
+
+async def require_no_lost_home(context: NodeContext, layout: Layout, run_id: str) -> None:
+    """Raise before a commit that reads would show, although the home group cannot confirm it.
+
+    The directory may be outdated, so only the confirmation makes a change safe.
+    """
+    directory = context.directory
+    await directory.get_node(context.settings.name)  # refreshes an old directory
+    if find_lost_homes(layout, directory.nodes):
+        for group, names in find_lost_homes(layout, await directory.refresh()).items():
+            if group in layout.list_homes(run_id) and list_unaccepted_names(names, directory.nodes):
+                raise DamagedMajorityError(advise_acceptance(names, run_id))
 
 
 async def mark_home_runs(

@@ -81,6 +81,7 @@ class Witness:
         self.is_admitted = False  # whether its home group has checked the store for this process
         self.is_continuous = False  # whether this process provably continues an admitted one
         self.other_claim: str | None = None  # from `describe_other_claim`
+        self.is_in_lost_quorum = False  # found after its home group has checked the store
         self.lost_names: Names = ()  # the lost quorum for which its admission awaits an operator
         self.admission_listeners: list[Callable[[], None]] = []
         self._epoch = 0
@@ -114,6 +115,12 @@ class Witness:
         if self.copies.header.completeness == "complete":
             return self.is_continuous or self.is_admitted
         return self.has_all_runs and self.is_admitted
+
+    @property
+    def may_vote_on_reads(self) -> bool:
+        """Like `may_vote`, but also for a filled disk of a lost quorum, before its admission."""
+        is_filled = self.has_all_runs and not self.other_claim
+        return self.may_vote or (self.is_in_lost_quorum and is_filled)
 
     def record_admission(self) -> None:
         self.is_admitted = True

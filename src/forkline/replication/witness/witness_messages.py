@@ -28,6 +28,7 @@ class WitnessRuns(PeerRequest, frozen=True):
     runs: list[Run]
     replicas: tuple[str, ...]
     layout_id: LayoutId | None = None  # None: `replicas` are those of a stream, not a home group
+    is_read: bool = False  # see `Witness.may_vote_on_reads`
 
 
 class WitnessReply(HomeReply, frozen=True):
@@ -69,6 +70,7 @@ class AuditHome(PeerRequest, frozen=True):
     layout_id: LayoutId
     needs_all_copies: bool = False  # see `TokenChain.audit_uncovered`
     run_ids: tuple[str, ...] = ()  # see `Witness.audit_store`
+    is_read: bool = False  # see `Witness.may_vote_on_reads`
 
 
 class CopySlots(PeerRequest, frozen=True):

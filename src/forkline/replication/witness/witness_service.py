@@ -48,8 +48,8 @@ class WitnessService:
 
     async def witness_runs(self, request: WitnessRuns) -> WitnessReply:
         layout_id, outdated_run_ids = request.layout_id, []
-        run_id = request.runs[0].run_id
-        if has_layout := layout_id is None or await self._prepare_vote(layout_id, run_id):
+        run_id, is_read = request.runs[0].run_id, request.is_read
+        if has_layout := layout_id is None or await self._prepare_vote(layout_id, run_id, is_read):
             outdated_run_ids = await self._witness.record_runs(request.runs)
             self._apply_fences(request.runs)
             has_layout = layout_id in (None, self._witness.layout.layout_id)
@@ -71,7 +71,7 @@ class WitnessService:
 
     async def audit_home(self, request: AuditHome) -> HomeReply:
         await self._witness.audit_store(request.run_ids, needs_all_copies=request.needs_all_copies)
-        has_layout = await self._prepare_vote(request.layout_id)
+        has_layout = await self._prepare_vote(request.layout_id, is_read=request.is_read)
         return HomeReply(self._replica.get_epochs(request.replicas), has_layout)
 
     async def read_copy(self, request: ReadCopy) -> CopyReply:
@@ -85,7 +85,8 @@ class WitnessService:
         elif layout_id:
             if witness.refusal:
                 await witness.check_store()
-            await self._prepare_vote(layout_id)
+            has_copy = not witness.may_vote and bool(await witness.read_copy(request.run_id))
+            await self._prepare_vote(layout_id, is_read=has_copy)  # else it would deny the run
         copy = await witness.read_copy(request.run_id)
         run = copy.run if copy else None
         if run and not request.needs_sweep:  # the caller has missed the run in the store
@@ -101,7 +102,7 @@ class WitnessService:
     async def search_copies(self, request: SearchCopies) -> SearchReply:
         witness = self._witness
         await witness.audit_store()
-        await self._prepare_vote(request.layout_id)
+        await self._prepare_vote(request.layout_id, is_read=True)
         page = await witness.search_copies(request.run_filter, request.after, request.limit)
         has_layout = request.layout_id == witness.layout.layout_id
         epochs = self._replica.get_epochs(request.replicas)
@@ -112,11 +113,14 @@ class WitnessService:
         slots = self._witness.copies.header.copied_slots
         return request.is_handoff_target and not (slots and slots[get_slot(request.run_id)])
 
-    async def _prepare_vote(self, layout_id: LayoutId, run_id: str | None = None) -> bool:
+    async def _prepare_vote(
+        self, layout_id: LayoutId, run_id: str | None = None, is_read: bool = False
+    ) -> bool:
         """Raise if this node may not vote. Returns whether it has stored the layout."""
         has_layout = await self._witness.adopt_layout(layout_id)
-        if has_layout and not self._witness.may_vote:
-            if self._witness.lost_names:
+        may_vote = self._witness.may_vote_on_reads if is_read else self._witness.may_vote
+        if has_layout and not may_vote:
+            if self._witness.lost_names and not is_read:
                 reason = advise_acceptance(self._witness.lost_names, run_id)
                 raise build_recovery_error(Refusal(reason, needs_operator=True))
             reason = (
