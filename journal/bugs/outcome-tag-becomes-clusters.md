@@ -25,6 +25,10 @@ Coverage in 300 trials of true clusters that each pass or fail whole, under the 
 
 **Cost.** True clusters under such a name are missed if only the largest differs from the others.
 
+**Two later bugs**, both found by an independent tester (a model). One `null` test with an exit code of its own made the tag clusters again
+in the filled runs, so a gate decided on 0.02 to 1.00. Only the present scores now decide what is an outcome. And one failure in the largest of true clusters named
+`error_type` removed those clusters, so that run passed a gate that the perfect run did not. The largest value must now differ on 10 tests and 5% of its tests.
+
 **Rejected.** Making no tag of the column: `--where` on a run needs it, and a small file does not show the pattern.
 
 **Open.** Outcomes under another name, of graded scores, or whose passes are not the largest value still count as clusters.

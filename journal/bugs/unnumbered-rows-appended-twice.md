@@ -9,6 +9,8 @@
 **Fix.** A worker's rows are refused if every test repeats its scores in order, and 20 tests have varying scores. Each of those
 repeats by chance with a probability of at most a half.
 
+An independent tester (a model) then found that 50 workers of 20 tests were each too small for the check. It now also applies to all workers together.
+
 **Limit.** One attempt that was appended twice has the rows of a deterministic model's two attempts, so both are accepted. The estimate
 is right, and pass@2 equals it.
 

@@ -38,3 +38,9 @@ def test_attempts_that_are_deterministic_few_or_new_count(
 ):
     tables = (draw_table(test_count, attempt_count, item) for item in (0, seed))
     assert pool_tables(tmp_path, *tables).repeated_pass_rates[-1].k == 2 * attempt_count
+
+
+def test_appended_copies_of_small_workers_are_refused(tmp_path):
+    table = draw_table(100, 2).assign(worker_id=[f"w{index % 10}" for index in range(200)])
+    with pytest.raises(InvalidRecordError, match="occur 2 times"):
+        pool_tables(tmp_path, table, table)

@@ -105,11 +105,13 @@ class _TableImport:
         if attempts := list(map(self._read_texts, self._columns.attempts)):
             texts = set(map(repr, zip(self._test_ids, *attempts, strict=True)))
             replicate_key.append(hash_content(sorted(texts)))
+        if not (ranks or self._options.repeat_columns):
+            groups = [list(item.get(metric, {}).values()) for item in workers.values()]
+            for group in *groups, [repeats for item in groups for repeats in item]:
+                check_unnumbered_attempts(group)
         logs, trials = [], set(zip(*attempts, strict=True))
         for key, worker_scores in workers.items():
             worker_id, lineage, model, execution = key
-            if not (ranks or self._options.repeat_columns):
-                check_unnumbered_attempts(worker_scores.get(metric, {}))
             content = [lineage, model, worker_scores, *replicate_key]
             log = ImportedLog(
                 # Named by content, so that a copy of the file counts once.

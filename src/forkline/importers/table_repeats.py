@@ -9,7 +9,6 @@ from functools import cached_property
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
-from forkline.importers.imported_log import RepeatsByTest
 from forkline.importers.table_columns import FILE_COLUMN
 
 NUMBERED_ID = re.compile(r"(\D*)(\d+)")
@@ -134,12 +133,12 @@ def _check_attempt_numbers(table: TableRows) -> None:
             )
 
 
-def check_unnumbered_attempts(scores: RepeatsByTest) -> None:
+def check_unnumbered_attempts(scores: Sequence[list[float | None]]) -> None:
     """Raise `InvalidRecordError` if every test repeats its `scores`, and many of those vary."""
-    if sum(len({*repeats} - {None}) > 1 for repeats in scores.values()) < _MIN_COPIED_TEST_COUNT:
+    if sum(len({*repeats} - {None}) > 1 for repeats in scores) < _MIN_COPIED_TEST_COUNT:
         return
-    for count in range(math.gcd(*map(len, scores.values())), 1, -1):
-        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores.values()):
+    for count in range(math.gcd(*map(len, scores)), 1, -1):
+        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores):
             raise InvalidRecordError(
                 f"the scores of every test occur {count} times in the same order, as if the rows "
                 "were appended again; delete the copies, or number the attempts in a column 'trial'"

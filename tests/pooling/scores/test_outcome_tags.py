@@ -74,6 +74,16 @@ def test_error_statuses_beside_one_status_with_mixed_scores_mark_no_clusters():
     assert result.interval == result.floor_interval
 
 
+def test_null_score_with_its_own_outcome_value_adds_no_clusters():
+    codes = (np.arange(2000) % 40 - 27).clip(0)
+    records = build_tagged_run(np.r_[codes == 0, [None]], "exit_code", np.r_[codes, 137])
+
+    result = pool(records)
+
+    expected = pytest.approx(get_bounds(result.floor_interval), abs=0.001)
+    assert [get_bounds(item.interval) for item in result.filled_estimates] == [expected] * 2
+
+
 def assert_is_clustered(records, tag):
     result, expected = pool(records), pool(records, cluster_by=tag)
     assert get_bounds(result.interval) == pytest.approx(get_bounds(expected.interval))
@@ -93,3 +103,27 @@ def test_equally_large_clusters_under_an_outcome_name_are_covered(rates):
     passes = rng.random(1200) < np.take(rates, values)
 
     assert_is_clustered(build_tagged_run(passes, "error_type", values), "error_type")
+
+
+@pytest.mark.parametrize("usual_score", [0, 1])
+def test_one_differing_score_in_the_largest_cluster_keeps_the_clusters(usual_score):
+    values = np.repeat(range(10), [30] + [20] * 9)
+    scores = np.where(np.arange(210) > 0, usual_score, 1 - usual_score)
+
+    assert_is_clustered(build_tagged_run(scores, "error_type", values), "error_type")
+
+
+def test_pass_at_k_covers_undeclared_clusters():
+    rng, values = np.random.default_rng(0), np.arange(1000) % 20
+    passes = rng.random((1000, 4)) < rng.beta(2, 2, 20)[values, None]
+    records = build_tagged_run(passes, "repo", values)
+
+    rates, expected_rates = (
+        pool(records, cluster_by=tag).repeated_pass_rates for tag in (None, "repo")
+    )
+
+    assert len(rates) == 3
+    for rate, expected in zip(rates, expected_rates, strict=True):
+        for name in "pass_at_k", "pass_hat_k":
+            bounds = get_bounds(getattr(expected, name).interval)
+            assert get_bounds(getattr(rate, name).interval) == pytest.approx(bounds)

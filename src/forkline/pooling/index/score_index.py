@@ -296,7 +296,9 @@ def _append_records(
         if record[TAGS_SIZE]:
             _append_tags(log, holder, all_references[start:end], entry_tags)
         has_null = load_uint32(data, record[HEADER_OFFSET] + VERSION_OFFSET) == NULLABLE_VERSION
-        max_total_count = -1
+        max_total_count, test_count = -1, 0
+        for i in range(len(masks)):
+            test_count += masks[i] & TEST_CASE_MASK
         while offset < record[SCORES_END]:
             name_offset, name_size, is_pass_fail, _, next_offset = read_column(
                 data, offset, len(keys)
@@ -310,13 +312,13 @@ def _append_records(
             summary[IS_PASS_FAIL] = _drop_nulls(counts, values) if has_null else is_pass_fail
             segment = arrays[_SEGMENTS][_append_segment(log, holder, subject)]
             _append_scores(log, segment, counts, values, summary, roots)
+            if 0 < segment[TOTAL_COUNT] < test_count:
+                _fingerprint_partial_metric(values, counts, masks, roots, summary)
             _append_attempt_counts(log, segment, has_null and summary[MAX_REPEAT_COUNT] > 1)
             max_total_count, offset = max(max_total_count, segment[TOTAL_COUNT]), next_offset
-        test_count = 0
-        for i in range(len(masks)):
-            counts[i] = masks[i] & TEST_CASE_MASK
-            test_count += counts[i]
         if max_total_count != test_count:
+            for i in range(len(masks)):
+                counts[i] = masks[i] & TEST_CASE_MASK
             summary = summaries[_append_segment(log, holder, intern_text(texts, 0, data, 0, 0))]
             for column in range(len(summary)):
                 summary[column] = 0
@@ -494,6 +496,20 @@ def _summarize_first_scores(
             squares += deviation * deviation
     summary[FIRST_SUM], summary[FIRST_SQUARED_DEVIATIONS] = total, squares
     summary[FIRST_SPREAD] = highest - lowest
+
+
+@compile_helper
+def _fingerprint_partial_metric(
+    means: Any, counts: Any, masks: Any, roots: Any, summary: Any
+) -> None:
+    """Set FINGERPRINT so that a test has the same root whichever other tests lack a score."""
+    missing_value = -np.pi * (max(-summary[LOWEST], summary[HIGHEST]) or 1.0)
+    fingerprint, test_index, mean_index = 0.0, 0, 0
+    for i in range(len(masks)):
+        if masks[i] & TEST_CASE_MASK:
+            fingerprint += (means[mean_index] if counts[i] else missing_value) * roots[test_index]
+            test_index, mean_index = test_index + 1, mean_index + (counts[i] > 0)
+    summary[FINGERPRINT] = fingerprint
 
 
 @compile_inline_helper

@@ -150,7 +150,11 @@ def build_metric_columns(log: ScoreLog, row_positions: Array, record_count: int)
     counts = {log.get_text(subject).decode(): int(totals[subject]) for subject in listed.tolist()}
     context_sizes = total_counts[(subjects < CONTEXT) & (positions >= 0)]
     by_name = _ColumnsByName(log, positions, counts)
-    fingerprints = log.summaries[:, score_index.FINGERPRINT][segments]
+    # Each metric of a record has its own weight, so that `passed` and `failed` do not cancel.
+    rows = log.segments[segments, ROW]
+    metric_indexes = np.arange(len(rows)) - np.searchsorted(rows, rows)
+    weights = np.sqrt(1 + np.pi * metric_indexes)
+    fingerprints = log.summaries[:, score_index.FINGERPRINT][segments] * weights
     fingerprints = np.bincount(positions[segments], fingerprints, record_count)
     return MetricColumns(
         by_name, counts, test_counts, fingerprints, int(context_sizes.max(initial=0))

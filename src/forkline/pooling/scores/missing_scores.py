@@ -207,5 +207,7 @@ def _pool_filled_run(run: ScoredRun, fill: Fill, needs_pass_rates: bool) -> Roun
         summaries[:, index] = value
     filled = MetricColumn(np.arange(len(test_counts)), test_counts, summaries)
     columns = replace(run.columns, metrics=replace(metrics, by_name={fill.metric: filled}))
-    rounds = pool_scores(columns, run.options, fill.metric, needs_pass_rates)
+    # A filled score need not match its test's outcome tag, so only the present scores decide.
+    outcome_tags = run.cluster_tags[fill.metric].outcome_tags
+    rounds = pool_scores(columns, run.options, fill.metric, needs_pass_rates, outcome_tags)
     return (yield from apply_fills([fill], rounds))

@@ -147,9 +147,15 @@ class PooledRun:
 
 
 def pool_scores(
-    columns: RecordColumns, options: PoolingOptions, metric: str, needs_pass_rates: bool = True
+    columns: RecordColumns,
+    options: PoolingOptions,
+    metric: str,
+    needs_pass_rates: bool = True,
+    outcome_tags: Sequence[str] | None = None,
 ) -> Rounds[PooledRun]:
     """Pool each metric of `columns`, which must have `metric`.
+
+    `outcome_tags` is as for `find_cluster_tags`.
 
     Raises:
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
@@ -161,7 +167,7 @@ def pool_scores(
         sample = Sample(name, records.tree_factors[0].grouping, options.where, options.cluster_by)
         tasks: list[Rounds[Any]] = [
             _find_factors(records, name, options.cluster_by),
-            find_cluster_tags(sample, columns.metrics.by_name[name]),
+            find_cluster_tags(sample, columns.metrics.by_name[name], outcome_tags),
         ]
         run.factors[name], run.cluster_tags[name] = yield from gather_rounds(tasks)
         if options.where:
@@ -370,11 +376,15 @@ def _list_repeated_pass_rates(
         for k in attempt_counts
         for needs_all in (False, True)
     ]
-    rows = []
-    for branches in readings:
-        fits = yield from fit_samples(samples, [branches], fit.confidence)
-        rows.append([item and _transfer_terms(fit, item) for item in fits])
-    summaries = [scale.summarize_fit(item) for item in map(cover_alternatives, *rows) if item]
+    tags, fits_by_tag = run.cluster_tags[run.metric], []
+    for tag in sample.cluster_by, *tags.names:
+        rows, samples = [], [replace(item, cluster_by=tag) for item in samples]
+        for branches in readings:
+            fits = yield from fit_samples(samples, [branches], fit.confidence)
+            rows.append([item and _transfer_terms(fit, item) for item in fits])
+        fits_by_tag.append(list(map(cover_alternatives, *rows)))
+    fits = [cover_clusters(tags, *items) for items in zip(*fits_by_tag, strict=True)]
+    summaries = [scale.summarize_fit(item) for item in fits if item]
     return tuple(
         RepeatedPassRate(k=k, pass_at_k=any_passes, pass_hat_k=all_pass)
         for k, any_passes, all_pass in zip(

@@ -3,7 +3,7 @@
 import math
 import re
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, replace
 
 from forkline.pooling.means.arithmetic import compute_chi_squared_ratio
@@ -17,6 +17,8 @@ _MAX_FIXED_VALUE_COUNT = 7
 _MAX_VALUE_COUNT = 1024  # that are read to rank a tag
 _MAX_TAG_COUNT = 2  # in each ranking
 _TEST_LEVEL = 0.5  # divided among the candidates
+# Fewer scores that differ from an extreme can all be in the largest true cluster by chance.
+_MIN_DIFFERING_TEST_COUNT, _MIN_DIFFERING_SHARE = 10, 0.05
 _WORD_PATTERN = re.compile(r"[A-Z]?[a-z]+|[A-Z]+(?![a-z])")
 _OUTCOME_WORD_PATTERN = re.compile(
     r"fail(ed|ing|ure)?s?|passed|errors?|exceptions?|status|exit(code)?|returncode|reason|outcome"
@@ -31,10 +33,16 @@ class ClusterTags:
 
     names: list[str]
     candidate_count: int
+    outcome_tags: Sequence[str] = ()  # are no candidates
 
 
-def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTags]:
-    """Return the tags with many values whose clusters would widen the interval of `sample` most."""
+def find_cluster_tags(
+    sample: Sample, column: MetricColumn, outcome_tags: Sequence[str] | None = None
+) -> Rounds[ClusterTags]:
+    """Return the tags with many values whose clusters would widen the interval of `sample` most.
+
+    `outcome_tags` are excluded. By default, they are those whose names and scores show an outcome.
+    """
     if sample.cluster_by is not None:
         return ClusterTags([], 0)
     magnitude = max(map(abs, column.observed_range)) or 1.0
@@ -42,14 +50,15 @@ def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTag
     scale = min(scale, sys.float_info.max)
     [sums] = yield [SliceSumsQuery(sample, scale, _MAX_VALUE_COUNT)]
     extremes = [int(score * scale) for score in column.observed_range]
+    sums = {tag: values for tag, values in sums.items() if len(values) > _MAX_FIXED_VALUE_COUNT}
+    if outcome_tags is None:
+        outcome_tags = [tag for tag in sums if _is_outcome(tag, sums[tag].values(), extremes)]
     # The squares of truncated and of very uneven tags are not comparable with the others.
     rankings: dict[tuple[bool, bool], list[tuple[float, int, str]]] = {}
     for tag, values in sums.items():
         test_count, total = map(sum, zip((0, 0), *values.values(), strict=True))
         size_squares = sum(count * count for count, _ in values.values())
-        if test_count < size_squares and len(values) > _MAX_FIXED_VALUE_COUNT:
-            if _is_outcome(tag, values.values(), extremes):
-                continue
+        if test_count < size_squares and tag not in outcome_tags:
             residuals = [part - count * total / test_count for count, part in values.values()]
             effective_count = test_count * test_count / size_squares
             variance = math.fsum(item * item for item in residuals) / (1 - 1 / effective_count)
@@ -57,7 +66,7 @@ def find_cluster_tags(sample: Sample, column: MetricColumn) -> Rounds[ClusterTag
             key = len(values) > _MAX_VALUE_COUNT, effective_count <= _MAX_FIXED_VALUE_COUNT
             rankings.setdefault(key, []).append((-square, -size_squares, tag))
     names = [tag for key in sorted(rankings) for *_, tag in sorted(rankings[key])[:_MAX_TAG_COUNT]]
-    return ClusterTags(names, sum(map(len, rankings.values())))
+    return ClusterTags(names, sum(map(len, rankings.values())), outcome_tags)
 
 
 def has_outcome_name(tag: str) -> bool:
@@ -68,14 +77,18 @@ def has_outcome_name(tag: str) -> bool:
 def _is_outcome(tag: str, sums: Collection[list[int]], extremes: list[int]) -> bool:
     """Return whether `tag` is named like an outcome, and all smaller values have one extreme.
 
-    Only the largest value may have other scores. `sums` has each value's test count and total.
+    The largest value must have many other scores. `sums` has each value's test count and total.
     They alone cannot tell an outcome from clusters that pass or fail whole.
     """
     if extremes[0] == extremes[1] or not has_outcome_name(tag):
         return False
-    *others, largest = sorted(sums)
-    rows = others if largest[0] > others[-1][0] else sums
-    return any(all(total == count * score for count, total in rows) for score in extremes)
+    *others, (largest_count, largest_total) = sorted(sums)
+    min_count = max(_MIN_DIFFERING_TEST_COUNT, _MIN_DIFFERING_SHARE * largest_count)
+    return largest_count > others[-1][0] and any(
+        abs(largest_total - largest_count * score) >= min_count * (extremes[1] - extremes[0])
+        and all(total == count * score for count, total in others)
+        for score in extremes
+    )
 
 
 def cover_clusters(
