@@ -14,8 +14,8 @@
 **Wrong guess.** The further fill alone seemed enough for comparisons. It is the worst for the estimate, not for the spread, and left a
 bound of means short by 0.0014. It remains the only cover where the sides have other worker IDs.
 
-**Open.** A few private failures beside replicated shards seem to show that a test's number of attempts predicts its score. So the
+**Cost.** A few private failures beside replicated shards seemed to show that a test's number of attempts predicts its score. So the
 fill with new tests lowered a bound by a median of 0.54 for about 4 omitted attempts of 1,200, before this change as after it.
-`tests/known_issues/test_private_failures_beside_replicas.py` shows it.
+That has [its own fix](private-failures-beside-replicas.md).
 
 **Test.** `tests/cli/test_expected_worker_tests.py`.

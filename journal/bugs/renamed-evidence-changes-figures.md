@@ -33,11 +33,25 @@ such as tens of thousands of workers that pass everything.
 were not built: a reading is a set of whole records, and n cloned shards have 2ⁿ of them. Ranking the rows of a comparison's union made
 workers' names matter, because a record of both runs is one row. It now ranks evidence sets.
 
-**Open: comparisons.** Each run is ranked alone, so that a comparison holds the bits of both results. Names order the records that only the
-other run distinguishes. That changed the interval of 2 of the 500 differences above, by under 1%; in one other case it was 8%.
-Not tried: a second fit of each run, ranked by the graph of both.
+## Comparisons
 
-**Open: pass@k.** For each test, its hash chooses one of a worker's re-executions as the attempt. That is unbiased, but three workers with two records on 50 tests
-had a pass@2 from 0.61 to 0.69, with a margin of 0.12. Not tried: the expectation over all choices, which takes a polynomial of degree k for each test.
+Each run was ranked alone, so names ordered the records that only the other run distinguishes. A comparison now fits a run with such ties a second time,
+ranked by one graph of both runs. Its results `a` and `b` keep their bits. For means, the second fit gives the covariance. For scores, it gives the readings
+of the difference, except that the estimate keeps its rule for attempts, so that the difference agrees with both results.
 
-**Tests.** `tests/pooling/test_renamed_evidence.py` and `test_canonical_order.py`, and `tests/known_issues/test_renamed_tests.py` for what is open.
+Renaming changed 7 of 1,200 comparisons of random runs, and 19 of 50 of a cloned run that passes everything. It now changes none.
+The second fit runs only if ties were ranked: an offline comparison of 4,200 means with 5% clones took 0.50 s of CPU time, from 0.33 s.
+
+A first version ranked run A before run B, so swapping the runs could have changed the choice. Each run now leads one ranking, and means use the lower covariance.
+
+One of the seven was a run's own interval. The bound on common IDs took the first of two equally central units. It now takes the most deviating and heaviest,
+and the lowest bound of up to 16 that still tie.
+
+## pass@k
+
+For each test, its hash chose one of a worker's re-executions as the attempt. Three workers with two records on 50 tests had a pass@2 from 0.61 to 0.69.
+The rate is now the expectation over all choices among the records with the most scores for the test. The subsets of k of h passes are the coefficient of xᵏ in (1 + x)ʰ,
+and the expectation of that polynomial is a product over workers. It costs O(k) for each score on which re-executions differ. The digest changed again:
+19 of its 30 runs have other pass rates.
+
+**Tests.** `tests/pooling/test_renamed_evidence.py`, `test_renamed_tests.py` and `test_canonical_order.py`.

@@ -30,8 +30,11 @@ commutes with a shift of the scores. From 100,000 draws, at the worst of eight v
 | Highest possible coverage, groups of 780 and 20 scores | 80% | 86% | 91% | 93% | 95% |
 | The same, one of 800 and ten of 20 | 94.3% | 99% | 100% | 100% | 100% |
 
-Counting the factor only if the lone worker deviates by 0.67, 1 or 1.96 standard errors covered 78%, 68% and 46% in that model. The explanation's
-first recommendation is to list the evidence by kind.
+Counting the factor only if the lone worker deviates by 0.67, 1 or 1.96 standard errors covered 78%, 68% and 46% in that model.
+
+**Fixed: the advice.** Only the explanation named the remedy. The result now has it in `width_advice` if flat lists add a quarter to the width, and the command
+line and the page show that. A new warning was rejected: the client of 0.3.0 decodes `warnings` as a closed set, so it would fail on the result.
+The test is `tests/pooling/means/test_width_advice.py`.
 
 ## One of a tag's eleven values has 80% of the tests: four attempts failed
 

@@ -186,6 +186,9 @@ class Result(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     cluster_count: int | None = None  # with `cluster_by`
     tag_conflict_count: int = 0  # (test, tag) pairs with several values, of the options' tags
     undeclared_cluster_tag: str | None = None  # causes `missing_cluster_tag` without `cluster_by`
+    # Of means: what narrows an interval that shared IDs of flat lists widen by a quarter.
+    # It is no warning, because the client of 0.3.0 rejects a result with an unknown one.
+    width_advice: str | None = None
 
 
 class VarianceShares(msgspec.Struct, frozen=True, kw_only=True):

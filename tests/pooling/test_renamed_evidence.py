@@ -80,7 +80,7 @@ def test_renaming_tests_changes_no_interval():
 
 @pytest.mark.parametrize("form", FORMS)
 def test_renaming_changes_no_figure_of_random_runs_with_ties(form):
-    for seed in range(80):
+    for seed in *range(80), 241:  # in the last run, two units are equally central
         original, renamed = (
             list_figures(draw_run(seed, form, prefix), branch_depth=None if seed % 4 else 0)
             for prefix in "ab"

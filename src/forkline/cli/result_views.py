@@ -116,6 +116,8 @@ def list_warnings(result: Result) -> list[str]:
         )
     if result.tag_conflict_count:
         warnings.append(f"records disagree on {format_count(result.tag_conflict_count, 'tag')}")
+    if result.width_advice:
+        warnings.append(result.width_advice)
     return warnings
 
 

@@ -12,7 +12,6 @@ from forkline.pooling.index import score_kernels as kernels
 from forkline.pooling.index.arrays import Array, allocate_empty, allocate_zeros
 from forkline.pooling.index.score_index import (
     CONTEXT,
-    FINGERPRINT,
     KEY_COUNT,
     MIN_REPEAT_COUNT,
     REPEATS_START,
@@ -90,6 +89,14 @@ def _allocate_cells(max_count: int) -> tuple[Array, Array]:
 
 
 @dataclass(frozen=True, eq=False)
+class Attempts:
+    """The output of `count_attempts`."""
+
+    counts: Array  # the scores and the fewest passes of each key
+    choices: Array  # among re-executions, sorted by key
+
+
+@dataclass(frozen=True, eq=False)
 class CellTable:
     """One metric under one grouping. The arrays other than `cells` have a row for each key."""
 
@@ -97,7 +104,6 @@ class CellTable:
     means: Array
     holders: Array
     order: tuple[Array, Array, Array]
-    log: ScoreLog
 
     @cached_property
     def is_held(self) -> Array:
@@ -106,8 +112,8 @@ class CellTable:
         return is_held
 
     @cached_property
-    def attempts(self) -> Array:
-        """The number of scores and of passes of each key."""
+    def attempts(self) -> Attempts:
+        """The scores and passes of each key, in one record of each worker."""
         (segments, _, workers), log = self.order, self.cells.log_arrays
         is_plain = np.maximum(log[0][segments, VALUES_START], log[0][segments, REPEATS_START]) < 0
         is_plain &= np.bincount(workers)[workers] == 1
@@ -116,10 +122,10 @@ class CellTable:
         kernels.count_passes(log, np.sort(segments[is_plain]), dense, counts)
         attempts = np.column_stack([counts >> 32, counts & (2**32 - 1)])
         others = tuple(column[~is_plain] for column in self.order)
-        hashes = self.log.key_words, self.log.summaries[others[0], FINGERPRINT].view(np.uint64)
+        choices = allocate_empty((int(log[0][others[0], KEY_COUNT].sum()), 4), np.int32)
         scratch = np.empty(len(dense)), allocate_zeros((len(self.means), 4), np.int32)
-        kernels.count_attempts(log, others, hashes, scratch, attempts)
-        return attempts
+        choices = choices[: kernels.count_attempts(log, others, scratch, attempts, choices)]
+        return Attempts(attempts, choices[np.argsort(choices[:, 0], kind="stable")])
 
     @cached_property
     def sole_groups(self) -> Array:
@@ -323,7 +329,7 @@ class SelectedScores:
             log_arrays = self._replace_reexecutions(log_arrays, is_metric, rule)
         columns = means, holders, is_known
         kernels.build_cells(log_arrays, order, cells, columns, scratch)
-        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order, self.log)
+        table = CellTable(Cells(*cells, log_arrays, max_key_count), means, holders, order)
         return self._discard_retries(metric, table, rule) if isinstance(rule, RetryRule) else table
 
     def count_differing_scores(self, query: DifferingScoresQuery) -> Array:
@@ -382,6 +388,9 @@ class SelectedScores:
         extremes = np.full(self.key_count, -np.inf)
         kernels.find_extremes(log_arrays, segments, sign, buffer, extremes)
         firsts = self.build_table(metric, rule.records, log_arrays[-1])
+        if (limit := rule.score_limit) is not None:
+            shares = firsts.holders[:, kernels.WORKER_COUNT] / rule.min_worker_count
+            extremes = sign * (limit + shares * (firsts.means - limit))
         has_firsts = firsts.holders[:, kernels.WORKER_COUNT] >= rule.min_worker_count
         means = np.where(table.is_held, np.where(has_firsts, firsts.means, sign * extremes), 0) + 0
         cells = table.cells.allocate_subset(count := int(table.cells.count_by_group().sum()))

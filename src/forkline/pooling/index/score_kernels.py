@@ -351,32 +351,44 @@ def count_passes(log: Any, segments: Any, dense: Any, counts: Any) -> None:
 
 
 @compile_kernel
-def count_attempts(log: Any, order: Any, hashes: Any, scratch: Any, attempts: Any) -> None:
-    """Count each test's scores and passes, in one record of each worker.
+def count_attempts(log: Any, order: Any, scratch: Any, attempts: Any, choices: Any) -> int:
+    """Count each test's scores and its fewest passes, in one record of each worker.
 
-    A hash of the test and of the record's scores, both in `hashes`, chooses among re-executions.
+    That is any of the worker's records with the most scores for the test. If their passes differ,
+    each gets a row in `choices`: the key, the worker, and its passes and failures above the fewest.
+    Returns the number of those rows.
     """
     segments, _, workers = order
-    key_words, fingerprints = hashes
-    buffer, states = scratch  # the last worker, and the hash, scores and passes of its choice
-    for index in range(len(segments)):
-        segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
-        repeats_start, worker = segment[REPEATS_START], workers[index] + 1
-        record_hash = multiply_fold(fingerprints[index] ^ SHARED_SEED[0], SHARED_SEED[1])
-        for i in range(len(means)):
-            key = get_key(log[1], segment, i)
-            state = states[key]
-            priority = np.int32(multiply_fold(record_hash ^ key_words[key, 0], SHARED_SEED[2]))
-            if state[0] != worker:
-                state[0], state[1], state[2], state[3] = worker, priority, 0, 0
-            if priority >= state[1]:
-                # In `FilledScores`, a start of -n marks values that are means of n repeats.
-                count = log[4][repeats_start + i] if repeats_start >= 0 else -repeats_start
-                count = min(count, log[5])
-                pass_count = int(means[i] * count + 0.5)
-                attempts[key, 0] += count - state[2]
-                attempts[key, 1] += pass_count - state[3]
-                state[1], state[2], state[3] = priority, count, pass_count
+    buffer, states = scratch  # the last worker, its most scores, and their fewest and most passes
+    start = choice_count = 0
+    while start < len(segments):
+        end, worker = _find_run_end(workers, start, len(segments)), workers[start] + 1
+        for step in range(min(2, end - start)):
+            for index in range(start, end):
+                segment, means = log[0][segments[index]], _load_means(log, segments[index], buffer)
+                repeats_start = segment[REPEATS_START]
+                for i in range(len(means)):
+                    key = get_key(log[1], segment, i)
+                    # In `FilledScores`, a start of -n marks values that are means of n repeats.
+                    count = log[4][repeats_start + i] if repeats_start >= 0 else -repeats_start
+                    count, state = min(count, log[5]), states[key]
+                    pass_count = int(means[i] * count + 0.5)
+                    if state[0] != worker:
+                        state[0], state[1], state[2], state[3] = worker, 0, 0, 0
+                    if step == 0 and count >= state[1]:
+                        fewest = most = pass_count
+                        if count == state[1]:
+                            fewest, most = min(fewest, state[2]), max(most, state[3])
+                        attempts[key, 0] += count - state[1]
+                        attempts[key, 1] += fewest - state[2]
+                        state[1], state[2], state[3] = count, fewest, most
+                    elif count == state[1] and state[2] < state[3]:
+                        row = choices[choice_count]
+                        row[0], row[1] = key, worker
+                        row[2], row[3] = pass_count - state[2], state[3] - pass_count
+                        choice_count += 1
+        start = end
+    return choice_count
 
 
 @compile_kernel
@@ -388,6 +400,57 @@ def rate_attempts(tests: Any, attempts: Any, drawn_count: int, needs_all: bool, 
         for drawn in range(drawn_count):
             fraction *= max(0, hit_count - drawn) / (count - drawn)
         rates[test] = fraction if needs_all else 1 - fraction
+
+
+@compile_kernel
+def rate_choices(
+    choices: Any, attempts: Any, needs_all: bool, polynomials: Any, rates: Any
+) -> None:
+    """Write the expectation of `rate_attempts` over `choices`, which are sorted by key and worker.
+
+    The three scratch rows of `polynomials` have degree k. The subsets of k of h hits are the
+    coefficient of x**k in (1 + x)**h, and the expectation of that is a product over workers.
+    """
+    product, drawn_count, start = polynomials[0], polynomials.shape[1] - 1, 0
+    while start < len(choices):
+        test, end = choices[start, 0], _find_run_end(choices[:, 0], start, len(choices))
+        count, pass_count = attempts[test, 0], attempts[test, 1]
+        if count < drawn_count:
+            start = end
+            continue
+        scale, failure_count = drawn_count / count, count - pass_count  # it prevents overflow
+        for degree in range(drawn_count + 1):
+            product[degree] = degree == 0
+        while start < end:
+            worker_end = _find_run_end(choices[:, 1], start, end)
+            _multiply_by_mean_power(polynomials, choices[start:worker_end, 3 - needs_all], scale)
+            failure_count -= choices[start, 2] + choices[start, 3]
+            start = worker_end
+        hit_count = pass_count if needs_all else failure_count
+        total, hit_subsets, all_subsets = product[drawn_count], 1.0, 1.0
+        for drawn in range(drawn_count):
+            hit_subsets *= scale * max(0, hit_count - drawn) / (drawn + 1)
+            all_subsets *= scale * (count - drawn) / (drawn + 1)
+            total += hit_subsets * product[drawn_count - drawn - 1]
+        fraction = min(1.0, total / all_subsets)
+        rates[test] = fraction if needs_all else 1 - fraction
+
+
+@compile_inline_helper
+def _multiply_by_mean_power(polynomials: Any, exponents: Any, scale: float) -> None:
+    """Multiply `polynomials[0]` by the mean of (1 + `scale` * x)**e over `exponents`."""
+    product, term, total = polynomials[0], polynomials[1], polynomials[2]
+    for degree in range(len(total)):
+        total[degree] = 0.0
+    for index in range(len(exponents)):
+        _copy_values(product, term)
+        for _ in range(exponents[index]):
+            for degree in range(len(term) - 1, 0, -1):
+                term[degree] += scale * term[degree - 1]
+        for degree in range(len(term)):
+            total[degree] += term[degree]
+    for degree in range(len(total)):
+        product[degree] = total[degree] / len(exponents)
 
 
 @compile_kernel

@@ -13,7 +13,7 @@ from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.cell_table import Cells, CellTable, SelectedScores
 from forkline.pooling.index.filled_scores import FilledScores
 from forkline.pooling.index.key_table import find_keys
-from forkline.pooling.index.score_graph import hash_neighbors, list_edges
+from forkline.pooling.index.score_graph import hash_ids, hash_neighbors, list_edges
 from forkline.pooling.index.tag_table import TagColumn
 from forkline.pooling.queries import MergedQuery
 from forkline.pooling.scores import score_queries as queries
@@ -75,9 +75,10 @@ class ScoreSnapshot:
                 case queries.ReferenceScoresQuery():
                     return self.selection.compare_references(query)
                 case queries.NeighborHashesQuery():
-                    return hash_neighbors(self.selection, query)
+                    return hash_neighbors(self.selection, query, self._hash_other_ids(query, []))
                 case queries.ScoreEdgesQuery():
-                    return list_edges(self.selection, query)
+                    other_hashes = self._hash_other_ids(query.records, query.tag_names)
+                    return list_edges(self.selection, query, other_hashes)
                 case queries.RepeatLimitQuery():
                     is_selected = self._select_tests(query.sample)
                     return self.selection.find_repeat_limit(query.sample.metric, is_selected)
@@ -119,6 +120,12 @@ class ScoreSnapshot:
     def _join_column(self, other_column: Array, missing: float) -> Array:
         """Return the other run's value for each key of this run."""
         return np.append(other_column, other_column.dtype.type(missing)).take(self._other_keys)
+
+    def _hash_other_ids(self, query: queries.NeighborHashesQuery, tag_names: list[str]) -> Array:
+        if query.other is None:
+            return np.zeros(1, np.uint64)
+        assert self._other
+        return self._join_column(hash_ids(self._other, query.other, tag_names)[0], 0)
 
     def _get_table(self, sample: Sample) -> CellTable:
         table = self.selection.get_table(sample.metric, sample.grouping)
@@ -168,7 +175,7 @@ class ScoreSnapshot:
             is_shared = branches.holders[:, kernels.WORKER_COUNT] > 1
             is_selected = is_selected & (is_shared == (sample.sharing == "shared"))
         if sample.attempt_count:
-            is_selected = is_selected & (table.attempts[:, 0] >= sample.attempt_count)
+            is_selected = is_selected & (table.attempts.counts[:, 0] >= sample.attempt_count)
         return is_selected
 
     def _get_values(self, sample: Sample, subset: _Subset) -> Array:
@@ -176,9 +183,10 @@ class ScoreSnapshot:
             return self._get_base(sample)[1]
         attempts, values = self._get_table(sample).attempts, np.zeros(self.selection.key_count)
         tests = np.flatnonzero(subset.is_selected) if subset.tests is None else subset.tests
-        kernels.rate_attempts(
-            tests, attempts, sample.attempt_count, sample.needs_all_attempts, values
-        )
+        count, needs_all = sample.attempt_count, sample.needs_all_attempts
+        kernels.rate_attempts(tests, attempts.counts, count, needs_all, values)
+        polynomials = np.empty((3, count + 1))
+        kernels.rate_choices(attempts.choices, attempts.counts, needs_all, polynomials, values)
         return values
 
     def _build_subset(self, sample: Sample) -> _Subset:
@@ -313,7 +321,7 @@ class ScoreSnapshot:
         return KeyedSums.merge(parts)
 
     def _count_attempts(self, sample: Sample) -> KeyedSums:
-        counts, pass_counts = self._get_table(sample).attempts[self._select_tests(sample)].T
+        counts, pass_counts = self._get_table(sample).attempts.counts[self._select_tests(sample)].T
         columns = np.ones(len(counts)), pass_counts, pass_counts == counts
         sums = np.column_stack([np.bincount(counts, column) for column in columns])
         keys = np.flatnonzero(sums[:, 0])

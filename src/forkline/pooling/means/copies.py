@@ -47,13 +47,18 @@ _MAX_OMITTED_FRACTION, _MAX_OMITTED_SHIFT = 0.002, 0.15
 _MAX_LAYER_COUNT, _MAX_STEP_COUNT, _MAX_READ_COUNT = 4, 64, 2**24
 
 
-def list_readings(columns: RecordColumns, branch_depth: int | None) -> Rounds[list[Units]]:
-    """Return the units of the estimate, then those of each reading that differs from them."""
+def list_readings(
+    columns: RecordColumns, branch_depth: int | None, ranks: Integers | None = None
+) -> Rounds[list[Units]]:
+    """Return the units of the estimate, then those of each reading that differs from them.
+
+    `ranks` order tied records. The default is the ranking of `columns` alone.
+    """
     # A copy has the tests of its original, and may have other IDs of its own.
     views, sizes = {ALL_KINDS_MASK: columns.evidence_set_indexes}, columns.view_sizes
     if ((sizes[TEST_CASE_MASK] > 0) & (sizes[TEST_CASE_MASK] < sizes[ALL_KINDS_MASK])).any():
         views[TEST_CASE_MASK] = columns.test_set_indexes
-    ties = TieBreaker(columns)
+    ties = TieBreaker(columns, ranks)
     tasks: list[Rounds[Any]] = [_list_flat_covers(ties, branch_depth)]
     tasks += [_list_covers(ties, mask, sets, branch_depth) for mask, sets in views.items()]
     (flat_sets, flat_covers), *searches = yield from gather_rounds(tasks)

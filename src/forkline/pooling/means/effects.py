@@ -14,6 +14,7 @@ from forkline.pooling.means.arithmetic import (
     compute_inflation,
     compute_mean,
     normalize_weights,
+    round_levels,
     sum_by_group,
     sum_ordered,
 )
@@ -28,6 +29,7 @@ from forkline.records.record_layout import UNSPECIFIED_KIND_MASK
 # Below this, a difference of correlations is rounding error.
 _MIN_CORRELATION = 1e-9
 _NEGLIGIBLE_FRACTION = 0.02  # of the variance, and so 1% of the width
+_MAX_CENTRAL_UNIT_COUNT = 16  # each takes one query
 
 
 @dataclass(frozen=True)
@@ -182,6 +184,18 @@ def _measure_overlap_effect(
     return effect
 
 
+def _bound_common_ids(view: View, keys: list[Floats]) -> Rounds[int]:
+    """Return the fewest IDs that a most central unit shares with any other.
+
+    Those units have the highest `keys`, the last key first, so that no name breaks a tie.
+    """
+    indexes = central = np.arange(len(view.rows))
+    for levels in map(round_levels, keys[::-1]):
+        central = central[levels[central] == levels[central].max()]
+    vectors = (np.where(indexes == unit, 1.0, 0.0) for unit in central[:_MAX_CENTRAL_UNIT_COUNT])
+    return round(float(np.min((yield from gather_rounds(map(view.multiply_overlaps, vectors))))))
+
+
 def _measure_crossed_effect(
     view: View, weights: Floats, residuals: Floats, branches: Integers
 ) -> Rounds[tuple[Effect | None, float]]:
@@ -194,12 +208,9 @@ def _measure_crossed_effect(
     totals = yield from view.multiply_correlations(weights)
     if totals.min() >= 1 - _MIN_CORRELATION or (totals <= weights + _MIN_CORRELATION).all():
         return None, 0.0
-    # No more IDs are common than the most central unit shares with any other.
-    central = np.zeros(len(weights))
-    central[np.argmax(totals)] = 1.0
-    id_counts = yield from view.multiply_overlaps(central)
+    common_count = yield from _bound_common_ids(view, [weights, np.abs(residuals), totals])
     factor = sum_ordered(weights / np.sqrt(view.sizes))
-    common = min(round(id_counts.min()) * factor * factor, float(totals.min()))
+    common = min(common_count * factor * factor, float(totals.min()))
     cluster_weights = np.clip((totals - common) / (1 - common), weights, 1.0)
     largest_count = round(len(weights) * float(cluster_weights.max()))
     is_private = (cluster_weights <= weights + _MIN_CORRELATION / (1 - common)).all()

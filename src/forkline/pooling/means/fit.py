@@ -104,6 +104,15 @@ def fit_records(columns: RecordColumns, options: MethodOptions) -> Rounds[Fit]:
     return replace(fit, readings=tuple(readings), distinct_evidence=distinct_evidence)
 
 
+def fit_estimate(columns: RecordColumns, options: MethodOptions, ranks: Integers) -> Rounds[Fit]:
+    """Return `fit_records` without its readings, and with tied records ordered by `ranks`."""
+    workers, depth = list_worker_identities(columns)[0], options.branch_depth
+    units, *_ = yield from list_readings(replace(columns, worker_indexes=workers), depth, ranks)
+    nodes = columns.node_indexes[units.rows]
+    nodes = list_branchings(nodes, columns.node_parents, depth, units.sample_counts)[0]
+    return (yield from _fit_units(columns, units, nodes, options))
+
+
 def _fit_batches(columns: RecordColumns, options: MethodOptions) -> Rounds[list[Fit]]:
     batches = yield from find_batches(columns)
     return [] if batches is None else (yield from _fit_readings(columns, batches, options))

@@ -8,15 +8,20 @@ from numpy.typing import NDArray
 from forkline.pooling.differences import combine_margins, get_verdict
 from forkline.pooling.means.arithmetic import (
     compute_critical_value,
+    has_ties,
     hash_keys,
     round_levels,
     sum_ordered,
 )
-from forkline.pooling.means.fit import Fit
+from forkline.pooling.means.fit import Fit, fit_estimate
 from forkline.pooling.means.interval import Margins, build_interval, compute_margins
 from forkline.pooling.means.pairing import Side, compute_covariance
 from forkline.pooling.means.statistics import pool_means
-from forkline.pooling.means.tie_breaks import EvidenceOverlaps, rank_records
+from forkline.pooling.means.tie_breaks import (
+    ComparedEvidenceOverlaps,
+    rank_compared_records,
+    rank_records,
+)
 from forkline.pooling.queries import (
     DistinctQuery,
     Integers,
@@ -51,12 +56,9 @@ def compute_mean_comparison(
     )
     common_id_count, common_test_count = (counts_a + counts_b - union_counts).tolist()
     confidence = options.confidence
-    side_a, side_b = yield from route_queries(
-        _UNION_SIDE, _build_sides(union, runs, (fit_a, fit_b))
-    )
-    covariance = yield from route_queries(
-        _UNION_SIDE, compute_covariance(union, side_a, side_b, confidence)
-    )
+    pairs = yield from _list_fit_pairs(union, runs, [fit_a, fit_b], options)
+    tasks = (_compute_pair_covariance(union, runs, pair, confidence) for pair in pairs)
+    covariance = min((yield from route_queries(_UNION_SIDE, gather_rounds(tasks))))
     difference = fit_a.moments.mean - fit_b.moments.mean
     a, b = compute_margins(fit_a, confidence), compute_margins(fit_b, confidence)
     correlation = 0.0
@@ -70,7 +72,7 @@ def compute_mean_comparison(
     only_a, only_b = (int(counts[1]) - common_test_count for counts in (counts_a, counts_b))
     omitted: list[OmittedTests | None] = [None, None]
     for side, (count, fit, other_fit) in enumerate(
-        [(only_b, fit_a, fit_b), (only_a, fit_b, fit_a)]
+        [(only_b, fit_a, pairs[-1][1]), (only_a, fit_b, pairs[0][0])]
     ):
         if count:
             share = yield from route_queries(
@@ -128,20 +130,58 @@ def _count_ids(union: RecordColumns, columns: RecordColumns) -> Rounds[Integers]
     return np.array([count for count, _ in answers])
 
 
+def _list_fit_pairs(
+    union: RecordColumns, runs: Sequence[RecordColumns], fits: list[Fit], options: PoolingOptions
+) -> Rounds[list[list[Fit]]]:
+    """Return fits in which both runs, and no name, choose which tied records stand for units.
+
+    If there is a choice, each run leads one ranking, so that swapping the runs changes nothing.
+    """
+    keys = [(run.estimates, run.precisions, run.sample_counts) for run in runs]
+    sides = [
+        side
+        for side, run in enumerate(runs)
+        if len(fits[side].units.rows) < len(run.estimates) and has_ties(*keys[side])
+    ]
+
+    def fit_pair(first: int, second: int) -> Rounds[list[Fit]]:
+        a, b, pair = runs[first], runs[second], fits.copy()
+        rows = _find_union_rows(union, np.concatenate([a.record_ids, b.record_ids]))
+        overlaps = ComparedEvidenceOverlaps.from_rows(union, rows)
+        all_keys = [*map(np.concatenate, zip(keys[first], keys[second], strict=True))]
+        rounds = rank_compared_records(a, b, all_keys, overlaps)
+        ranks = yield from route_queries(_UNION_SIDE, rounds)
+        # Both runs prefer the same evidence sets, so that their units stay paired.
+        set_ranks = np.zeros_like(ranks)
+        np.maximum.at(set_ranks, overlaps.set_indexes, ranks)
+        ranks = np.argsort(np.lexsort((ranks, set_ranks[overlaps.set_indexes])))
+        parts = np.split(ranks, [len(a.estimates)])
+        for side in sides:
+            task = fit_estimate(runs[side], options.select_side(side), parts[side != first])
+            pair[side] = yield from route_queries(side, task)
+        return pair
+
+    return (yield from gather_rounds([fit_pair(0, 1), fit_pair(1, 0)])) if sides else [fits]
+
+
+def _compute_pair_covariance(
+    union: RecordColumns, runs: Sequence[RecordColumns], fits: Sequence[Fit], confidence: float
+) -> Rounds[float]:
+    side_a, side_b = yield from _build_sides(union, runs, fits)
+    return (yield from compute_covariance(union, side_a, side_b, confidence))
+
+
 def _build_sides(
     union: RecordColumns, runs: Sequence[RecordColumns], fits: Sequence[Fit]
 ) -> Rounds[list[Side]]:
     rows = [_find_union_rows(union, runs[n].record_ids[fits[n].units.rows]) for n in (0, 1)]
     levels = [round_levels(fit.design.variances) for fit in fits]
-    # Evidence sets are ranked, because names decide whether a record of both runs is one row.
-    all_rows, sides = np.concatenate(rows), np.repeat([0, 1], list(map(len, rows)))
-    keys = (union.evidence_set_indexes * len(union.estimates) + union.test_set_indexes)[all_rows]
-    _, firsts, sets = np.unique(keys, return_index=True, return_inverse=True)
+    overlaps = ComparedEvidenceOverlaps.from_rows(union, np.concatenate(rows))
+    sets, sides = overlaps.set_indexes, np.repeat([0, 1], list(map(len, rows)))
 
     def build_side(side: int) -> Rounds[Side]:
-        colors = np.zeros(len(firsts), np.uint64)
-        np.add.at(colors, sets, hash_keys(np.concatenate(levels), sides == side))
-        ranks = yield from rank_records([colors], EvidenceOverlaps(union, all_rows[firsts]))
+        colors = overlaps.sum_colors(hash_keys(np.concatenate(levels), sides == side))
+        ranks = yield from rank_records([colors], overlaps.distinct)
         order = np.lexsort((levels[side], ranks[sets[sides == side]]))
         return Side(fits[side], rows[side], np.argsort(order))
 

@@ -47,7 +47,7 @@ def list_recommendations(
             " with a list of repeats for each test.",
         ),
     ]
-    candidates += [("fix_kinds", x, _describe_kind_change(kind)) for kind, x in kind_shares.items()]
+    candidates += [("fix_kinds", x, describe_kind_change(kind)) for kind, x in kind_shares.items()]
     return [
         Recommendation(action=action, variance_share=share, message=message)
         for action, share, message in sorted(candidates, key=lambda item: -item[1])
@@ -55,7 +55,8 @@ def list_recommendations(
     ]
 
 
-def _describe_kind_change(kind: str) -> str:
+def describe_kind_change(kind: str) -> str:
+    """Return the change that removes the effect of shared IDs of `kind` from the interval."""
     if kind == FLAT_KIND:
         return (
             "Workers share IDs that may be prompts or models. If the run measures these and no"

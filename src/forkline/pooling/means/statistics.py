@@ -21,6 +21,8 @@ from forkline.pooling.means.interval import (
     compute_evidence_margins,
     compute_margins,
 )
+from forkline.pooling.means.recommendations import describe_kind_change
+from forkline.pooling.means.views import FLAT_KIND
 from forkline.pooling.queries import RecordColumns, Rounds
 from forkline.pooling.worker_layout import describe_mean_workers
 from forkline.records.set_digest import hash_sorted_ids
@@ -38,7 +40,7 @@ from forkline.schema import MethodOptions
 _MIN_EXPECTED_Q = 1e-7
 _SAME_WEIGHTS_TOLERANCE = 1e-10
 
-_MAX_UNREPORTED_ATTEMPT_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
+_MAX_UNREPORTED_SHARE = 0.36  # of the squared width; it makes the interval a quarter wider
 
 
 def build_empty_result(columns: RecordColumns) -> Result:
@@ -82,7 +84,7 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
     warnings: dict[ResultWarning, bool] = {
         "unknown_spread": fit.score_variances.is_unknown,
         "informative_branch_size": any(map(_has_informative_sizes, (fit, *fit.readings))),
-        "unequal_repeats": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_ATTEMPT_SHARE,
+        "unequal_repeats": compute_attempt_share(fit, 0.95) > _MAX_UNREPORTED_SHARE,
     }
     return fit, msgspec.structs.replace(
         build_empty_result(columns),
@@ -100,11 +102,17 @@ def pool_means(columns: RecordColumns, options: MethodOptions) -> Rounds[tuple[F
         score_model=fit.scale.model,
         score_range=fit.scale.bounds,
         warnings=tuple(name for name, applies in warnings.items() if applies),
+        width_advice=_build_width_advice(fit),
         worker_layout=(
             describe_mean_workers(columns, options, fit) if columns.needs_worker_layout else None
         ),
         sensitivity=_measure_sensitivity(fit, confidence),
     )
+
+
+def _build_width_advice(fit: Fit) -> str | None:
+    share = compute_variance_shares(fit, 0.95)[1].get(FLAT_KIND, 0.0)
+    return describe_kind_change(FLAT_KIND) if share > _MAX_UNREPORTED_SHARE else None
 
 
 def _has_informative_sizes(fit: Fit) -> bool:

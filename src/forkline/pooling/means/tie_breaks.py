@@ -43,16 +43,44 @@ class Overlaps(Protocol):
         """Return the edges between the listed records and their IDs, or none if there are many."""
 
 
+@dataclass(frozen=True)
+class Ranking:
+    """The rank of each record."""
+
+    ranks: Integers
+    may_have_symmetry: bool  # one that exchanges IDs, which another run can distinguish
+
+
 def rank_records(
     keys: Sequence[Array], overlaps: Overlaps, edges: Sequence[Integers] = ()
 ) -> Rounds[Integers]:
     """Rank records pseudo-randomly, by the ranks of their `keys`, by `overlaps` and by `edges`."""
+    return (yield from compute_ranking(keys, overlaps, edges)).ranks
+
+
+def rank_compared_records(
+    a: RecordColumns, b: RecordColumns, keys: Sequence[Array], overlaps: Overlaps
+) -> Rounds[Integers]:
+    """Rank the records of `a` and then of `b` in one graph, in which the runs share only IDs."""
+    counts, node_count = [len(a.estimates), len(b.estimates)], len(a.node_parents)
+    parents_b = np.where(b.node_parents > 0, b.node_parents + node_count, 0)
+    nodes = np.r_[a.node_indexes, b.node_indexes + node_count]
+    edges = [link_paths(nodes, np.r_[a.node_parents, parents_b])]
+    if isinstance(overlaps, ComparedEvidenceOverlaps):  # a scored worker is its path
+        edges.append(link_groups(np.r_[a.worker_indexes, b.worker_indexes + counts[0]], 1))
+    return rank_records([np.repeat([0, 1], counts), *keys], overlaps, edges)
+
+
+def compute_ranking(
+    keys: Sequence[Array], overlaps: Overlaps, edges: Sequence[Integers]
+) -> Rounds[Ranking]:
+    """Return the ranks of `rank_records`, and whether names may have ordered any of them."""
     colors = hash_keys(*(np.unique(key, return_inverse=True)[1] for key in keys))
     contents, class_count = overlaps.contents, 0
     for index in range(_MAX_REFINEMENT_COUNT + 1):
         _, firsts, classes = np.unique(colors, return_index=True, return_inverse=True)
         if len(firsts) == len(classes):
-            return classes
+            return Ranking(classes, False)
         is_tied = np.bincount(classes, contents != contents[firsts][classes])[classes] > 0
         if not is_tied.any() or len(firsts) == class_count or index == _MAX_REFINEMENT_COUNT:
             break
@@ -60,14 +88,14 @@ def rank_records(
         colors = hash_keys(colors, (yield from overlaps.hash_neighbors(colors)))
     table = np.concatenate([*edges, link_groups(contents, 0)])
     if not is_tied.any():
-        return rank_vertices(colors, table)
+        return Ranking(rank_vertices(colors, table), False)
     # Where the graph leaves a choice, `contents` decide, so that the names of workers do not.
     numbers = rank_vertices(hash_keys(colors, contents), table)
     is_small = len(colors) <= _MAX_SMALL_RECORD_COUNT
     table = np.concatenate([table, (yield from overlaps.list_edges(is_tied | is_small))])
     is_record = table[:, 0] >= 0
     table[is_record, 0] = numbers[table[is_record, 0]]
-    return rank_vertices(colors[np.argsort(numbers)], table)[numbers]
+    return Ranking(rank_vertices(colors[np.argsort(numbers)], table)[numbers], True)
 
 
 def link_groups(groups: Array, label: int) -> Integers:
@@ -137,6 +165,40 @@ class EvidenceOverlaps:
         numbers, members = np.divmod(pairs, len(hashes))
         labels = hash_keys(sets.sums[numbers, 0], np.array(view)).view(np.int64)
         return np.column_stack([indexes[members], _number_vertices(numbers, 4 + view), labels])
+
+
+@dataclass(frozen=True)
+class ComparedEvidenceOverlaps:
+    """The `Overlaps` of two runs' records, each of which has the IDs of one row of `distinct`."""
+
+    distinct: EvidenceOverlaps
+    set_indexes: Integers  # of each record, in `distinct.rows`
+
+    @classmethod
+    def from_rows(cls, union: RecordColumns, rows: Integers) -> "ComparedEvidenceOverlaps":
+        """Group `rows` by evidence, since names decide whether a record of both runs is one row."""
+        keys = (union.evidence_set_indexes * len(union.estimates) + union.test_set_indexes)[rows]
+        _, firsts, set_indexes = np.unique(keys, return_index=True, return_inverse=True)
+        return cls(EvidenceOverlaps(union, rows[firsts]), set_indexes)
+
+    @property
+    def contents(self) -> Array:
+        return self.distinct.contents[self.set_indexes]
+
+    def sum_colors(self, colors: Array) -> Array:
+        """Return the sum of the records' `colors` for each evidence set, modulo 2**64."""
+        sums = np.zeros(len(self.distinct.rows), np.uint64)
+        np.add.at(sums, self.set_indexes, colors)
+        return sums
+
+    def hash_neighbors(self, colors: Array) -> Rounds[Array]:
+        return (yield from self.distinct.hash_neighbors(self.sum_colors(colors)))[self.set_indexes]
+
+    def list_edges(self, is_listed: Array) -> Rounds[Integers]:
+        edges = yield from self.distinct.list_edges(np.bincount(self.set_indexes, is_listed) > 0)
+        edges[:, 0], records = _number_vertices(edges[:, 0], 2), np.flatnonzero(is_listed)
+        targets = _number_vertices(self.set_indexes[records], 2)
+        return np.vstack([edges, np.column_stack([records, targets, np.full_like(records, 2)])])
 
 
 @dataclass

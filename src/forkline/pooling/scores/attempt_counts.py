@@ -17,13 +17,16 @@ from forkline.pooling.queries import Floats, Integers, Rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
-from forkline.pooling.scores.sample_fit import compute_unit
+from forkline.pooling.scores.sample_fit import SampleFit, compute_unit, cover_alternatives
 from forkline.pooling.scores.score_queries import Grouping, RetryRule, Sample, Totals
 
 SIGNIFICANCE = 0.001
 # A test belongs to a shared suite if most of the records with a private test hold it, within these
 # limits on their number.
 _MIN_SUITE_HOLDER_COUNT, _MAX_SUITE_HOLDER_COUNT = 3, 16
+_MAX_STOPPED_SHARE = 0.1  # of tests with at most half of the attempts, for `_list_completions`
+# With fewer tests, an allowance for the variance between attempts hides too many retries.
+_MIN_LARGE_TEST_COUNT = 50
 
 
 @dataclass(frozen=True)
@@ -70,13 +73,17 @@ def analyze_attempt_counts(
     suite_count = min(max(majority, _MIN_SUITE_HOLDER_COUNT), _MAX_SUITE_HOLDER_COUNT)
     sums = yield from sum_attempts(grouping, originals)
     # Retried tests can average as much as the others, but then they differ among themselves.
-    slope_z_score = max((_compute_slope_z_score(sums, suite_count, n) for n in (1, 2)), key=abs)
+    is_large = totals.test_count >= _MIN_LARGE_TEST_COUNT
+    noise = _estimate_attempt_variance(column, sums, center, unit) if is_large else 0.0
+    z_scores = (_compute_slope_z_score(sums, suite_count, n, noise) for n in (1, 2))
+    slope_z_score = max(z_scores, key=abs)
     value = compute_critical_value(1 - SIGNIFICANCE, free_count := max(1, totals.test_count - 2))
     limit = value * math.sqrt((free_count + 2) / (free_count + value * value))  # as a z score
     if not has_retries and abs(slope_z_score) <= limit:
         return None, []
 
     extremes = [RetryRule(originals, suite_count, is_highest) for is_highest in (False, True)]
+    completions = _list_completions(column, sums, grouping)
     # A retry has no private test, and fewer tests than the attempt before it.
     ranks = np.where(has_private_test, 0, 1 + run.test_counts.max() - run.test_counts)
     order = replace(run, attempt_rule=extremes[0]).build_factor("branches", ranks).grouping
@@ -89,11 +96,62 @@ def analyze_attempt_counts(
         return RetryRule(firsts, 1), [extremes[slope_z_score > 0]]
     design_effect = _compute_design_effect(column, new_counts[column.positions] > 0)
     is_predictive = abs(slope_z_score) > limit * math.sqrt(design_effect)
-    return None, extremes if has_retries or is_predictive else []
+    if has_retries:
+        return None, extremes
+    return None, [*extremes, *completions] if is_predictive else []
 
 
-def _compute_slope_z_score(sums: _AttemptSums, suite_count: int, min_attempt_count: int) -> float:
-    """Correlate the tests' means with their attempts, apart from the differences between suites."""
+def _list_completions(column: MetricColumn, sums: _AttemptSums, whole: Grouping) -> list[RetryRule]:
+    """Bound the mean if every test had the most attempts, which no stopping rule can bias.
+
+    That assumes that later attempts are like the first, which only records with both a private and
+    a repeated test can refute.
+    """
+    max_count = int(sums.attempt_counts.max())
+    is_stopped = 2 * sums.attempt_counts <= max_count
+    if (
+        compute_mean(sums.test_counts, is_stopped.astype(np.float64)) > _MAX_STOPPED_SHARE
+        or not sums.first_counts[~is_stopped].any()
+    ):
+        return []
+    return [
+        RetryRule(whole, max_count, bool(index), float(score))
+        for index, score in enumerate(column.observed_range)
+    ]
+
+
+def cover_attempt_rules(*fits: SampleFit | None) -> SampleFit | None:
+    """Cover one sample's fit under each rule. Completions replace wider extremes."""
+    extremes, completions = pairs = list[SampleFit](), list[SampleFit]()
+    for fit in fits:
+        if fit and isinstance(rule := fit.sums.query.sample.grouping.attempt_rule, RetryRule):
+            pairs[rule.score_limit is not None].append(fit)
+    omitted = []
+    if len(extremes) == len(completions) == 2:
+        omitted = max(pairs, key=lambda pair: abs(pair[1].mean - pair[0].mean))
+    return cover_alternatives(*(fit for fit in fits if not any(fit is item for item in omitted)))
+
+
+def _estimate_attempt_variance(
+    column: MetricColumn, sums: _AttemptSums, center: float, unit: float
+) -> float:
+    """Return the variance between the attempts at one test, in multiples of `unit` squared."""
+    counts = column.test_counts.astype(np.float64)
+    squares = counts * np.square((column.compute_estimates() - center) / unit)
+    squares += column.summaries[:, SQUARED_DEVIATIONS] / unit / unit
+    attempt_count = sum_ordered(sums.attempt_counts * sums.test_counts)
+    total = sum_ordered(squares) / sum_ordered(counts) * attempt_count
+    within = max(0.0, total - sum_ordered(sums.attempt_counts * sums.squares))
+    return within / max(1.0, attempt_count - sum_ordered(sums.test_counts))
+
+
+def _compute_slope_z_score(
+    sums: _AttemptSums, suite_count: int, min_attempt_count: int, noise: float
+) -> float:
+    """Correlate the tests' means with their attempts, apart from the differences between suites.
+
+    `noise` is the variance between attempts, of which a test with few attempts retains more.
+    """
     suites = sums.first_counts * (sums.first_counts >= suite_count)
     suites[sums.attempt_counts < min_attempt_count] = -1
     strata, counts = np.unique(suites, return_inverse=True)[1], sums.test_counts
@@ -104,7 +162,11 @@ def _compute_slope_z_score(sums: _AttemptSums, suite_count: int, min_attempt_cou
     retry_shares -= (sum_by_group(strata, counts * retry_shares) / stratum_counts)[strata]
     variances = sum_by_group(strata, sums.squares) / stratum_counts
     variances -= np.square(stratum_totals / stratum_counts)
-    variance = sum_ordered(counts * np.square(retry_shares) * variances[strata])
+    noise_shares = sum_by_group(strata, counts / sums.attempt_counts) / stratum_counts
+    excesses = np.minimum(noise, variances / noise_shares)[strata]
+    excesses *= 1 / sums.attempt_counts - noise_shares[strata]
+    weights = counts * np.square(retry_shares)
+    variance = sum_ordered(weights * variances[strata]) + max(0.0, sum_ordered(weights * excesses))
     return sum_ordered(retry_shares * sums.totals) / math.sqrt(variance) if variance > 0 else 0.0
 
 

@@ -15,11 +15,16 @@ from forkline.compiled.intrinsics import compile_kernel
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.means.arithmetic import sum_ordered
 from forkline.pooling.means.branches import find_branch_nodes
-from forkline.pooling.means.tie_breaks import link_paths, rank_records
+from forkline.pooling.means.tie_breaks import (
+    Ranking,
+    compute_ranking,
+    link_paths,
+    rank_compared_records,
+)
 from forkline.pooling.queries import Floats, Integers, RecordColumns, Rounds
 from forkline.pooling.scores.fork_sizes import fit_siblings
 from forkline.pooling.scores.group_spread import MIN_REPLICATE_COUNT, compute_relevance
-from forkline.pooling.scores.score_overlaps import ScoreOverlaps
+from forkline.pooling.scores.score_overlaps import ComparedScoreOverlaps, ScoreOverlaps
 from forkline.pooling.scores.score_queries import AttemptRule, Grouping, Sample
 
 # "workers" are branches that neither a lineage nor `branch_depth` declares. "lineages" has a group
@@ -42,7 +47,7 @@ class RecordSet:
     # Of each record in `columns`: the most holders with which its scores may still be copies.
     max_copy_counts: Integers | None = None
     # The cache of `rank_records`, which all readings of a run share.
-    _ranks_by_metric: dict[str, Array] = field(default_factory=dict)
+    _ranks_by_metric: dict[str, Ranking] = field(default_factory=dict)
 
     @cached_property
     def test_counts(self) -> Integers:
@@ -55,14 +60,31 @@ class RecordSet:
     def rank_records(self, metric: str) -> Rounds[Array]:
         """Rank all records in `columns`, in an order that no renaming changes."""
         if metric not in self._ranks_by_metric:
-            columns, nodes = self.columns, self.columns.node_indexes
-            run = RecordSet(columns, np.arange(len(nodes)), self.branch_depth)
-            grouping = run.build_factor("branches", np.zeros_like(nodes)).grouping
-            overlaps = ScoreOverlaps(columns, Sample(metric, grouping, {}, None))
-            edges = [link_paths(nodes, columns.node_parents)]
-            ranks = yield from rank_records([run.test_counts], overlaps, edges)
-            self._ranks_by_metric[metric] = ranks.astype(np.int32)
-        return self._ranks_by_metric[metric]
+            columns, overlaps = self.columns, self._build_overlaps(metric)
+            edges = [link_paths(columns.node_indexes, columns.node_parents)]
+            ranking = yield from compute_ranking([columns.metrics.test_counts], overlaps, edges)
+            self._ranks_by_metric[metric] = ranking
+        return self._ranks_by_metric[metric].ranks.astype(np.int32)
+
+    def has_ranked_by_names(self, metric: str) -> bool:
+        """Return whether `rank_records` ordered records that only another run may distinguish."""
+        return metric in self._ranks_by_metric and self._ranks_by_metric[metric].may_have_symmetry
+
+    def rank_with_run(self, other: "RecordSet", metric: str, side: int) -> Rounds["RecordSet"]:
+        """Return this set, which is `side` of a comparison, ranked by the graph of both runs."""
+        a, b = self.columns, other.columns
+        overlaps = ComparedScoreOverlaps(
+            self._build_overlaps(metric), other._build_overlaps(metric), (side, 1 - side)
+        )
+        keys = [np.r_[a.metrics.test_counts, b.metrics.test_counts]]
+        ranks = (yield from rank_compared_records(a, b, keys, overlaps))[: len(a.estimates)]
+        ranking = Ranking(np.argsort(np.argsort(ranks)), False)
+        return replace(self, _ranks_by_metric={metric: ranking})
+
+    def _build_overlaps(self, metric: str) -> ScoreOverlaps:
+        run = RecordSet(self.columns, np.arange(len(self.columns.estimates)), self.branch_depth)
+        grouping = run.build_factor("branches", np.zeros_like(run.positions)).grouping
+        return ScoreOverlaps(self.columns, Sample(metric, grouping, {}, None))
 
     @property
     def tree_factors(self) -> list["Factor"]:

@@ -15,7 +15,7 @@ from forkline.pooling.scores.sample_fit import FactorTerm, SampleFit, compute_ov
 from forkline.pooling.scores.score_explanation import select_slices
 from forkline.pooling.scores.score_queries import ChangedTests, Sample
 from forkline.pooling.scores.score_scale import ScoreScale, compute_unseen_step
-from forkline.pooling.scores.scored_run import PooledRun, ScoredRun
+from forkline.pooling.scores.scored_run import PooledRun, ScoredRun, find_compared_factors
 from forkline.pooling.scores.tag_clusters import has_outcome_name
 from forkline.results import (
     ChangedTest,
@@ -29,7 +29,8 @@ from forkline.results import (
 
 def compare_scores(a: PooledRun, b: PooledRun, *, needs_slices: bool = True) -> Rounds[Comparison]:
     """Return `a` minus `b`. Both must have been pooled with the same options and metric."""
-    runs, confidence, differences = (a.run, b.run), a.fit.confidence, {}
+    runs = yield from find_compared_factors(a.run, b.run)
+    confidence, differences = a.fit.confidence, {}
     for metric in a.run.list_metrics():
         if metric in a.result.metrics and metric in b.result.metrics:
             means = (pooled.result.metrics[metric].estimate for pooled in (a, b))

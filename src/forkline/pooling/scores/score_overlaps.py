@@ -1,14 +1,14 @@
 """The `Overlaps` of scored records, from which `tie_breaks.py` ranks them."""
 
 import sys
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_kernels import EQUALITY_TOLERANCE
 from forkline.pooling.means.arithmetic import LEVEL_COUNT, hash_keys
-from forkline.pooling.queries import Integers, RecordColumns, Rounds
+from forkline.pooling.queries import Integers, RecordColumns, Rounds, SideQuery
 from forkline.pooling.scores.score_queries import (
     NeighborHashesQuery,
     Sample,
@@ -34,21 +34,68 @@ class ScoreOverlaps:
         return hash_keys(columns.evidence_set_hashes, columns.test_set_hashes, fingerprints)
 
     def hash_neighbors(self, colors: Array) -> Rounds[Array]:
-        [hashes] = yield [self._build_query(colors.view(np.int64) | 1)]
+        [hashes] = yield [self.build_query(colors.view(np.int64) | 1)]
         return np.asarray(hashes)
 
     def list_edges(self, is_listed: Array) -> Rounds[Integers]:
         rows = None
-        if self.columns.view_sizes[ALL_KINDS_MASK][is_listed].sum() <= _MAX_LISTED_ID_COUNT:
+        if self.count_ids(is_listed) <= _MAX_LISTED_ID_COUNT:
             [tags] = yield [SliceSumsQuery(self.sample, max_value_count=0)]
-            records = self._build_query(np.cumsum(is_listed) * is_listed)
+            records = self.build_query(np.cumsum(is_listed) * is_listed)
             [rows] = yield [ScoreEdgesQuery(records, list(tags))]
-        if rows is None:
-            return np.empty((0, 3), np.int64)
-        return np.column_stack([rows[:, :2], hash_keys(*rows.T[2:]).view(np.int64)])
+        return _label_edges(rows)
 
-    def _build_query(self, colors: Integers) -> NeighborHashesQuery:
+    def count_ids(self, is_listed: Array) -> int:
+        """Return the total number of IDs in the records that `is_listed` selects."""
+        return int(self.columns.view_sizes[ALL_KINDS_MASK][is_listed].sum())
+
+    def build_query(self, colors: Integers) -> NeighborHashesQuery:
         lowest, highest = self.columns.metrics.by_name[self.sample.metric].observed_range
         min_unit = max(EQUALITY_TOLERANCE * abs(lowest), sys.float_info.min)
         unit = max((highest - lowest) / LEVEL_COUNT, min_unit)
         return NeighborHashesQuery(self.sample.metric, colors, lowest, unit)
+
+
+@dataclass(frozen=True)
+class ComparedScoreOverlaps:
+    """The records of `a`, and then those of `b`. Every query is a `SideQuery`."""
+
+    a: ScoreOverlaps
+    b: ScoreOverlaps
+    sides: tuple[int, int]  # of `a` and `b` in the comparison
+
+    @property
+    def contents(self) -> Array:
+        return np.concatenate([self.a.contents, self.b.contents])
+
+    def hash_neighbors(self, colors: Array) -> Rounds[Array]:
+        queries = self._build_queries(colors.view(np.int64) | 1)
+        answers = yield list(map(SideQuery, self.sides, queries))
+        return np.concatenate(answers)
+
+    def list_edges(self, is_listed: Array) -> Rounds[Integers]:
+        count = len(self.a.columns.estimates)
+        id_counts = self.a.count_ids(is_listed[:count]), self.b.count_ids(is_listed[count:])
+        if max(id_counts) > _MAX_LISTED_ID_COUNT:
+            return _label_edges(None)
+        sums = (SliceSumsQuery(run.sample, max_value_count=0) for run in (self.a, self.b))
+        tags_a, tags_b = yield list(map(SideQuery, self.sides, sums))
+        records = self._build_queries(np.cumsum(is_listed) * is_listed)
+        queries = (ScoreEdgesQuery(item, sorted(tags_a | tags_b)) for item in records)
+        answers = yield list(map(SideQuery, self.sides, queries))
+        edges_a, edges_b = map(_label_edges, answers)
+        edges_b[edges_b[:, 0] >= 0, 0] += count
+        edges_b[:, 2] ^= 1  # so that the edge to a tag's value shows its run
+        return np.concatenate([edges_a, edges_b])
+
+    def _build_queries(self, colors: Integers) -> list[NeighborHashesQuery]:
+        count = len(self.a.columns.estimates)
+        a, b = self.a.build_query(colors[:count]), self.b.build_query(colors[count:])
+        return [replace(a, other=b), replace(b, other=a)]
+
+
+def _label_edges(rows: Integers | None) -> Integers:
+    """Convert the answer to a `ScoreEdgesQuery` to the edges of `rank_vertices`."""
+    if rows is None:
+        return np.empty((0, 3), np.int64)
+    return np.column_stack([rows[:, :2], hash_keys(*rows.T[2:]).view(np.int64)])

@@ -112,16 +112,19 @@ class Grouping:
 class RetryRule:
     """A test has its mean in `records` if `min_worker_count` of their workers hold it.
 
-    Any other test has its lowest score in the run, or with `is_highest` its highest.
+    Any other test has its lowest score in the run, or with `is_highest` its highest. If
+    `score_limit` is set, it has its mean with that score for each worker that it lacks instead.
     """
 
     records: Grouping
     min_worker_count: int
     is_highest: bool = False
+    score_limit: float | None = None
 
     @property
     def digest(self) -> bytes:
-        return b"%b %d %d" % (self.records.digest, self.is_highest, self.min_worker_count)
+        values = self.records.digest, self.is_highest, self.min_worker_count, self.score_limit
+        return b"%b %d %d %r" % values
 
 
 @register_query_type
@@ -335,6 +338,7 @@ class NeighborHashesQuery(MergedQuery):
     colors: Integers  # of each record; one with 0 is left out
     lowest: float
     unit: float  # scores are rounded to multiples of it, above `lowest`
+    other: "NeighborHashesQuery | None" = None  # the holders in the other run of a comparison
 
     def merge_answers(self, answers: Sequence[Integers]) -> Any:
         return np.sum(answers, axis=0)

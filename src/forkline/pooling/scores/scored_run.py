@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import groupby
+from itertools import groupby, product
 from typing import Any
 
 import msgspec
@@ -13,8 +13,9 @@ from forkline.errors import InvalidRequestError
 from forkline.pooling.branch_sizes import is_size_informative
 from forkline.pooling.means.arithmetic import compute_critical_value
 from forkline.pooling.means.statistics import build_empty_result
-from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds
+from forkline.pooling.queries import RecordColumns, Rounds, gather_rounds, route_queries
 from forkline.pooling.scores import score_queries as queries
+from forkline.pooling.scores.attempt_counts import cover_attempt_rules
 from forkline.pooling.scores.context_factors import find_context_factors
 from forkline.pooling.scores.copy_readings import find_readings
 from forkline.pooling.scores.factors import Factor, RecordSet, find_lineage_factors, rate_minority
@@ -29,7 +30,7 @@ from forkline.pooling.scores.sample_fit import (
     fit_samples,
     sum_record_shares,
 )
-from forkline.pooling.scores.score_queries import KeyedSums, Sample
+from forkline.pooling.scores.score_queries import Grouping, KeyedSums, Sample
 from forkline.pooling.scores.score_scale import ScoreScale, choose_scale, has_equal_values
 from forkline.pooling.scores.tag_clusters import ClusterTags, cover_clusters, find_cluster_tags
 from forkline.records.record_limits import MAX_METRICS_PER_RECORD
@@ -117,7 +118,7 @@ class ScoredRun:
                 row = yield from fit_samples(samples, factors, confidence)
                 fits.append((yield from gather_rounds(map(_cover_own_factors, row))))
             fits_by_rule.append(list(map(apply_readings, *fits)))
-        row = list(map(cover_alternatives, *fits_by_rule))
+        row = list(map(cover_attempt_rules, *fits_by_rule))
         return [cover_clusters(tags, *row[index::count]) for index in range(count)]
 
 
@@ -160,7 +161,7 @@ def pool_scores(
     Raises:
         InvalidRequestError: No test matches `options.where`, or a score is out of range.
     """
-    records = RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
+    records = _select_all_records(columns, options)
     run, summaries = ScoredRun(columns, options, metric, {}, {}, {}), {}
     for name in run.list_metrics():
         scale = run.get_scale(name)
@@ -227,14 +228,36 @@ def pool_scores(
     return PooledRun(run, fit, shares, result)
 
 
+def find_compared_factors(a: ScoredRun, b: ScoredRun) -> Rounds[tuple[ScoredRun, ScoredRun]]:
+    """Return the runs with readings in which the other run, and no name, orders tied records."""
+    runs = replace(a, factors=dict(a.factors)), replace(b, factors=dict(b.factors))
+    for side, metric in product((0, 1), sorted(a.factors.keys() & b.factors.keys())):
+        run, branches = runs[side], runs[side].factors[metric][0][0]
+        if branches.records.has_ranked_by_names(metric):
+            own, other = (_select_all_records(x.columns, x.options) for x in (run, runs[1 - side]))
+            ranked = yield from own.rank_with_run(other, metric, side)
+            rounds = _find_factors(ranked, metric, run.options.cluster_by, branches.grouping)
+            run.factors[metric] = yield from route_queries(side, rounds)
+    return runs
+
+
+def _select_all_records(columns: RecordColumns, options: PoolingOptions) -> RecordSet:
+    return RecordSet(columns, np.arange(len(columns.estimates)), options.branch_depth)
+
+
 def _find_factors(
-    run: RecordSet, metric: str, cluster_by: str | None
+    run: RecordSet, metric: str, cluster_by: str | None, estimate: Grouping | None = None
 ) -> Rounds[list[list[Factor]]]:
-    """Return an element of `ScoredRun.factors`. It does not depend on `where`."""
+    """Return an element of `ScoredRun.factors`. It does not depend on `where`.
+
+    If `estimate` is set, its attempt rule comes first.
+    """
     sample = Sample(metric, run.tree_factors[0].grouping, {}, cluster_by)
     [totals] = yield [queries.TotalsQuery(sample)]
-    rows = []
-    for rule in (yield from list_attempt_rules(run, metric, totals)):
+    rows, rules = [], (yield from list_attempt_rules(run, metric, totals))
+    if estimate:
+        rules = [*{rule and rule.digest: rule for rule in (estimate.attempt_rule, *rules)}.values()]
+    for rule in rules:
         whole = replace(run, attempt_rule=rule) if rule else run
         readings = (yield from find_readings(whole, metric)) if totals.shared_count else [whole]
         min_count = min(len(item.positions) for item in readings)

@@ -52,5 +52,6 @@ export function listWarnings(run, result) {
         ? `The tag ${result.undeclared_cluster_tag} may mark clusters, and widens the interval. If its values are fixed or describe outcomes, declare cluster_by=none.`
         : describeWarning(name),
     ),
+    result.width_advice,
   ].filter(Boolean);
 }

@@ -1,0 +1,35 @@
+"""A result that shared IDs of flat lists widen names the option that narrows it."""
+
+import numpy as np
+import pytest
+
+from forkline import Record, pool
+from forkline.cli.result_views import list_warnings
+from tests.pooling.scores.score_builders import get_width
+
+
+def draw_records(lacking_count, has_kinds=False):
+    rng, records = np.random.default_rng(0), []
+    for index in range(40):
+        ids = [f"{index}-{n}" for n in range(rng.integers(21, 26))]
+        ids += ["cache"] * (index >= lacking_count)
+        evidence = {"test_case": ids[:20], "observation": ids[20:]} if has_kinds else ids
+        scores = (rng.random(20) < 0.7).astype(float).tolist()
+        records.append(Record.from_scores(scores, evidence, worker_id=str(index)))
+    return records
+
+
+@pytest.mark.parametrize("confidence", [0.5, 0.95])
+def test_result_names_the_option_that_narrows_unequal_flat_lists(confidence):
+    result = pool(draw_records(1), confidence)
+    narrowed = pool(draw_records(1, has_kinds=True), confidence, ["observation"])
+
+    assert "evidence by kind" in result.width_advice
+    assert "fixed_kinds" in result.width_advice
+    assert list_warnings(result) == [result.width_advice]
+    assert 1.25 * get_width(narrowed.interval) < get_width(result.interval)
+    assert narrowed.width_advice is None
+
+
+def test_flat_lists_that_add_no_width_have_no_advice():
+    assert pool(draw_records(0)).width_advice is None
