@@ -44,7 +44,7 @@ The second fit runs only if ties were ranked: an offline comparison of 4,200 mea
 
 A first version ranked run A before run B, so swapping the runs could have changed the choice. Each run now leads one ranking, and means use the lower covariance.
 
-One of the seven was a run's own interval. The bound on common IDs took the first of two equally central units. It now takes the most deviating and heaviest,
+One of the seven was a run's own interval, which an independent tester (a model) also changed by renaming workers. The bound on common IDs took the first of two equally central units. It now takes the most deviating and heaviest,
 and the lowest bound of up to 16 that still tie.
 
 ## pass@k

@@ -99,3 +99,30 @@ def test_runs_with_ties_have_the_same_bits_in_any_order_and_partitioning(form):
 
         expected = pool(records)
         assert (result.estimate, result.interval) == (expected.estimate, expected.interval), seed
+
+
+def test_renaming_workers_changes_no_interval_of_equally_central_means():
+    def build_run(prefix):
+        return [
+            {
+                "worker_id": f"{prefix}-{n}",
+                "lineage": list(lineage),
+                "estimate": estimate,
+                "precision": precision,
+                "sample_count": 30,
+                "evidence": {"test_case": [f"{n}-{t}" for t in range(30)], "prompt": list(prompts)},
+            }
+            for n, (prompts, lineage, estimate, precision) in enumerate(rows)
+        ]
+
+    rows = [
+        ("ab", "01", 0.475, 264.0),
+        ("cd", "21", 0.508, 253.0),
+        ("ab", "03", 0.492, 244.0),
+        ("cd", "23", 0.517, 249.0),
+        ("bd", "03", 0.442, 234.0),
+        ("ab", "01", 0.317, 332.0),
+    ]
+    expected, *others = (list_figures(build_run(prefix)) for prefix in range(20))
+
+    assert others == [pytest.approx(expected)] * len(others)
