@@ -3,6 +3,9 @@
 It is the name of an empty file, KIND.INODE.VALUE, and each write renames that file. A restore can
 bring back an earlier name only as another file, whose inode does not match. chown, chmod and hard
 links change neither a name nor an inode.
+
+A backup of a busy node can miss the renamed file. It has KIND.expected, which is never renamed, and
+exists only while the original does.
 """
 
 import logging
@@ -25,10 +28,12 @@ class NameMarker:
 
     def __init__(self, disk: Disk, kind: str) -> None:
         self.loaded_value: bytes | None = None  # of the original file
-        self.is_replaced = False  # `load` found only copies
+        self.is_replaced = False  # `load` found only copies, or no file where one is expected
         self.is_unique = False  # the original has an inode generation, so no copy has its inode
         self._disk = disk
         self._prefix = f"{MARKER_DIRECTORY}/{kind}."
+        self._sentinel_path = f"{self._prefix}expected"
+        self._has_sentinel = False
         self._path: str | None = None
         self._copied_paths: list[str] = []
         self._lock = threading.Lock()  # the thread of a cancelled write keeps running
@@ -40,7 +45,8 @@ class NameMarker:
         paths = [f"{MARKER_DIRECTORY}/{name}" for name in names if name.count(".") == 2]
         paths = [path for path in paths if path.startswith(self._prefix)]
         original_paths = [path for path in paths if path.startswith(self._derive_stem(path))]
-        self.is_replaced = bool(paths) and not original_paths
+        self._has_sentinel = self._sentinel_path.rpartition("/")[2] in names
+        self.is_replaced = (bool(paths) or self._has_sentinel) and not original_paths
         if len(original_paths) == 1:  # otherwise a hard link has brought an earlier name back
             with suppress(ValueError):
                 self.loaded_value = bytes.fromhex(original_paths[0].rpartition(".")[2])
@@ -56,13 +62,28 @@ class NameMarker:
             except StorageFullError as error:
                 logger.debug("the marker is omitted: %s", error)
                 self.remove_original()
+            else:
+                self._create_sentinel()
 
     def remove_original(self) -> None:
+        self._remove_sentinel()
         paths, self._path = [self._path] if self._path else [], None
         self._remove_files(paths)
 
     def remove_copies(self) -> None:
+        if not self._path:
+            self._remove_sentinel()
         paths, self._copied_paths = self._copied_paths, []
+        self._remove_files(paths)
+
+    def _create_sentinel(self) -> None:
+        if not self._has_sentinel:
+            self._has_sentinel = True  # a failed write can leave the file
+            with suppress(StorageFullError), convert_no_space_errors(self._sentinel_path):
+                self._disk.write(self._sentinel_path, 0, [])
+
+    def _remove_sentinel(self) -> None:
+        paths, self._has_sentinel = [self._sentinel_path] if self._has_sentinel else [], False
         self._remove_files(paths)
 
     def _rename_file(self, value: bytes) -> None:

@@ -1,0 +1,12 @@
+# Markers that outlast a downgrade make a current disk count as damaged
+
+**Found by** an independent tester (a model), by reading the code.
+
+**How it showed.** In a unit test: files of 0.3.0 are restored beside `markers/`, 0.3.0 runs and loses power, and 0.4.0 starts. On real processes, a second upgrade
+after SIGTERM, or after SIGKILL on the same kernel, serves all records.
+
+**Cause.** The marker is ahead of the checkpoint, which proves a restore, but not whether 0.3.0 has run since.
+
+**Open.** Ignoring markers beside a checkpoint of 0.3.0 would also pass a backup from before the upgrade, which loses records silently. Delete `markers/` at the downgrade.
+
+**Test.** `tests/known_issues/test_markers_after_downgrade.py`.
