@@ -13,14 +13,19 @@ HEADER_BYTES, FRAME_BYTES = 32, 24 + 4096
 
 @pytest.fixture(params=["new", "reused"])
 def files(request, tmp_path):
+    return build_files(tmp_path, is_reused=request.param == "reused")
+
+
+def build_files(tmp_path, is_reused):
     """The database, its WAL, and the size of the WAL's frames since its last reset."""
     with closing(SqliteTable(tmp_path / "table")) as table:
         table.write({"run": b"new"})
         table._connection.execute("PRAGMA journal_mode = WAL").fetchall()
-        if request.param == "reused":
+        if is_reused:
             table.write({"run": bytes(100_000)})
             table.write({"run": b""})
             table._connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+        table.write({"run": b"created"})
         table.write({"run": b"open"})
         table.write({"run": b"sealed"})
         database, wal = ((tmp_path / name).read_bytes() for name in ("table", "table-wal"))
@@ -44,8 +49,9 @@ def test_intact_wal_is_replayed(tmp_path, files):
 def test_flipped_bit_is_detected(tmp_path, files):
     database, wal, used_bytes = files
     rng, last_frame_offset = random.Random(0), used_bytes - FRAME_BYTES
-    header_offsets = [*range(HEADER_BYTES), *range(last_frame_offset, last_frame_offset + 24)]
-    for offset in header_offsets + rng.sample(range(used_bytes), 30):
+    header_offsets = [*range(HEADER_BYTES), *range(last_frame_offset + 8, last_frame_offset + 16)]
+    page_offsets = range(HEADER_BYTES, used_bytes - 2 * FRAME_BYTES)  # before the last transaction
+    for offset in header_offsets + rng.sample(page_offsets, 30):
         content = bytearray(wal)
         content[offset] ^= 1 << rng.randrange(8)
         with pytest.raises(CorruptDataError, match="killed-wal"):
@@ -57,3 +63,24 @@ def test_zeroed_frame_before_another_is_detected(tmp_path, files):
     content = wal[:HEADER_BYTES] + bytes(FRAME_BYTES) + wal[HEADER_BYTES + FRAME_BYTES :]
     with pytest.raises(CorruptDataError, match=f"offset {HEADER_BYTES}"):
         scan_files(tmp_path, database, content)
+
+
+@pytest.mark.parametrize("frame_count", [1, 3])
+def test_invalid_frames_without_a_commit_are_no_damage(tmp_path, files, frame_count):
+    """SQLite writes a frame's header before its page, and leaves those of a failed transaction."""
+    database, wal, used_bytes = files
+    frame = (2).to_bytes(4) + bytes(4) + wal[16:24] + bytes(FRAME_BYTES - 16)
+    content = wal[:used_bytes] + frame * frame_count
+    assert scan_files(tmp_path, database, content + wal[len(content) :]) == {"run": b"sealed"}
+
+
+def test_commit_frame_without_its_page_is_no_damage(tmp_path, files):
+    database, wal, used_bytes = files
+    content = wal[: used_bytes - 4096] + bytes(4096) + wal[used_bytes:]
+    assert scan_files(tmp_path, database, content) == {"run": b"open"}
+
+
+def test_reordered_writes_of_the_last_transaction_are_no_damage(tmp_path, files):
+    database, wal, used_bytes = files
+    content = wal[:used_bytes] + bytes(FRAME_BYTES) + wal[used_bytes - FRAME_BYTES : used_bytes]
+    assert scan_files(tmp_path, database, content) == {"run": b"sealed"}
