@@ -76,6 +76,7 @@ class SqliteTable:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._connection: sqlite3.Connection | None = None
+        self._has_wal = False  # of an earlier release; the disk had no space to merge it
         self._lock = threading.Lock()
         # It stays open with the connection: closing any descriptor releases SQLite's POSIX lock.
         self._descriptor = -1
@@ -98,6 +99,8 @@ class SqliteTable:
         rows = [(k, v, _compute_checksum(k, v)) for k, v in changes.items() if v is not None]
         deleted_keys = [(key,) for key, value in changes.items() if value is None]
         with self._use_connection() as connection:
+            if self._has_wal:
+                self._set_journal_mode(connection)
             keys = [(key,) for key in changes]
             old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", keys)
             self._verify_rows(old_rows)
@@ -154,9 +157,8 @@ class SqliteTable:
 
     def _verify_rows(self, rows: Iterable[_Row]) -> None:
         """Under its exclusive lock, SQLite does not notice that the file was overwritten."""
-        if os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != self._stored_digest.to_bytes(
-            4, signed=True
-        ):
+        expected = self._stored_digest.to_bytes(4, signed=True)  # a WAL can have a later header
+        if not self._has_wal and os.pread(self._descriptor, 4, _USER_VERSION_OFFSET) != expected:
             raise CorruptDataError(f"{self._path}: another program has overwritten the file")
         for key, value, checksum in rows:
             is_well_formed = isinstance(key, str) and isinstance(value, bytes)
@@ -166,7 +168,7 @@ class SqliteTable:
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
         [(free_bytes,)] = connection.execute(_COUNT_FREE_BYTES).fetchall()
-        if free_bytes >= RESERVED_BYTES // 2:
+        if self._has_wal or free_bytes >= RESERVED_BYTES // 2:
             return
         try:
             with Path(f"{self._path}-journal").open("ab") as journal:
@@ -204,8 +206,7 @@ class SqliteTable:
         try:
             # With an exclusive lock, the WAL of an earlier release needs no shared-memory file.
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
-            # SQLite takes a damaged frame of a WAL for its end, and drops all later commits.
-            connection.execute("PRAGMA journal_mode = PERSIST")
+            self._set_journal_mode(connection)
             connection.execute("PRAGMA synchronous = FULL")
             # Otherwise the journal of a large statement spills to the temporary directory.
             connection.execute("PRAGMA temp_store = MEMORY")
@@ -219,6 +220,17 @@ class SqliteTable:
             raise
         self._digest, self._verified_key, self._verified_digest = self._stored_digest or None, "", 0
         return connection
+
+    def _set_journal_mode(self, connection: sqlite3.Connection) -> None:
+        """SQLite takes a damaged frame of a WAL for its end, so keep one only on a full disk."""
+        try:
+            connection.execute("PRAGMA journal_mode = PERSIST")
+        except sqlite3.Error as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                raise
+            self._has_wal = True
+        else:
+            self._has_wal = False
 
 
 def _execute_in_pages(

@@ -1,0 +1,15 @@
+# An upgrade on a full disk restarted the replica without end
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Every replica exited at its start, where 0.3.0 served reads.
+
+**Cause.** Leaving WAL mode merges the WAL, which needs space.
+
+**Fix.** The table keeps its WAL until a write finds the space.
+
+**Cost.** Until then, [damage to the last transaction](damaged-wal-at-upgrade.md) is not seen in the WAL itself.
+
+**Test.** `tests/storage/test_wal_on_full_disk.py`.
+
+**Wrong guess.** The first version still compared the digest with the file's header, which lags behind a WAL.
