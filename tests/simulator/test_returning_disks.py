@@ -304,14 +304,16 @@ def test_open_run_that_one_returning_disk_restores_lists_the_other_disks_as_lost
     run_steps(steps)
 
 
+def force_legacy_generation(generation, *_):
+    return replace(generation, last_forced_number=generation.number)
+
+
+def advance_legacy_version(version, _, *, has_changed):
+    return version + has_changed
+
+
 @pytest.mark.parametrize(("later_edits", "expected"), [([True], "True"), ([], "False")])
 def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(monkeypatch, later_edits, expected):
-    def force_legacy_generation(generation, *_):
-        return replace(generation, last_forced_number=generation.number)
-
-    def advance_legacy_version(version, _, *, has_changed):
-        return version + has_changed
-
     async def steps(cluster):
         first, second, third = cluster.machines
         await archive_run(cluster)
@@ -325,6 +327,31 @@ def test_label_edit_of_0_3_0_outranks_those_of_a_returning_disk(monkeypatch, lat
         await return_volume(first, volume)
         info = await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
         assert info.labels == {"a": expected}
+
+    monkeypatch.setattr(metadata_recovery, "force_generation", force_legacy_generation)
+    monkeypatch.setattr("forkline.service.lifecycle.advance_edit_version", advance_legacy_version)
+    run_steps(steps)
+
+
+def test_label_edit_of_a_returning_disk_outranks_an_earlier_one_of_0_3_0(monkeypatch):
+    async def steps(cluster):
+        first, second, third = cluster.machines
+
+        async def give_up_majority():
+            await recover_from_third_node(cluster)
+            volume, _ = (delete_files(machine, "") for machine in (first, second))
+            await start_machines(cluster.machines)
+            return volume
+
+        await archive_run(cluster)
+        await apply_edits(first, [True])
+        await give_up_majority()
+        monkeypatch.undo()  # the upgrade
+        third.kill_node()
+        await apply_edits(first, [False])
+        await return_volume(first, await give_up_majority())
+        info = await call_ingress(first, lambda i: i.runs.get_run(RUN_ID))
+        assert info.labels == {"a": "False"}
 
     monkeypatch.setattr(metadata_recovery, "force_generation", force_legacy_generation)
     monkeypatch.setattr("forkline.service.lifecycle.advance_edit_version", advance_legacy_version)

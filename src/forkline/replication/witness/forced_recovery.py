@@ -40,16 +40,18 @@ def force_generation(
     )
 
 
-def advance_legacy_label_version(stored: Run, generation: Generation) -> Run:
+def advance_legacy_label_version(stored: Run, own: Run, generation: Generation) -> Run:
     """Return `stored` with a `label_version` that outranks a returning disk's, if it may have to.
 
     0.3.0 stored no generation in it, so after a forced recovery by 0.3.0 any edit may be later.
+    An edit of `own` that has a generation was made by 0.4.0, and thus after all those of 0.3.0.
     """
     if generation.base_epoch:  # 0.4.0 made the last one, and takes such numbers from the clock
         has_legacy_recovery = 0 < generation.previous_forced_number < MIN_CLOCK_NUMBER
     else:
         has_legacy_recovery = generation.last_forced_number > 0
-    if not (has_legacy_recovery and 0 < stored.label_version < EDITS_PER_GENERATION):
+    are_both_legacy = max(stored.label_version, own.label_version) < EDITS_PER_GENERATION
+    if not (has_legacy_recovery and stored.label_version and are_both_legacy):
         return stored
     version = advance_edit_version(stored.label_version, generation, has_changed=False)
     return replace(stored, label_version=version)

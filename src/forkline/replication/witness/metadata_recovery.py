@@ -616,7 +616,7 @@ class _Recovery:
                 for s in stored.streams
             )
             marked = mark_other_disks(own, disk)
-            ranked = advance_legacy_label_version(stored, self._registry.generation)
+            ranked = advance_legacy_label_version(stored, own, self._registry.generation)
             if (merged := merge_returning_copy(marked, ranked, was_replaced=was_replaced)) is None:
                 return False
             if merged != stored:
