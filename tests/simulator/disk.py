@@ -171,6 +171,9 @@ class SimulatedDisk:
     def get_size(self, path: str) -> int:
         return len(self._get_file(path).cached)
 
+    def get_allocated_bytes(self, path: str) -> int:
+        return self.get_size(path)
+
     def identify_inode(self, path: str) -> Inode:
         return Inode(self._file_system.file_inode_number, self._file_system.inode.encode())
 

@@ -53,6 +53,7 @@ from forkline.storage.ballast import (
     get_ballast_bytes,
     release_ballast,
     resize_ballast,
+    truncate_sparse_ballast,
 )
 
 POLL_INTERVAL_SECONDS = 0.5
@@ -91,6 +92,7 @@ class Reconciler:
     ) -> None:
         self.poller = MetadataPoller(replica, witness, self._has_work)
         self._replica = replica
+        self._is_ballast_verified = False
         self._registry = replica.context.registry
         self._archiver = archiver
         self._witness = witness
@@ -585,6 +587,9 @@ class Reconciler:
         """Hold the space for tombstones and one compaction, until a compaction needs it."""
         store, disk = self._replica.store, self._replica.store.log.disk
         reserved_bytes = self._replica.context.settings.reserved_disk_bytes
+        if not self._is_ballast_verified:
+            await truncate_sparse_ballast(disk)
+            self._is_ballast_verified = True
         free_bytes, size = disk.get_free_bytes(), get_ballast_bytes(disk)
         pending_bytes = store.get_min_copy_bytes(first_number)
         if pending_bytes > self._compute_max_copy_bytes(free_bytes):
@@ -595,6 +600,9 @@ class Reconciler:
         target_size = copy_bytes + margin_bytes
         if size < target_size:
             spare_bytes = max(free_bytes - max(reserved_bytes // 2, 2 * pending_bytes), 0)
-            await resize_ballast(disk, min(target_size, size + spare_bytes))
+            added_bytes = min(target_size - size, spare_bytes)
+            # Crossing `reserved_bytes` would refuse records for which the disk has space.
+            if not free_bytes - added_bytes < reserved_bytes <= free_bytes:
+                await resize_ballast(disk, size + added_bytes)
         elif free_bytes < 2 * reserved_bytes:
             await resize_ballast(disk, target_size)

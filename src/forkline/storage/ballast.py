@@ -29,3 +29,9 @@ async def release_ballast(disk: Disk, released_bytes: int) -> bool:
     size = get_ballast_bytes(disk)
     await resize_ballast(disk, max(size - released_bytes, 0))
     return size > 0
+
+
+async def truncate_sparse_ballast(disk: Disk) -> None:
+    """A sparse copy holds no space. Call it once: on a compressing disk, all ballast is sparse."""
+    if (size := get_ballast_bytes(disk)) and disk.get_allocated_bytes(BALLAST_PATH) < size:
+        await resize_ballast(disk, 0)

@@ -15,6 +15,7 @@ MAX_WRITE_BUFFERS = os.sysconf("SC_IOV_MAX")
 MAX_INLINE_COMMIT_SECONDS = 0.005
 RESERVED_INODE_COUNT = 16  # for markers, checkpoints and the files that are being created
 MAX_BYTES_PER_INODE = 32 * 2**20  # a full segment and its index take two inodes
+STAT_BLOCK_BYTES = 512
 FS_IOC_GETVERSION = 0x80087601  # <linux/fs.h>
 
 
@@ -41,6 +42,9 @@ class Disk(Protocol):
         """Return how many more bytes fit, which a lack of inodes limits too."""
 
     def get_size(self, path: str) -> int: ...
+
+    def get_allocated_bytes(self, path: str) -> int:
+        """Like `get_size`, without the holes that a sparse copy of the file has."""
 
     def identify_inode(self, path: str) -> Inode: ...
 
@@ -101,6 +105,10 @@ class LocalDisk:
 
     def get_size(self, path: str) -> int:
         return Path(self._root, path).stat().st_size
+
+    def get_allocated_bytes(self, path: str) -> int:
+        status = Path(self._root, path).stat()
+        return min(status.st_size, status.st_blocks * STAT_BLOCK_BYTES)
 
     def identify_inode(self, path: str) -> Inode:
         with self._open_file(path, os.O_RDONLY) as descriptor:
