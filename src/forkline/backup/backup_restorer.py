@@ -245,6 +245,18 @@ def _add_content(
     _send_records(client, directory, run_id, entry.late_records_digest, missing_ids)
     if owner:
         client.finish_restore(run_id, completion)
+    elif run.lost_disks or run.may_lack_pin:
+        _require_loss_marks(client.get_run(run_id), run)
+
+
+def _require_loss_marks(target: RunInfo, saved: RunInfo) -> None:
+    """Nothing tells whether `target` precedes the loss, or its disks have returned since."""
+    if set(saved.lost_disks) - set(target.lost_disks) or saved.may_lack_pin > target.may_lack_pin:
+        raise ConflictError(
+            f"the cluster has all its saved records, but lost_disks={target.lost_disks} and "
+            f"may_lack_pin={target.may_lack_pin}, not {saved.lost_disks} and {saved.may_lack_pin}; "
+            "a restore does not overwrite that, so restore into a new cluster to keep them"
+        )
 
 
 def _require_earlier_content(

@@ -128,10 +128,11 @@ async def finish_restore(
             run = replace(
                 run,
                 pin_version=run.pin_version + (run.is_pinned != completion.is_pinned),
-                is_restored_with_uncertain_pin=completion.may_lack_pin,
                 edited_labels=None if completion.labels == run.config.labels else completion.labels,
                 label_version=run.label_version + 1,
             )
+        if completion.may_lack_pin:
+            run = replace(run, is_restored_with_uncertain_pin=True)
         return replace(run, is_restoring=False, is_suspended=False, restore_owner=None)
 
     if completion.is_deleted:
