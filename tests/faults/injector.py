@@ -280,8 +280,7 @@ class Injector:
     def _run_successor(self, node: LocalProcess) -> Iterator[LocalProcess]:
         directory = node.data_directory.with_name("successor")
         if self._rng.random() < 0.5:
-            with contextlib.suppress(shutil.Error):  # the running node renames and removes files
-                shutil.copytree(node.data_directory, directory)
+            shutil.copytree(node.data_directory, directory, copy_function=_copy_unless_vanished)
         with reserve_port(LOOPBACK_HOST, 0) as reserved:
             port = reserved.getsockname()[1]
             successor = dataclasses.replace(
@@ -369,6 +368,15 @@ def _require_superseded(node: LocalProcess) -> None:
 def _start_stopped(processes: list[LocalProcess]) -> None:
     for process in itertools.filterfalse(LocalProcess.is_running, processes):
         process.start()
+
+
+def _copy_unless_vanished(source: str, target: str) -> None:
+    """A running node renames and removes files."""
+    try:
+        shutil.copy2(source, target)
+    except FileNotFoundError as error:
+        if error.filename == target:
+            raise
 
 
 def _join_names(processes: list[LocalProcess]) -> str:
