@@ -11,12 +11,13 @@ than ends is incomplete, so concatenated, sorted and split exports stay whole. A
 and a count in the metadata would change every record.
 
 **Cost.** `head` of an export, or a filter that removes only its last line, is refused too. Raw exports have no delimiters. A program that
-parses a cut file and sends its records loses the sign.
+parses a cut file and sends its records, or posts it to the API, loses the sign.
 
-**Posted to the API.** A node ignored the delimiters, so a run with 19 of 20 lines won a comparison. Refusing a body with a start and no end
-would break programs that post an export in parts, as one of over 64 MiB requires. A node instead adds a digest of each delimiter's line to the run's
-[submission marks](large-submission-is-stored-in-part.md): a start before it stores the records, and an end afterwards. A run with more starts than ends is
-sealed only with `allow_incomplete`, which labels it. The first and last parts therefore need etcd, and a body with a tab leaves the fast path.
-A cut export must be repeated over HTTP, since parsed records have no end delimiter.
+**Test.** `tests/cli/test_cut_exports.py`.
 
-**Tests.** `tests/cli/test_cut_exports.py` and `tests/cluster/test_posted_exports.py`.
+**Open: posted to the API.** A node ignores the delimiters, so a run with 19 of 20 lines wins a comparison. Refusing a body with a start and no end
+would break programs that post an export in parts, as one of over 64 MiB requires. In an attempt, a node stored a digest of each delimiter's line in etcd,
+and sealed a run with more starts than ends only with `allow_incomplete`. It was
+[undone](large-submission-is-stored-in-part.md#an-attempt-that-was-built-and-undone-submission-marks): after a retry with `runs submit` or `submit_many`,
+whose parsed records have no end delimiter, the run never sealed, and an export without its middle part still counted as whole.
+`tests/known_issues/test_unchecked_exports.py` shows the bug.

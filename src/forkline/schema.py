@@ -140,22 +140,6 @@ class RunConfig(RunOptions, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, **get_method_fields(self) | {"score_range": ranges})
 
 
-class SubmissionMarks(
-    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
-):
-    """The starts and ends of submissions that take several requests. A run keeps their union."""
-
-    started_workers: tuple[_Name, ...] = ()
-    finished_workers: tuple[_Name, ...] = ()
-    # Digests of the lines that have an export's delimiters. A node adds them as it gets the lines.
-    export_starts: tuple[_Name, ...] = ()
-    export_ends: tuple[_Name, ...] = ()
-
-    @property
-    def has_unfinished_export(self) -> bool:
-        return len(self.export_starts) > len(self.export_ends)
-
-
 class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     """A run's configuration and progress. Producing it needs no reduce."""
 
@@ -195,7 +179,6 @@ class RunInfo(msgspec.Struct, frozen=True, kw_only=True):
     require_scores: bool = False
     initial_labels: dict[str, str] | None = None  # those of the creation, if `labels` differ
     is_restoring: bool = False  # then it serves only its restore, its description and a deletion
-    submission_marks: SubmissionMarks | None = None  # while a submission is unfinished
 
 
 def get_method_fields(run: RunConfig | RunInfo) -> dict[str, Any]:
@@ -320,10 +303,9 @@ class Acknowledgement(msgspec.Struct, gc=False, omit_defaults=True):
     """The IDs of the submitted records in request order. All are durable on a quorum."""
 
     record_ids: list[str]
-    # These describe an open run in the reply to `[]`, which a token with the role submit may send.
-    auto_seal: bool = False
-    has_expected_workers: bool = False
-    started_workers: tuple[str, ...] = ()
+    auto_seal: bool = (
+        False  # only in the reply to `[]`, which a token with the role submit may send
+    )
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

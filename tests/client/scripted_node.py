@@ -76,7 +76,7 @@ def build_run_document(**fields: Any) -> dict[str, Any]:
 class ScriptedNode:
     """Answers requests with `handlers` in turn, repeating the last.
 
-    Probes, empty submissions and requests for a request ID always succeed.
+    Probes and requests for a request ID always succeed.
     """
 
     def __init__(self, *handlers: Handler) -> None:
@@ -104,8 +104,6 @@ class ScriptedNode:
     def handle(self, request: ReceivedRequest) -> bytes:
         if request.path in ("/healthz", "/readyz"):
             return encode_reply(200, {})
-        if request.body == b"[]":
-            return encode_reply(200, {"record_ids": []})
         if request.path.endswith("/request_id"):
             return encode_reply(200, {"request_id": uuid.uuid4().hex})
         with self._lock:

@@ -83,8 +83,8 @@ class ScriptedServices:
     def get_append_delay(self, arrival_time, size):
         return arrival_time + self.append_delay_seconds - asyncio.get_running_loop().time()
 
-    async def find_submission_run(self, run_id):
-        return SimpleNamespace(state="sealed")
+    def has_auto_seal(self, run_id):
+        return False
 
     def send_appends(self):
         self.early_send_count += 1

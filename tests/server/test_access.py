@@ -31,8 +31,7 @@ READ = READ_RUN | {
     "get_openapi",
     "issue_cluster_request_id",
 }
-SUBMIT = {"submit_records", "add_submission_marks"}
-OPERATE_RUN = READ_RUN | SUBMIT | {"create_run", "edit_run", "seal_run", "pin_run"}
+OPERATE_RUN = READ_RUN | {"create_run", "edit_run", "submit_records", "seal_run", "pin_run"}
 
 
 @pytest.fixture(scope="module")
@@ -58,7 +57,7 @@ def format_authorization(token):
 @pytest.mark.parametrize(
     ("role", "run_id", "expected_routes"),
     [
-        ("submit", "r1", SUBMIT),
+        ("submit", "r1", {"submit_records"}),
         ("submit", "r2", set()),
         ("read", None, READ),
         ("read", "r1", READ_RUN),

@@ -14,7 +14,6 @@ from tests.server.harness import TIMEOUT_SECONDS, encode_get, encode_submission,
 
 COMMUTING_NAMES = (
     "submit_records",
-    "add_submission_marks",
     "create_run",
     "start_scrub",
     "restore_records",

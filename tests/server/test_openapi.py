@@ -42,7 +42,6 @@ CALLS = [
     ("post", f"{RUN}/records", 422, {"json": SCORED | {"tags": {"a": {"repo": 1}}}}),
     ("post", f"{RUN}/seal", 409, {}),
     ("post", f"{RUN}/seal", 422, {"json": {"force": True}}),
-    ("post", f"{RUN}/submission_marks", 204, {"json": {"finished_workers": ["w"]}}),
     ("post", f"{RUN}/seal", 200, {"json": {"allow_incomplete": True}}),
     ("post", f"{RUN}/records", 409, {"json": RECORDS}),
     ("get", RUN, 200, {}),

@@ -228,8 +228,6 @@ def _add_content(
     )
     if owner or content.result is None:
         client.restore_run(run_id, replace(restoration, owner=owner))
-    if owner and run.submission_marks:
-        client.add_submission_marks(run_id, run.submission_marks)
     _send_records(client, directory, run_id, entry.records_digest, missing_ids)
     if needs_seal:
         restoration = replace(restoration, result=entry.result, sealed_at=run.sealed_at)

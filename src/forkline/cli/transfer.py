@@ -86,8 +86,8 @@ def submit_files(
             _adapt_to_run(source, run, given, arguments, options)
         # A record cannot be taken back, so nothing is sent until every file has proved valid.
         records = source.iterate_records(allow_empty=is_existing_run and allow_incomplete)
-        may_count_workers = bool(run.expected_workers) if run else is_existing_run
-        record_count, batches = stack.enter_context(spool_records(records, may_count_workers))
+        may_auto_seal = run.auto_seal if run else is_existing_run
+        record_count, batches = stack.enter_context(spool_records(records, may_auto_seal))
         source.files.allows_late_gaps = True  # The stored records keep that mark.
         source.check_complete(allow_incomplete)
         if omission := source.describe_omitted_options(given, arguments | run_arguments):
@@ -100,9 +100,7 @@ def submit_files(
             _check_against_records(client, run, source, options)
         _label_run(client, run_id, source, run)
         with show_progress("Submitting", record_count) as set_progress:
-            record_ids = client.submit_batches(
-                run_id, batches, order="grouped", on_progress=set_progress
-            )
+            record_ids = client.submit_batches(run_id, batches, on_progress=set_progress)
         record_ids = sorted(set(record_ids))
         message = f"Submitted {format_count(len(record_ids), 'distinct record')} to {run_id}."
         if seal:

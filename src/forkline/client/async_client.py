@@ -14,6 +14,7 @@ import msgspec
 from forkline.client.batches import (
     DEFAULT_CONCURRENCY,
     TARGET_LATENCY_SECONDS,
+    BatchWindow,
     RecordLike,
     RequestBatch,
     encode_batches,
@@ -23,7 +24,6 @@ from forkline.client.client_options import ClientArguments, ClientOptions, parse
 from forkline.client.connection_pool import ApiReply
 from forkline.client.delivery import ClientSession
 from forkline.client.exchange import ApiRequest, build_options_query, build_query, build_run_path
-from forkline.client.worker_requests import RecordOrder, WorkerWindow, find_record_order
 from forkline.documents import build_run_filter, convert_document
 from forkline.errors import (
     ForklineError,
@@ -49,7 +49,6 @@ from forkline.schema import (
     RunRequest,
     RunRestoration,
     RunState,
-    SubmissionMarks,
 )
 
 T = TypeVar("T")
@@ -258,11 +257,6 @@ class AsyncClient:
             )
         return record_ids
 
-    async def add_submission_marks(self, run_id: str, marks: SubmissionMarks) -> None:
-        """Mark submissions of several requests as started or finished. A seal waits in between."""
-        path, body = build_run_path(run_id, "/submission_marks"), msgspec.json.encode(marks)
-        await self._get_session().send(ApiRequest("POST", path, body, run_id=run_id))
-
     async def submit_many(
         self,
         run_id: str,
@@ -274,19 +268,14 @@ class AsyncClient:
         """Send `records` in concurrent batches. Return their record IDs in order.
 
         Batches are acknowledged separately. After an error the earlier ones are stored, and
-        sending all of `records` again is safe. For a run with `auto_seal`, nothing is sent before
-        the end of an iterable that is no list or tuple.
+        sending all of `records` again is safe.
 
         Raises:
             InvalidRecordError: `details["index"]` is the index of an invalid record.
             RunSealedError: Every record is stored; `late_record_ids` missed the seal.
         """
         return await self.submit_batches(
-            run_id,
-            encode_batches(records),
-            order=find_record_order(records),
-            concurrency=concurrency,
-            on_progress=on_progress,
+            run_id, encode_batches(records), concurrency=concurrency, on_progress=on_progress
         )
 
     async def submit_batches(
@@ -294,13 +283,12 @@ class AsyncClient:
         run_id: str,
         batches: Iterable[RequestBatch],
         *,
-        order: RecordOrder = "unknown",
         concurrency: int = DEFAULT_CONCURRENCY,
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
     ) -> list[str]:
         """Like `submit_many`, for records that are already encoded."""
         submission, session = self.start_submission(run_id, concurrency), self._get_session()
-        iterator, blocked_seconds = submission.arrange_batches(batches, order), 0.0
+        iterator, blocked_seconds = iter(batches), 0.0
 
         def run_caller_code(function: Callable[[], T]) -> T:
             nonlocal blocked_seconds
@@ -325,7 +313,7 @@ class AsyncClient:
             await submission.cancel()
         return submission.get_record_ids()
 
-    def start_submission(self, run_id: str, concurrency: int) -> WorkerWindow:
+    def start_submission(self, run_id: str, concurrency: int) -> BatchWindow:
         """Return an empty window of batches for the run, for callers that drive it themselves."""
         build_run_path(run_id)
 
@@ -335,12 +323,11 @@ class AsyncClient:
                 self._get_session().nodes.look_up_run(run_id)
             return await self.submit_batch(run_id, batch)
 
-        async def submit_nothing() -> Acknowledgement:
+        async def read_auto_seal() -> bool:
             request = ApiRequest("POST", build_run_path(run_id, "/records"), b"[]", run_id=run_id)
-            return await self._fetch_document(request, Acknowledgement)
+            return (await self._fetch_document(request, Acknowledgement)).auto_seal
 
-        add_marks = functools.partial(self.add_submission_marks, run_id)
-        return WorkerWindow(run_id, send, concurrency, submit_nothing, add_marks)
+        return BatchWindow(run_id, send, read_auto_seal, concurrency)
 
     async def get_result(
         self, run_id: str, *, include_record_ids: bool = False, **options: Unpack[PoolingArguments]

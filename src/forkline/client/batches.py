@@ -1,12 +1,10 @@
 """Records as request bodies of bounded size, and the window of those in flight to one run."""
 
 import asyncio
-import dataclasses
 import itertools
 import re
 import sys
 import time
-import unicodedata
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -82,18 +80,7 @@ class RequestBatch:
     content_type: str = NDJSON_TYPE
     # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
     body_indexes: list[int] | None = None
-    has_successor: bool = False  # the call has further records
-    continued_worker_id: str | None = None  # of its last record, if the next batch starts with it
-
-    @property
-    def is_json(self) -> bool:
-        return self.content_type == NDJSON_TYPE
-
-    def list_records(self) -> list[bytes]:
-        """Return the JSON lines or the stored records, in the caller's order."""
-        if self.is_json:
-            return [line for line in self.body.splitlines() if line]
-        return self.restore_order(list(split_partial(self.body)))
+    is_continued: bool = False  # it has records of one worker, as has the start of the next batch
 
     def restore_order(self, items: list[T]) -> list[T]:
         """Return an item for each of the caller's records, given one for each of the body's."""
@@ -126,26 +113,6 @@ def encode_json(record: RecordLike) -> bytes:
     return _ENCODER.encode(record.to_dict())
 
 
-def convert_to_json(stored: bytes) -> bytes:
-    """Return a stored record as one line of JSON."""
-    return encode_json(Record.from_stored(stored))
-
-
-def get_worker_id(record: object) -> str | None:
-    """Return the worker ID as a node stores it, or None if `record` has none."""
-    if isinstance(record, Record):
-        return record.worker_id
-    worker_id = record.get("worker_id") if isinstance(record, Mapping) else None
-    return unicodedata.normalize("NFC", worker_id) if isinstance(worker_id, str) else None
-
-
-def read_worker_id(encoded: bytes, *, is_json: bool) -> str:
-    """Like `get_worker_id`, for a JSON line or a stored record."""
-    if is_json:
-        return unicodedata.normalize("NFC", _WORKER_DECODER.decode(encoded).worker_id)
-    return Record.from_stored(encoded).worker_id
-
-
 def _has_ordered_lineage(record: object) -> bool:
     # msgspec.convert would turn a set into a list of arbitrary order.
     return isinstance(record, dict) and isinstance(record.get("lineage", ()), list | tuple)
@@ -172,28 +139,26 @@ def _encode_groups(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
                 return
             yield record.to_stored()
 
-    for batch in join_stored_records(iterate_stored(), MAX_BATCH_BYTES):
-        yield _link_successor(batch, first_mapping[0][1]) if first_mapping else batch
+    yield from join_stored_records(iterate_stored(), MAX_BATCH_BYTES)
     yield from join_lines(_encode_lines(itertools.chain(first_mapping, items)))
-
-
-def _link_successor(batch: RequestBatch, next_record: RecordLike) -> RequestBatch:
-    last_id = read_worker_id(batch.list_records()[-1], is_json=batch.is_json)
-    continued_id = last_id if last_id == get_worker_id(next_record) else None
-    return dataclasses.replace(batch, has_successor=True, continued_worker_id=continued_id)
 
 
 def join_stored_records(stored_records: Iterable[bytes], max_size: int) -> Iterator[RequestBatch]:
     """Group stored records into batches of about `max_size` bytes."""
-    return _group_workers(stored_records, max_size, is_json=False)
+    groups = _group_workers(
+        stored_records, max_size, lambda stored: Record.from_stored(stored).worker_id
+    )
+    return itertools.starmap(build_partial_batch, groups)
 
 
-def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
+def build_partial_batch(stored_records: list[bytes], is_continued: bool = False) -> RequestBatch:
     """Return an encoded Partial, which is half the size of JSON, and is sorted and distinct."""
     distinct = deduplicate_records(stored_records)
     indexes_by_id = {stored[:RECORD_ID_SIZE]: index for index, stored in enumerate(distinct)}
     indexes = [indexes_by_id[stored[:RECORD_ID_SIZE]] for stored in stored_records]
-    return RequestBatch(encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes)
+    return RequestBatch(
+        encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes, is_continued
+    )
 
 
 def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
@@ -206,41 +171,37 @@ def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
 
 def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
     """Group JSON records into batches of about `MAX_BATCH_BYTES`."""
-    return _group_workers(lines, MAX_BATCH_BYTES, is_json=True)
-
-
-def _build_json_batch(lines: list[bytes]) -> RequestBatch:
-    return RequestBatch(b"\n".join(lines), len(lines))
+    groups = _group_workers(
+        lines, MAX_BATCH_BYTES, lambda line: _WORKER_DECODER.decode(line).worker_id
+    )
+    return (
+        RequestBatch(b"\n".join(group), len(group), is_continued=is_continued)
+        for group, is_continued in groups
+    )
 
 
 def _group_workers(
-    records: Iterable[bytes], max_size: int, *, is_json: bool
-) -> Iterator[RequestBatch]:
-    """Yield batches of `records`. If possible, a worker's consecutive records have one batch."""
-    build_batch = _build_json_batch if is_json else build_partial_batch
+    records: Iterable[bytes], max_size: int, get_worker_id: Callable[[bytes], str]
+) -> Iterator[tuple[list[bytes], bool]]:
+    """Yield the records of each batch, and `is_continued`. If possible, a worker has one batch."""
     group: list[bytes] = []
     size = 0
     for record in records:
         while group and size + len(record) > max_size:
-            worker_id, end = read_worker_id(record, is_json=is_json), len(group)
-            while end and read_worker_id(group[end - 1], is_json=is_json) == worker_id:
+            worker_id, end = get_worker_id(record), len(group)
+            while end and get_worker_id(group[end - 1]) == worker_id:
                 end -= 1
-            yield dataclasses.replace(
-                build_batch(group[:end] or group),
-                has_successor=True,
-                continued_worker_id=None if end else worker_id,
-            )
+            yield (group[:end], False) if end else (group, True)
             group = group[end:] if end else []
             size = sum(map(len, group))
         group.append(record)
         size += len(record)
     if group:
-        yield build_batch(group)
+        yield group, False
 
 
-def fits_one_request(batches: list[RequestBatch]) -> bool:
-    """Return whether `join_batches(batches)` is within a node's limits."""
-    is_json = any(batch.is_json for batch in batches)
+def _fits_one_request(batches: list[RequestBatch]) -> bool:
+    is_json = batches[0].content_type == NDJSON_TYPE
     max_size = MAX_JOINED_JSON_BYTES if is_json else MAX_JOINED_PARTIAL_BYTES
     return (
         sum(len(batch.body) for batch in batches) <= max_size
@@ -248,15 +209,14 @@ def fits_one_request(batches: list[RequestBatch]) -> bool:
     )
 
 
-def join_batches(batches: list[RequestBatch]) -> RequestBatch:
-    """Return one batch with the records of all `batches`. It is JSON if any of them is."""
-    is_json = any(batch.is_json for batch in batches)
-    records = [
-        record if batch.is_json == is_json else convert_to_json(record)
-        for batch in batches
-        for record in batch.list_records()
-    ]
-    return _build_json_batch(records) if is_json else build_partial_batch(records)
+def _join_batches(batches: list[RequestBatch]) -> RequestBatch:
+    if len(batches) == 1:
+        return batches[0]
+    if batches[0].content_type == NDJSON_TYPE:
+        record_count = sum(batch.record_count or 0 for batch in batches)
+        return RequestBatch(b"\n".join(batch.body for batch in batches), record_count)
+    groups = (batch.restore_order(list(split_partial(batch.body))) for batch in batches)
+    return build_partial_batch(list(itertools.chain.from_iterable(groups)))
 
 
 def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]]:
@@ -296,12 +256,17 @@ def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
 
 
 class BatchWindow:
-    """Sends up to `concurrency` batches at once and collects their replies in order."""
+    """Sends up to `concurrency` batches at once and collects their replies in order.
+
+    `auto_seal` takes a worker's first request for all of its records, so for such a run, continued
+    batches are joined.
+    """
 
     def __init__(
         self,
         run_id: str,
         send: Callable[[RequestBatch, int], Awaitable[list[str]]],
+        read_auto_seal: Callable[[], Awaitable[bool]],
         concurrency: int,
     ) -> None:
         """`send` receives a batch and the index of its first record."""
@@ -309,6 +274,9 @@ class BatchWindow:
             raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency!r}")
         self._run_id = run_id
         self._send = send
+        self._read_auto_seal = read_auto_seal
+        self._has_auto_seal: bool | None = None  # until a batch is continued
+        self._unsent_batches: list[RequestBatch] = []
         self._concurrency = concurrency
         self._window_limit = 1
         self._window: deque[tuple[RequestBatch, asyncio.Task[list[str]]]] = deque()
@@ -318,20 +286,30 @@ class BatchWindow:
 
     async def add(self, batch: RequestBatch) -> int:
         """Start sending `batch` once the window has room. Return the acknowledged record count."""
+        if batch.is_continued and self._has_auto_seal is None:
+            self._has_auto_seal = await self._read_auto_seal()
+        if self._unsent_batches and not _fits_one_request([*self._unsent_batches, batch]):
+            await self._start_request()
+        self._unsent_batches.append(batch)
+        if not (batch.is_continued and self._has_auto_seal):
+            await self._start_request()
+        await asyncio.sleep(0)
+        return len(self._record_ids)
+
+    async def _start_request(self) -> None:
+        batch, self._unsent_batches = _join_batches(self._unsent_batches), []
         while self._window and (
             len(self._window) >= self._window_limit or self._window[0][1].done()
         ):
             await self._collect_oldest()
         self._window.append((batch, asyncio.create_task(self._send_timed(batch, self._sent_count))))
         self._sent_count += batch.record_count or 0
-        await asyncio.sleep(0)
-        return self._count_acknowledged()
 
     async def drain(self) -> int:
         """Wait for every batch in flight. Return the acknowledged record count."""
         while self._window:
             await self._collect_oldest()
-        return self._count_acknowledged()
+        return len(self._record_ids)
 
     async def cancel(self) -> None:
         """Abandon the batches in flight."""
@@ -355,9 +333,6 @@ class BatchWindow:
                 late_record_ids=late_record_ids,
             )
         return self._record_ids
-
-    def _count_acknowledged(self) -> int:
-        return len(self._record_ids)
 
     async def _send_timed(self, batch: RequestBatch, first_index: int) -> list[str]:
         started_at = time.monotonic()

@@ -21,7 +21,6 @@ from forkline.client.batches import (
 )
 from forkline.client.client_options import ClientArguments
 from forkline.client.log_thread import LogThread
-from forkline.client.worker_requests import RecordOrder, find_record_order
 from forkline.documents import convert_value
 from forkline.errors import InvalidRequestError
 from forkline.records import Record
@@ -171,7 +170,6 @@ class Client:
     finish_restore = _wrap_method(AsyncClient.finish_restore)
     restore_run = _wrap_method(AsyncClient.restore_run)
     submit_batch = _wrap_method(AsyncClient.submit_batch)
-    add_submission_marks = _wrap_method(AsyncClient.add_submission_marks)
     get_result = _wrap_method(AsyncClient.get_result)
     seal = _wrap_method(AsyncClient.seal)
     get_survey = _wrap_method(AsyncClient.get_survey)
@@ -203,11 +201,7 @@ class Client:
     ) -> list[str]:
         """Send `records` in concurrent batches. See `AsyncClient.submit_many`."""
         return self.submit_batches(
-            run_id,
-            encode_batches(records),
-            order=find_record_order(records),
-            concurrency=concurrency,
-            on_progress=on_progress,
+            run_id, encode_batches(records), concurrency=concurrency, on_progress=on_progress
         )
 
     def submit_batches(
@@ -215,14 +209,13 @@ class Client:
         run_id: str,
         batches: Iterable[RequestBatch],
         *,
-        order: RecordOrder = "unknown",
         concurrency: int = DEFAULT_CONCURRENCY,
         on_progress: Callable[[int], object] = lambda acknowledged_count: None,
     ) -> list[str]:
         """Like `submit_many`, for records that are already encoded."""
         submission = self._client.start_submission(run_id, concurrency)
         try:
-            for batch in submission.arrange_batches(batches, order):
+            for batch in batches:
                 on_progress(_run_blocking(submission.add(batch)))
             on_progress(_run_blocking(submission.drain()))
         except Exception:

@@ -9,7 +9,7 @@ from xxhash import xxh3_64_digest
 
 from forkline.batch_sets import BatchSet
 from forkline.errors import ConfigurationError, CorruptDataError, UnavailableError
-from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState, SubmissionMarks
+from forkline.schema import RestoreOwner, RunConfig, RunRestoration, RunState
 from forkline.settings import NodeSettings
 
 FORMAT_VERSION = 2  # version 1 has no checksum
@@ -210,7 +210,6 @@ class Run(msgspec.Struct, frozen=True, kw_only=True):
     missing_witnesses: MissingDisks | None = None  # those of its home group
     may_lack_late_streams: bool = False  # they are a majority, which may have known its seal
     uncertain_pin_version: int = 0  # every pin or unpin since then has a higher `pin_version`
-    submission_marks: SubmissionMarks = SubmissionMarks()  # until the seal
     is_restored_with_uncertain_pin: bool = False  # its backup had `may_lack_pin`; until a pin edit
 
     def __post_init__(self) -> None:

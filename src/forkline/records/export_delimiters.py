@@ -3,35 +3,10 @@
 JSON ignores it, so each line remains the same record. No JSON string holds a raw tab.
 """
 
-import hashlib
-import itertools
 from collections.abc import Iterable, Iterator
 
 _START, _END = b",\t  \t", b"\t   \t}"
 _SECOND_KEY = b'"estimate":'
-_MAX_DIGEST_COUNT = 4096  # far more than a run stores
-
-
-def count_delimiters(body: bytes) -> tuple[int, int]:
-    """Return the numbers of exports that start in `body`, and that end in it."""
-    return (body.count(_START + _SECOND_KEY), body.count(_END)) if b"\t" in body else (0, 0)
-
-
-def hash_delimiters(body: bytes) -> tuple[tuple[str, ...], ...]:
-    """Return a digest of the line of each start, and of each end. A retry has the same ones."""
-    return tuple(
-        tuple(itertools.islice(_iterate_digests(body, delimiter), _MAX_DIGEST_COUNT))
-        for delimiter in (_START + _SECOND_KEY, _END)
-    )
-
-
-def _iterate_digests(body: bytes, delimiter: bytes) -> Iterator[str]:
-    end = 0
-    while (offset := body.find(delimiter, end)) >= 0:
-        start, end = body.rfind(b"\n", 0, offset) + 1, body.find(b"\n", offset) + 1 or len(body)
-        digest = hashlib.sha256(body[start:end].strip()).hexdigest()[:12]
-        for index in range(body.count(delimiter, start, end)):
-            yield f"{digest}{index:x}"
 
 
 class ExportDelimiters:

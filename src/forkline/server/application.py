@@ -35,7 +35,7 @@ from forkline.server.metrics import Metrics
 from forkline.server.openapi import build_openapi_document
 from forkline.server.routes import ROUTES, SUBMIT_ROUTE
 from forkline.server.routing import UNMATCHED_ROUTE_NAME, Route, match_route, parse_query
-from forkline.server.submission import Submitter, build_acknowledgement, needs_metadata
+from forkline.server.submission import Submitter, build_acknowledgement
 from forkline.service.cluster_service import ClusterService
 from forkline.service.run_service import RunService
 from forkline.settings import NodeSettings
@@ -108,7 +108,7 @@ class Application:
         is_small = len(body) <= SMALL_BODY_BYTES and not request.content_encoding
         if request.rejection is not None:
             respond(request.rejection)
-        elif self.is_permitted_submission(request) and is_small and not needs_metadata(body):
+        elif self.is_permitted_submission(request) and is_small:
             self._submitter.submit_small_body(request, body, respond)
         else:
             if _ROUTES_BY_NAME[request.route_name].takes_request_id:

@@ -23,7 +23,6 @@ from forkline.schema import (
     RestoredRunRequest,
     RunEdit,
     RunRestoration,
-    SubmissionMarks,
     UnixTime,
 )
 from forkline.server.export_stream import iterate_export_chunks, measure_export
@@ -191,13 +190,6 @@ async def restore_run(backend: Backend, request: HttpRequest, body: bytes) -> Re
 async def submit_records(backend: Backend, request: HttpRequest, body: bytes) -> Response:
     """Submit one JSON record, a JSON array, NDJSON or an encoded Partial. A retry is safe."""
     return await backend.submitter.submit_body(request, body)
-
-
-async def add_submission_marks(backend: Backend, request: HttpRequest, body: bytes) -> Response:
-    """Mark workers of several requests as started or finished. A seal waits in between."""
-    marks = await backend.documents.decode_body(body, SubmissionMarks)
-    await backend.runs.add_submission_marks(request.resource_id, marks)
-    return NO_CONTENT
 
 
 async def get_result(backend: Backend, request: HttpRequest, body: bytes) -> Response:

@@ -20,7 +20,6 @@ from forkline.schema import (
     RunPage,
     RunRequest,
     RunRestoration,
-    SubmissionMarks,
 )
 from forkline.server import handlers
 from forkline.server.metrics import METRICS_TYPE
@@ -51,8 +50,6 @@ SUBMIT_ROUTE: Route[handlers.Backend] = Route(
 # fmt: off
 ROUTES: tuple[Route[handlers.Backend], ...] = (
     SUBMIT_ROUTE,
-    Route("POST", f"{_RUN}/submission_marks", handlers.add_submission_marks, "submit",
-          body_type=SubmissionMarks, statuses=(204,), errors=_MISSING_RUN),
     Route("PUT", _RUN, handlers.create_run, "operate",
           body_type=RunRequest, max_body_size=MAX_BODY_SIZE, statuses=(201, 200),
           response_type=RunInfo, errors=(errors.RunExistsError, errors.RunDeletedError)),

@@ -2,41 +2,25 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 from itertools import chain, islice
 
 import msgspec
 
-from forkline.concurrency import limit_duration
-from forkline.errors import (
-    ForklineError,
-    InvalidRecordError,
-    OverloadedError,
-    RunSealedError,
-    UnavailableError,
-)
+from forkline.errors import InvalidRecordError, OverloadedError, RunSealedError, UnavailableError
 from forkline.records.encoding import split_records
-from forkline.records.export_delimiters import count_delimiters, hash_delimiters
 from forkline.records.ingest import parse_body
 from forkline.records.record_layout import RECORD_ID_SIZE
 from forkline.records.record_limits import MAX_BODY_SIZE
 from forkline.replication.appender import PART_BYTES
-from forkline.schema import Acknowledgement, SubmissionMarks
+from forkline.schema import Acknowledgement
 from forkline.server.body_parser import BodyParser
 from forkline.server.http.decompression import iterate_decompressed
 from forkline.server.http.http_context import ConvertedRequests, HttpRequest
 from forkline.server.http.http_limits import SMALL_BODY_BYTES
-from forkline.server.http.responses import Response, build_json_response, build_problem_response
+from forkline.server.http.responses import Response, build_problem_response
 from forkline.server.metrics import Metrics
 from forkline.service.run_service import RunService
-
-OPTIONAL_MARKS_TIMEOUT_SECONDS = 1.0
-
-
-def needs_metadata(body: bytes) -> bool:
-    """Return whether a body, however small, needs `submit_body` for the run's submission marks."""
-    return body.startswith(b"[]") or any(count_delimiters(body))
 
 
 class Submitter:
@@ -123,7 +107,7 @@ class Submitter:
                 respond(index, index + 1, response)
 
     async def submit_body(self, request: HttpRequest, body: bytes) -> Response:
-        """Submit a body that is large or compressed, or `needs_metadata`."""
+        """Submit a body that is large or compressed."""
         if not request.content_encoding:
             return await self._submit_large_body(request, body)
         pieces, size, max_bytes = [], 0, self._max_decompressed_bytes
@@ -139,7 +123,7 @@ class Submitter:
                 await asyncio.sleep(0)
             body = b"".join(pieces)
             pieces.clear()
-            if size > SMALL_BODY_BYTES or needs_metadata(body):
+            if size > SMALL_BODY_BYTES:
                 return await self._submit_large_body(request, body)
             response: asyncio.Future[Response] = asyncio.get_running_loop().create_future()
             self.submit_small_body(request, body, response.set_result)
@@ -150,46 +134,14 @@ class Submitter:
     async def _submit_large_body(self, request: HttpRequest, body: bytes) -> Response:
         """Validate all of `body`, then store it, in steps between which other requests run."""
         self._metrics.count_submission(len(body))
-        run_id = request.resource_id
-        # `[]` must not wait for the run's large bodies to be parsed.
-        parts, record_ids = ([], []) if body == b"[]" else await self._parse_in_slices(run_id, body)
-        start_count, end_count = count_delimiters(body)
-        starts, ends = hash_delimiters(body) if start_count or end_count else ((), ())
-        if len(parts) > 1 or starts:
-            await self._check_parts(run_id, parts)
-        if start_count > end_count:
-            await self._runs.add_submission_marks(run_id, SubmissionMarks(export_starts=starts))
+        parts, record_ids = await self._parse_in_slices(request.resource_id, body)
+        if len(parts) > 1:
+            await self._check_parts(request.resource_id, parts)
         try:
-            await self._runs.submit(run_id, list(chain.from_iterable(parts)))
+            await self._runs.submit(request.resource_id, list(chain.from_iterable(parts)))
         except RunSealedError as error:
-            return self._build_response(run_id, record_ids, error.late_record_ids)
-        if ends:
-            marks = SubmissionMarks(export_starts=starts, export_ends=ends)
-            await self._finish_exports(run_id, marks, are_whole=start_count == end_count)
-        if not record_ids:
-            return await self._describe_run(run_id)
-        return self._build_response(run_id, record_ids, [])
-
-    async def _finish_exports(self, run_id: str, marks: SubmissionMarks, are_whole: bool) -> None:
-        """A whole export can repeat a cut one, but must not depend on the metadata store."""
-        if not are_whole:
-            await self._runs.add_submission_marks(run_id, marks)
-            return
-        with suppress(ForklineError):
-            async with limit_duration(OPTIONAL_MARKS_TIMEOUT_SECONDS, "the marks of an export"):
-                await self._runs.add_submission_marks(run_id, marks)
-
-    async def _describe_run(self, run_id: str) -> Response:
-        """Tell a client how it must send a worker whose records exceed one batch."""
-        run = await self._runs.find_submission_run(run_id)
-        reply = Acknowledgement([])
-        if run.state == "open":
-            reply.auto_seal = run.config.auto_seal
-            reply.has_expected_workers = run.config.expected_workers is not None
-            reply.started_workers = run.submission_marks.started_workers
-        response = build_json_response(reply)
-        response.headers += self.get_run_headers(run_id)
-        return response
+            return self._build_response(request.resource_id, record_ids, error.late_record_ids)
+        return self._build_response(request.resource_id, record_ids, [])
 
     async def _parse_in_slices(
         self, run_id: str, body: bytes
@@ -233,7 +185,9 @@ class Submitter:
     def _build_response(self, run_id: str, record_ids: list[str], late_ids: list[str]) -> Response:
         if not late_ids:
             self._metrics.count_acknowledged_records(len(record_ids))
-            response = build_acknowledgement(record_ids)
+            response = build_acknowledgement(
+                record_ids, not record_ids and self._runs.has_auto_seal(run_id)
+            )
             response.headers += self.get_run_headers(run_id)
             return response
         self._metrics.count_late_records(len(late_ids))
@@ -245,9 +199,9 @@ class Submitter:
         return build_problem_response(error)
 
 
-def build_acknowledgement(record_ids: list[str]) -> Response:
+def build_acknowledgement(record_ids: list[str], auto_seal: bool = False) -> Response:
     """Return the response to a submission whose records are all in the run."""
-    return Response(msgspec.json.encode(Acknowledgement(record_ids)))
+    return Response(msgspec.json.encode(Acknowledgement(record_ids, auto_seal)))
 
 
 def _get_error(future: "asyncio.Future[None]") -> BaseException | None:

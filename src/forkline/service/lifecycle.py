@@ -5,7 +5,6 @@ confirms it before the next step or the reply.
 """
 
 import asyncio
-import functools
 from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
@@ -35,11 +34,10 @@ from forkline.replication.recovery.blockers import describe_blocker, find_missin
 from forkline.replication.reducers import RecordCounts, Reducers, Selection
 from forkline.replication.replica_messages import ApplyRun
 from forkline.replication.witness.confirmation import ConfirmedRuns
-from forkline.schema import GAP_LABEL, MissingWorkers, RunConfig, RunRestoration, SubmissionMarks
+from forkline.schema import MissingWorkers, RunConfig, RunRestoration
 from forkline.service.cluster_service import broadcast
 from forkline.service.request_guard import RunRequestGuard
 from forkline.service.scaling.placer import request_replicas
-from forkline.service.submission_marks import describe_unfinished_submission
 
 MAX_NAMED_WORKER_COUNT = 5
 
@@ -69,6 +67,11 @@ def require_all_streams(run: Run) -> Run:
 
 def _begin_seal(run: Run) -> Run:
     return require_all_streams(run).fence_records()
+
+
+def _begin_requested_seal(run: Run) -> Run:
+    """Only its restore seals a run that is being restored."""
+    return _begin_seal(require_restored(run))
 
 
 def _list_digests(streams: Iterable[Stream]) -> dict[str, str | None]:
@@ -182,8 +185,8 @@ class Lifecycle:
         if not allow_incomplete:
             await self._require_complete(selection)
         # The fence is a request's effect: any node finishes a seal that has begun.
-        change = functools.partial(self._begin_requested_seal, allow_incomplete)
-        await self.runs.modify_run(selection.run_id, guard.wrap_change(change) if guard else change)
+        change = guard.wrap_change(_begin_requested_seal) if guard else _begin_requested_seal
+        await self.runs.modify_run(selection.run_id, change)
         return await self.close_records(selection.run_id)
 
     async def close_records(self, run_id: str) -> Run:
@@ -222,7 +225,20 @@ class Lifecycle:
         self, run_id: str, changes: dict[str, str | None], guard: RunRequestGuard
     ) -> Run:
         """Set the labels in `changes`, and remove those whose value is None."""
-        apply_changes = functools.partial(self._change_labels, changes)
+
+        def apply_changes(run: Run) -> Run:
+            require_restored(run)
+            labels = {
+                name: value for name, value in (run.labels | changes).items() if value is not None
+            }
+            version = advance_edit_version(
+                run.label_version, self._registry.generation, has_changed=labels != run.labels
+            )
+            if version == run.label_version:
+                return run
+            convert_document({"labels": labels}, RunConfig)
+            return replace(run, edited_labels=labels, label_version=version)
+
         return require_live(await self.runs.modify_run(run_id, guard.wrap_change(apply_changes)))
 
     async def delete_run(
@@ -264,31 +280,6 @@ class Lifecycle:
         run = await self.runs.modify_run(run_id, change)
         names = sorted({name for stream in run.streams for name in stream.replicas})
         await broadcast(self.context, names, ApplyRun(run_id), object)
-
-    def _change_labels(self, changes: dict[str, str | None], run: Run) -> Run:
-        require_restored(run)
-        labels = {
-            name: value for name, value in (run.labels | changes).items() if value is not None
-        }
-        version = advance_edit_version(
-            run.label_version, self._registry.generation, has_changed=labels != run.labels
-        )
-        if version == run.label_version:
-            return run
-        convert_document({"labels": labels}, RunConfig)
-        return replace(run, edited_labels=labels, label_version=version)
-
-    def _begin_requested_seal(self, allow_incomplete: bool, run: Run) -> Run:
-        """The commit of the fence checks the marks, so no submission can start in between."""
-        require_restored(run)  # only its restore seals a run that is being restored
-        if run.state == "open" and (gap := describe_unfinished_submission(run.submission_marks)):
-            if not allow_incomplete:
-                raise RunIncompleteError(
-                    f"in run {run.run_id!r}, {gap}; wait, repeat that submission, or seal with "
-                    "allow_incomplete"
-                )
-            run = self._change_labels({GAP_LABEL: run.labels.get(GAP_LABEL) or gap}, run)
-        return _begin_seal(replace(run, submission_marks=SubmissionMarks()))
 
     async def _select_by_quorum(self, run: Run, stream: Stream) -> Selection:
         timeout_seconds = self.context.settings.request_timeout_seconds

@@ -20,7 +20,6 @@ from forkline.rpc.transport import Endpoint
 from forkline.schema import GAP_LABEL, RunConfig, RunInfo
 from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
-from forkline.service.submission_marks import describe_unfinished_submission
 
 _EMPTY_SET_DIGEST = compute_record_set_digest(())
 
@@ -101,7 +100,6 @@ def _describe_run(
     if run.config.expected_workers is not None and missing_count is not None:
         reported_count = run.config.expected_workers - missing_count
     has_lost_disks = sealed.lost_disks or (run.result and run.lost_disks)
-    marks = run.submission_marks
     return RunInfo(
         run_id=run.run_id,
         state=run.state,
@@ -126,7 +124,6 @@ def _describe_run(
         initial_labels=None if run.labels == run.config.labels else run.config.labels,
         has_late_records=has_late_records,
         lost_disks=run.lost_disks,
-        submission_marks=marks if describe_unfinished_submission(marks) else None,
     )
 
 

@@ -44,7 +44,6 @@ from forkline.schema import (
     RunInfo,
     RunPage,
     RunRestoration,
-    SubmissionMarks,
 )
 from forkline.service.lifecycle import (
     Lifecycle,
@@ -64,7 +63,6 @@ from forkline.service.request_ids import issue_run_request_id
 from forkline.service.restoration import finish_restore, read_content, restore_run
 from forkline.service.roster import RosterWriter, omit_restored_roster, require_stored_roster
 from forkline.service.run_listing import find_runs
-from forkline.service.submission_marks import MarkWriter
 from forkline.service.submissions import Submissions, build_score_policy
 
 T = TypeVar("T")
@@ -89,9 +87,9 @@ class RunService:
         self._submissions = Submissions(self._lifecycle, pack_batch)
         self.restore_records = Submissions(self._lifecycle, pack_batch, is_restore=True).submit
         self._roster_writer = RosterWriter(self._lifecycle)
-        self._mark_writer = MarkWriter(self._lifecycle.runs)
         self._result_reads = Coalescer(self._read_result)
         self.submit = self._submissions.submit
+        self.has_auto_seal = self._submissions.has_auto_seal
         self.send_appends = self._submissions.send_appends
         self.get_append_delay = self._submissions.get_append_delay
         self.moved_urls: Mapping[str, str] = self._submissions.moved_urls
@@ -159,14 +157,6 @@ class RunService:
     async def get_score_policy(self, run_id: str) -> ScorePolicy:
         run = await self._retry_attempt(partial(self._submissions.find_run, run_id))
         return build_score_policy(run)
-
-    async def find_submission_run(self, run_id: str) -> Run:
-        """Return the run's current value, or while the store is down that of its nodes' disks."""
-        find_run = partial(self._submissions.find_run, run_id, needs_current=True)
-        return await self._retry_attempt(find_run)
-
-    async def add_submission_marks(self, run_id: str, marks: SubmissionMarks) -> None:
-        require_live(await self._retry_attempt(partial(self._mark_writer.add_marks, run_id, marks)))
 
     async def get_roster(self, run_id: str) -> bytes:
         async def read_roster() -> bytes:

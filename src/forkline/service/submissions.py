@@ -155,6 +155,10 @@ class Submissions:
             self._appender.append(writer, submission, arrival_times)
         return future
 
+    def has_auto_seal(self, run_id: str) -> bool:
+        """Return whether a run that has just been routed to is open and has `auto_seal`."""
+        return run_id in self.open_runs and self.open_runs[run_id].config.auto_seal
+
     def get_confirmed_run(self, run_id: str) -> Run | None:
         """Return the cached value of an open run, if a read may use it."""
         return None if run_id in self._unconfirmed_ids else self.open_runs.get(run_id)

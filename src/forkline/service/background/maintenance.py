@@ -18,7 +18,6 @@ from forkline.service.cluster_service import STATUS_TIMEOUT_SECONDS
 from forkline.service.lifecycle import Lifecycle
 from forkline.service.scaling.run_mover import RunMover
 from forkline.service.scaling.run_size import count_stored_records
-from forkline.service.submission_marks import describe_unfinished_submission
 
 INTERVAL_SECONDS = 0.25
 TAKEOVER_SECONDS = 2.0  # each replica leaves a job to the one before it for this long
@@ -47,7 +46,7 @@ class Maintenance:
         self._jobs = jobs
         self._seen_since: dict[str, float] = {}  # of open late streams, on the monotonic clock
         self._due_since: dict[str, float] = {}
-        # The stored records and the run's version at the last refused seal.
+        # The stored records and the run's placement version at the last refused seal.
         self._incomplete_counts: dict[str, tuple[int, int]] = {}
         self._mover = RunMover(lifecycle)
         self._evacuation_slots = asyncio.Semaphore(MAX_CONCURRENT_EVACUATIONS)
@@ -122,10 +121,10 @@ class Maintenance:
         return (
             run.config.auto_seal
             and not run.is_restoring
-            and not describe_unfinished_submission(run.submission_marks)
             and run.config.expected_workers is not None
             and (record_count >= run.config.expected_workers or run.placement_version > 0)
-            and (record_count, run.version) != self._incomplete_counts.get(stream.stream_id)
+            and (record_count, run.placement_version)
+            != self._incomplete_counts.get(stream.stream_id)
         )
 
     async def _finish_seal(self, run: Run, stream: Stream) -> None:
@@ -157,7 +156,7 @@ class Maintenance:
         with suppress(RunIncompleteError):
             if await self._may_be_complete(run):
                 await self._lifecycle.seal_run(run.run_id, allow_incomplete=False)
-        self._incomplete_counts[stream.stream_id] = record_count, run.version
+        self._incomplete_counts[stream.stream_id] = record_count, run.placement_version
 
     async def _may_be_complete(self, run: Run) -> bool:
         if not run.placement_version:

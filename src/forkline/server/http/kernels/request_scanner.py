@@ -47,7 +47,6 @@ from forkline.server.http.kernels.poll_state import (
 from forkline.server.http.kernels.token_scanner import NO_EXPIRY, scan_token
 
 INCOMPLETE = CHUNKED = -2
-_TAB = ord("\t")
 # The first rows of `PollState.header_names`.
 SCANNED_HEADERS = ("content-length", "transfer-encoding", "authorization")
 _CONTENT_LENGTH, _TRANSFER_ENCODING, _AUTHORIZATION = range(len(SCANNED_HEADERS))
@@ -232,11 +231,6 @@ def _skip_gap(text: Bytes, position: int) -> int:
 @compile_helper
 def convert_body(state: PollState, workspace: Workspace, body: Bytes) -> int:
     """Append the records of `body` to `state.stored`, without IDs; return their number or 0."""
-    has_tab = False
-    for offset in range(len(body)):
-        has_tab |= body[offset] == _TAB
-    if has_tab:  # The general path looks for the delimiters of an export.
-        return 0
     output = state.stored[state.stored_size :][:MAX_STORED_SIZE]
     position = _skip_gap(body, 0)
     is_array = peek_byte(body, position) == OPEN_ARRAY
