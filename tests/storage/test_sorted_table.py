@@ -30,6 +30,12 @@ def test_damage_is_reported_and_the_file_is_kept(tmp_path, damaged_text):
         with pytest.raises(CorruptDataError):
             table.scan("", "z", 1)
         table.discard()
+        with pytest.raises(CorruptDataError, match="discarded"):
+            table.write({"header": b"complete"})
+        with pytest.raises(CorruptDataError, match="discarded"):
+            table.scan("", "z", 1)
+        table.discard()  # each caller that meets the error repeats this
+    with closing(SqliteTable(path)) as table:
         assert table.scan("", "z", 1) == {}
     assert (tmp_path / "table.damaged").read_bytes() == content
 

@@ -63,7 +63,7 @@ class SortedTable(Protocol):
         """Continue a pass that finds hidden and outdated entries. Returns whether it has ended."""
 
     def discard(self) -> None:
-        """Make the table empty, whatever state it is in."""
+        """Leave an empty table for the next process. This object refuses all later operations."""
 
 
 class SqliteTable:
@@ -77,7 +77,8 @@ class SqliteTable:
         self._path = path
         self._connection: sqlite3.Connection | None = None
         self._has_wal = False  # of an earlier release; the disk had no space to merge it
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._is_discarded = False
         # It stays open with the connection: closing any descriptor releases SQLite's POSIX lock.
         self._descriptor = -1
         self._stored_digest = 0
@@ -145,8 +146,10 @@ class SqliteTable:
             return True
 
     def discard(self) -> None:
-        self.close()
-        rename_damaged_database(self._path)
+        with self._lock:
+            self._is_discarded = True
+            self.close()
+            rename_damaged_database(self._path)
 
     def close(self) -> None:
         with self._lock:
@@ -186,6 +189,8 @@ class SqliteTable:
     @contextmanager
     def _use_connection(self) -> Iterator[sqlite3.Connection]:
         with self._lock:
+            if self._is_discarded:  # a caller in flight would take a new file for the old one
+                raise CorruptDataError(f"{self._path} has been discarded")
             try:
                 self._connection = self._connection or self._open_database()
                 yield self._connection
