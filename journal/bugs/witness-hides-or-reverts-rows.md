@@ -18,7 +18,8 @@
 
 Of 720 single flipped bits in an index page, 430 gave a wrong read before. Now 8 do, all in the page's header, and the pass finds all 8.
 
-**Open.** Such a bit still hides rows until the next pass ends: `tests/known_issues/test_damaged_index_page.py`.
+Such a bit can also flip after the pass. So the process keeps an 8-byte hash of each key with a value that a pass or a write has seen, and a
+search that misses such a key is damage.
 
 **Rejected.** Not counting "no copy" as a vote: a node without etcd has no copy of any newer run, and would stop counting for those.
 SQLite's `integrity_check` at the start: it passes old pages that are well formed, and blocks all writes while it runs.

@@ -148,3 +148,25 @@ def test_writes_and_restarts_during_a_verification_are_no_damage(tmp_path, monke
                 table.verify_next_entries()
     with closing(sqlite3.connect(path)) as connection:
         assert connection.execute("PRAGMA user_version").fetchall() != [(0,)]
+
+
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("key_count", [3, 600], ids=["leaf", "interior"])
+def test_damaged_header_of_an_index_page_hides_no_key(tmp_path, key_count, is_reopened):
+    root_offset = 2 * 4096
+    entries = {f"runs/{index:03}": b"deleted" for index in range(key_count)}
+    for bit_index in range(16 * 8):
+        path = tmp_path / "table"
+        path.unlink(missing_ok=True)
+        table = SqliteTable(path)
+        table.write(entries)
+        if is_reopened:
+            table.close()
+            verify_entries(table := SqliteTable(path))
+        content = bytearray(path.read_bytes())
+        content[root_offset + bit_index // 8] ^= 1 << bit_index % 8
+        path.write_bytes(content)
+        table._connection.execute("PRAGMA shrink_memory")  # evicts the intact page
+        with closing(table), suppress(CorruptDataError):
+            for key, value in entries.items():
+                assert table.scan(key, f"{key}\x01", 1) == {key: value}, bit_index

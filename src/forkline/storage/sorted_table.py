@@ -14,6 +14,7 @@ from typing import Protocol
 import xxhash
 
 from forkline.errors import CorruptDataError, StorageFullError
+from forkline.storage.key_hashes import KeyHashes
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
 from forkline.storage.sqlite_wal import find_wal_damage
 
@@ -85,6 +86,7 @@ class SqliteTable:
         self._digest: int | None = None  # of all rows; a pass determines an unknown one
         self._verified_key = ""  # up to which the current pass has read
         self._verified_digest = 0  # of the rows up to `_verified_key`
+        self._known_keys = KeyHashes()  # of the rows with a value that a pass or a write has seen
 
     def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
         with self._use_connection() as connection:
@@ -93,6 +95,7 @@ class SqliteTable:
             self._verify_rows(
                 rows or connection.execute(_SELECT_NEIGHBORS, (start, start)).fetchall()
             )
+            self._require_known_keys([start] if start < end and limit else [], rows)
         return {key: value for key, value, _ in rows}
 
     def write(self, changes: Mapping[str, bytes | None]) -> None:
@@ -105,6 +108,7 @@ class SqliteTable:
             keys = [(key,) for key in changes]
             old_rows = _execute_in_pages(connection, _SELECT + " key IN ({})", "?", keys)
             self._verify_rows(old_rows)
+            self._require_known_keys(changes, old_rows)
             changed_rows = old_rows + rows
             digest = None if self._digest is None else self._digest ^ _compute_digest(changed_rows)
             with connection:
@@ -115,6 +119,8 @@ class SqliteTable:
                 if digest is not None:
                     connection.execute(f"PRAGMA user_version = {digest}")
             self._digest, self._stored_digest = digest, digest or 0
+            for key, value in changes.items():
+                self._known_keys.set_membership(key, bool(value))
             self._verified_digest ^= _compute_digest(
                 row for row in changed_rows if row[0] <= self._verified_key
             )
@@ -134,6 +140,8 @@ class SqliteTable:
             self._verify_rows(rows)
             if (keys := [after, *(key for key, _, _ in rows)]) != sorted(set(keys)):
                 raise CorruptDataError(f"{self._path}: the index is out of order after {after!r}")
+            for key in (key for key, value, _ in rows if value):
+                self._known_keys.set_membership(key, True)
             digest = self._verified_digest ^ _compute_digest(rows)
             if len(rows) == VERIFICATION_PAGE_SIZE:
                 self._verified_key, self._verified_digest = keys[-1], digest
@@ -167,6 +175,12 @@ class SqliteTable:
             is_well_formed = isinstance(key, str) and isinstance(value, bytes)
             if not is_well_formed or checksum != _compute_checksum(key, value):
                 raise CorruptDataError(f"{self._path}: the entry {key!r} fails its checksum")
+
+    def _require_known_keys(self, keys: Iterable[str], rows: Iterable[_Row]) -> None:
+        """A damaged page header of the index hides keys, and leaves their neighbors intact."""
+        for key in {*keys}.difference(row[0] for row in rows):
+            if key in self._known_keys:
+                raise CorruptDataError(f"{self._path}: the index hides the entry {key!r}")
 
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
