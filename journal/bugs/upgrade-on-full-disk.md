@@ -13,3 +13,9 @@
 **Test.** `tests/storage/test_wal_on_full_disk.py`.
 
 **Wrong guess.** The first version still compared the digest with the file's header, which lags behind a WAL.
+
+**Open.** Another tester found two more outages. Both end without a restart once the disk has space:
+`tests/known_issues/test_upgrade_on_full_disk.py`.
+
+- From 0.2.0, the replica still exits at every start, because `WitnessStore.load` must store the listing index. Without it, lists would omit runs.
+- From 0.3.0, reads can get 507. Each run is stored again with a checksum, and no witness has space for the new value.
