@@ -50,3 +50,16 @@ def test_interval_covers_the_attempts_that_a_failure_prevented():
 
 def test_private_failures_have_the_same_bits_in_any_order_and_partitioning():
     assert_same_bits(add_private_tests([0] * 20), add_private_tests([0] * 15, 1))
+
+
+@pytest.mark.parametrize("shift", [0.2, 0.5])
+def test_interval_covers_first_attempts_if_retries_of_high_scores_are_higher(shift):
+    latent = np.random.default_rng(0).normal(size=(5, 1000))
+    latent[1:] += shift
+    scores, retried = 1 / (1 + np.exp(-latent)), np.flatnonzero(latent[0] > -1.45)
+    records = [
+        build_record(n, {f"t{t}": float(row[t]) for t in (retried if n else range(1000))})
+        for n, row in enumerate(scores)
+    ]
+    interval = pool(records, branch_depth=0).interval
+    assert interval.lower < 0.5 < interval.upper

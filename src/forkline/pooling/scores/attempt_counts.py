@@ -8,6 +8,7 @@ import numpy as np
 from forkline.pooling.index.arrays import Array
 from forkline.pooling.index.score_index import SQUARED_DEVIATIONS
 from forkline.pooling.means.arithmetic import (
+    compute_chi_squared_ratio,
     compute_critical_value,
     compute_mean,
     sum_by_group,
@@ -24,6 +25,8 @@ SIGNIFICANCE = 0.001
 # A test belongs to a shared suite if most of the records with a private test hold it, within these
 # limits on their number.
 _MIN_SUITE_HOLDER_COUNT, _MAX_SUITE_HOLDER_COUNT = 3, 16
+# The level at which records differ in `_list_completions`. A false finding only costs width.
+_RECORD_EFFECT_SIGNIFICANCE = 0.01
 _MAX_STOPPED_SHARE = 0.1  # of tests with at most half of the attempts, for `_list_completions`
 # With fewer tests, an allowance for the variance between attempts hides too many retries.
 _MIN_LARGE_TEST_COUNT = 50
@@ -92,8 +95,11 @@ def analyze_attempt_counts(
     sums = yield from sum_attempts(run.tree_factors[0].grouping, firsts)
     # Attempts that follow a low score regress to the mean, so the first ones are lower (Hausman).
     shift = math.copysign(1, slope_z_score) * sum_ordered(sums.shifts)
-    if shift > limit * math.sqrt(sum_ordered(sums.shift_squares)) > 0:
+    shift_error = math.sqrt(sum_ordered(sums.shift_squares))
+    if shift > limit * shift_error > 0:
         return RetryRule(firsts, 1), [extremes[slope_z_score > 0]]
+    if -shift > compute_critical_value(1 - _RECORD_EFFECT_SIGNIFICANCE, free_count) * shift_error:
+        completions = []  # No stopping rule moves later attempts away from the mean.
     design_effect = _compute_design_effect(column, new_counts[column.positions] > 0)
     is_predictive = abs(slope_z_score) > limit * math.sqrt(design_effect)
     if has_retries:
@@ -104,13 +110,16 @@ def analyze_attempt_counts(
 def _list_completions(column: MetricColumn, sums: _AttemptSums, whole: Grouping) -> list[RetryRule]:
     """Bound the mean if every test had the most attempts, which no stopping rule can bias.
 
-    That assumes that later attempts are like the first, which only records with both a private and
-    a repeated test can refute.
+    That assumes that later attempts are like the first. Records with both a private and a repeated
+    test can refute that, and so can the records' means.
     """
     max_count = int(sums.attempt_counts.max())
     is_stopped = 2 * sums.attempt_counts <= max_count
+    record_count = len(column.test_counts)
+    max_effect = compute_chi_squared_ratio(1 - _RECORD_EFFECT_SIGNIFICANCE, record_count - 1)
     if (
         compute_mean(sums.test_counts, is_stopped.astype(np.float64)) > _MAX_STOPPED_SHARE
+        or _compute_design_effect(column, column.test_counts > 0) > max_effect
         or not sums.first_counts[~is_stopped].any()
     ):
         return []

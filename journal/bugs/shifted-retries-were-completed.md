@@ -1,0 +1,21 @@
+# Retries that score differently got the bound for absent attempts
+
+**Found by** an independent tester (a model), in the fix for [private failures](private-failures-beside-replicas.md).
+
+**Symptom.** The best 92% of 1,000 graded tests got four more attempts in separate records, which scored higher. With `branch_depth=0`, none of 20 intervals
+covered the mean of first attempts: 0.58 to 0.67 for 0.5. Before that fix, all did.
+
+**Cause.** The bound assumes that later attempts are like the first. The test of first records refuted that in one direction only, and never
+if every record had a private test.
+
+**Fix.** Each test's lowest and highest score stay in force if that test is significant in the other direction, or if the records' means differ, each at 1%.
+
+| Retries, in 40 trials | Coverage before | Now |
+|---|--:|--:|
+| Graded, higher by 0.1, 0.15 and 0.3 latent standard deviations | 85%, 28%, 5% | 100% |
+| Of passes, lower by 0.5, in five shards with a private test in every record | 50% | 100% |
+
+**Cost.** Of 100 runs with 10 and 20 private failures, the mean width rose from 0.100 to 0.107 and from 0.132 to 0.146. Private failures beside workers
+with significant effects keep the wide interval.
+
+**Test.** `test_interval_covers_first_attempts_if_retries_of_high_scores_are_higher`; `tests/known_issues/test_private_failures_with_effects.py` for the cost.
