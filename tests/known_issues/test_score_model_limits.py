@@ -1,12 +1,14 @@
 """Designs on which the per-test method's 95% interval undercovers."""
 
 import numpy as np
+from scipy import stats
 
 from forkline import pool
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
 from tests.known_issues.interval_coverage import assert_coverage
 from tests.pooling.scores.score_builders import build_record, name_scores
 from tests.pooling.scores.test_carried_scores import build_shard_records, draw_carried_scores
+from tests.pooling.scores.test_retries_with_private_tests import build_retries
 
 
 @xfail_with_trigger("scattered failures hide that a fork can fail whole")
@@ -59,3 +61,12 @@ def test_passes_that_several_seeds_carry_over_at_a_high_pass_rate_are_covered(ha
         return build_shard_records(np.logical_or.accumulate(latent / 1.25**0.5 < 1.28155, 2))
 
     assert_coverage(draw_records, 0.9)
+
+
+@xfail_with_trigger("retries of correlated scores look like a suite beside harder private tests")
+def test_retries_with_private_tests_and_a_small_bias_are_covered(has_trigger):
+    def draw_records(rng):
+        scores = stats.norm.cdf(rng.normal(rng.normal(0, 0.6**0.5, 1000), 0.4**0.5, (5, 1000)))
+        return build_retries(scores, scores[0] >= 0.08 * has_trigger)
+
+    assert_coverage(draw_records, 0.5, branch_depth=0)

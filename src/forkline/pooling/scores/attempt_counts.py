@@ -14,7 +14,7 @@ from forkline.pooling.means.arithmetic import (
     sum_by_group,
     sum_ordered,
 )
-from forkline.pooling.queries import Floats, Integers, Rounds
+from forkline.pooling.queries import Floats, Integers, Rounds, gather_rounds
 from forkline.pooling.scores import score_queries as queries
 from forkline.pooling.scores.factors import RecordSet
 from forkline.pooling.scores.metric_columns import MetricColumn
@@ -30,6 +30,8 @@ _RECORD_EFFECT_SIGNIFICANCE = 0.01
 _MAX_STOPPED_SHARE = 0.1  # of tests with at most half of the attempts, for `_list_completions`
 # With fewer tests, an allowance for the variance between attempts hides too many retries.
 _MIN_LARGE_TEST_COUNT = 50
+# A record may be a retry if another has this many times its private tests.
+_MIN_PRIVATE_TEST_RATIO = 8
 
 
 @dataclass(frozen=True)
@@ -69,6 +71,25 @@ def analyze_attempt_counts(
         counts, *sums = answer.sums.T.astype(np.float64)
         return _AttemptSums(first_counts, attempt_counts, counts, *(row / scale for row in sums))
 
+    def list_hidden_retry_rules(limit: float) -> Rounds[list[RetryRule]]:
+        """Read only the records with many private tests, if those with few are their retries."""
+        private = Sample(metric, grouping, {}, None, sharing="private", branches=grouping)
+        [shares] = yield [queries.RecordSharesQuery(private)]
+        is_first = _MIN_PRIVATE_TEST_RATIO * shares > shares.max()
+        if not shares[~is_first].any():
+            return []
+        firsts = run.group_attempts(attempts, np.flatnonzero(is_first))
+        sums, own = yield from gather_rounds(
+            [sum_attempts(grouping, firsts), sum_attempts(firsts, grouping)]
+        )
+        # Only the scores in `firsts` count, so that a worker's effect causes no slope.
+        own = replace(own, first_counts=own.attempt_counts, attempt_counts=own.first_counts)
+        z_score = _compute_slope_z_score(own, _MIN_SUITE_HOLDER_COUNT, 1, 0.0)
+        shift = abs(sum_ordered(sums.shifts))
+        if abs(z_score) <= limit or shift <= limit * math.sqrt(sum_ordered(sums.shift_squares)):
+            return []
+        return [RetryRule(firsts, 1, is_highest) for is_highest in (False, True)]
+
     [holder_counts] = yield [queries.MinHoldersQuery(Sample(metric, grouping, {}, None))]
     has_private_test = holder_counts[0] == 1
     originals = run.group_attempts(attempts, np.flatnonzero(has_private_test))
@@ -83,7 +104,9 @@ def analyze_attempt_counts(
     value = compute_critical_value(1 - SIGNIFICANCE, free_count := max(1, totals.test_count - 2))
     limit = value * math.sqrt((free_count + 2) / (free_count + value * value))  # as a z score
     if not has_retries and abs(slope_z_score) <= limit:
-        return None, []
+        if sums.first_counts.max() < 2:
+            return None, []
+        return None, (yield from list_hidden_retry_rules(limit))
 
     extremes = [RetryRule(originals, suite_count, is_highest) for is_highest in (False, True)]
     completions = _list_completions(column, sums, grouping)
@@ -104,7 +127,9 @@ def analyze_attempt_counts(
     is_predictive = abs(slope_z_score) > limit * math.sqrt(design_effect)
     if has_retries:
         return None, extremes
-    return None, [*extremes, *completions] if is_predictive else []
+    if is_predictive:
+        return None, [*extremes, *completions]
+    return None, (yield from list_hidden_retry_rules(limit))
 
 
 def _list_completions(column: MetricColumn, sums: _AttemptSums, whole: Grouping) -> list[RetryRule]:
