@@ -44,3 +44,16 @@ def test_appended_copies_of_small_workers_are_refused(tmp_path):
     table = draw_table(100, 2).assign(worker_id=[f"w{index % 10}" for index in range(200)])
     with pytest.raises(InvalidRecordError, match="occur 2 times"):
         pool_tables(tmp_path, table, table)
+
+
+@pytest.mark.parametrize("row_count", [199, 160])
+def test_partly_appended_copy_is_refused(tmp_path, row_count):
+    table = draw_table(100, 2)
+    with pytest.raises(InvalidRecordError, match="occur 2 times"):
+        pool_tables(tmp_path, table, table[:row_count])
+
+
+def test_rows_that_are_doubled_in_place_are_refused(tmp_path):
+    table = draw_table(100, 2)
+    with pytest.raises(InvalidRecordError, match="occur 2 times in a row"):
+        pool_tables(tmp_path, table.loc[table.index.repeat(2)])

@@ -6,6 +6,7 @@ import unicodedata
 from collections.abc import Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import chain, groupby
 
 from forkline.errors import ConflictError, InvalidRecordError
 from forkline.importers.import_options import format_names, format_options
@@ -135,14 +136,24 @@ def _check_attempt_numbers(table: TableRows) -> None:
 
 def check_unnumbered_attempts(scores: Sequence[list[float | None]]) -> None:
     """Raise `InvalidRecordError` if every test repeats its `scores`, and many of those vary."""
-    if sum(len({*repeats} - {None}) > 1 for repeats in scores) < _MIN_COPIED_TEST_COUNT:
+    varying = [repeats for repeats in scores if len({*repeats} - {None}) > 1]
+    if len(varying) < _MIN_COPIED_TEST_COUNT:
         return
-    for count in range(math.gcd(*map(len, scores)), 1, -1):
-        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores):
+    advice = "delete the copies, or number the attempts in a column 'trial'"
+    # The last copy may be partial, if enough varying tests have two whole periods.
+    length = sorted(map(len, varying))[-_MIN_COPIED_TEST_COUNT]
+    for period in range(2, min(length // 2 + 1, *map(len, scores))):
+        if all(repeats[period:] == repeats[:-period] for repeats in chain(varying, scores)):
             raise InvalidRecordError(
-                f"the scores of every test occur {count} times in the same order, as if the rows "
-                "were appended again; delete the copies, or number the attempts in a column 'trial'"
+                f"the scores of every test occur {length // period} times in the same order, in "
+                f"whole or in part, as if the rows were appended again; {advice}"
             )
+    count = math.gcd(*(len(list(equal)) for repeats in scores for _, equal in groupby(repeats)))
+    if count > 1:
+        raise InvalidRecordError(
+            f"the scores of every test occur {count} times in a row, as if each row were copied; "
+            f"{advice}"
+        )
 
 
 def _check_spellings(tables: Sequence[TableRows]) -> None:
