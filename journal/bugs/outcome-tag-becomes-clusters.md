@@ -33,4 +33,8 @@ in the filled runs, so a gate decided on 0.02 to 1.00. Only the present scores n
 
 **Open.** Outcomes under another name, of graded scores, or whose passes are not the largest value still count as clusters.
 
+The threshold only moves the jump. With 30 true clusters named `error_type`, 9 failures in the largest give the lower bound 0.915, and 10 give 0.970.
+Those records are also those of an outcome tag. Any rule that drops the tag for some scores and keeps it for a perfect run has a score at which
+it switches. Never dropping it gives the symptom above, and always dropping it ignores all true clusters under such a name.
+
 **Test.** `tests/pooling/scores/test_outcome_tags.py`; `tests/known_issues/test_ambiguous_slices_and_tags.py`.

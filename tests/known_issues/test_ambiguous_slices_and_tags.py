@@ -6,6 +6,7 @@ import pandas as pd
 from forkline import compare, pool, read_records
 from forkline.importers import ImportOptions
 from tests.known_issues.expected_failures import assert_correct, xfail_with_trigger
+from tests.pooling.scores.score_builders import build_record, name_scores
 from tests.pooling.scores.test_outcome_tags import build_tagged_run, draw_failure_counts
 
 
@@ -35,3 +36,16 @@ def test_uneven_slice_of_a_table_lacks_as_many_scores_as_in_its_run(tmp_path, ha
         for options in (ImportOptions(where=where), ImportOptions(tag_columns=["language"]))
     )
     assert_correct(in_table == in_run, (in_table, in_run))
+
+
+@xfail_with_trigger("clusters under an outcome's name are dropped if only the largest has failures")
+def test_failure_in_the_largest_cluster_does_not_raise_the_lower_bound(has_trigger):
+    tag = "error_type" if has_trigger else "bug_type"
+    tags = name_scores([{tag: str(max(0, index - 10) // 20)} for index in range(610)])
+
+    def compute_lower_bound(failure_count):
+        scores = name_scores([int(index >= failure_count) for index in range(610)])
+        return pool([build_record(0, scores, tags=tags)]).interval.lower
+
+    bounds = compute_lower_bound(10), compute_lower_bound(9)
+    assert_correct(bounds[0] <= bounds[1], bounds)
