@@ -30,3 +30,17 @@ The same method, with c33b77c as the candidate. The second candidate trial waite
 
 The median seal now takes 1.9 times as long as in 0.3.0 for means, and 2.4 times for scores. New on its path are a second fsync
 for each write of a witness, and further readings of both methods.
+
+## With commit markers, the witness's digest and ties ranked by overlaps
+
+The same method, with 1254d51 as the candidate.
+
+| Figure | Means, 0.3.0 | Means, 1254d51 | Scores, 0.3.0 | Scores, 1254d51 |
+|---|---|---|---|---|
+| Ack p99, ms | (45.6) 28.8, 28.3, 29.7 | (31.8) 30.3, 31.2, 30.9 | (38.1) 29.4, 30.9, 29.7 | (33.1) 31.8, 31.5, 31.2 |
+| Median seal, ms | (97) 76, 68, 74 | (143) 137, 147, 143 | (113) 89, 94, 80 | (247) 215, 211, 203 |
+| Slowest seal, ms | (211) 155, 82, 91 | (176) 189, 240, 169 | (147) 112, 140, 97 | (427) 379, 242, 395 |
+| Read p99, ms | (226) 68, 94, 57 | (112) 185, 175, 185 | (86) 122, 123, 97 | (299) 240, 182, 156 |
+| CPU a record, us | (132) 89, 86, 89 | (104) 93, 101, 97 | (137) 114, 119, 115 | (135) 128, 128, 127 |
+
+Ack p99 is now about 2 ms above that of 0.3.0. New on its path are a rename and a directory fsync for each commit of the log.
