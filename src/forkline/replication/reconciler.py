@@ -453,6 +453,10 @@ class Reconciler:
                 await self._archiver.reconcile_stream(run, stream)
             except ForklineError as error:
                 errors.append(error)
+                is_missing = not run.is_deleted and self._lacks_records(stream, has_failed=True)
+                if is_missing and run.run_id not in self._reported_runs:
+                    self._reported_runs.add(run.run_id)
+                    logger.warning("the archive of run %s is missing: %s", run.run_id, error)
         if errors:
             raise errors[0]
         await self._free_unlisted_streams(run.run_id, {s.stream_id for s in run.streams})
@@ -489,9 +493,6 @@ class Reconciler:
             )  # the others go first
             if run is not None:
                 self._note_missing_archives(run, has_failed=True)
-            if run_id in self._missing_archives and run_id not in self._reported_runs:
-                self._reported_runs.add(run_id)
-                logger.warning("the archive of run %s is missing: %s", run_id, error)
         else:
             version = self._pending_versions.pop(run_id)
             if version > run.version:
