@@ -385,11 +385,13 @@ class ArchiveManager:
         # A build that timed out may still be writing, so no temporary path is used twice.
         suffix = self._context.rng.randbytes(4).hex()
         path = f"{self._archives.get_path(stream.stream_id)}.partial-{suffix}"
-        with self._backoff.guard_write(stream.stream_id):
+        with self._backoff.guard_write(stream.stream_id) as attempt:
             try:
                 yield path
                 await self._archives.install(stream.stream_id, path)
             except (ForklineError, OSError):
+                with suppress(OSError):  # the file may not exist yet
+                    attempt.partial_bytes = self._archives.disk.get_size(path)
                 await self._archives.remove_file(path)
                 raise
 
