@@ -103,12 +103,14 @@ class Coalescer(Generic[K, T]):
     """Shares one call of `compute` among callers that all arrived before it started.
 
     A caller never joins a running call, which may have read state older than the caller.
+    At most `max_concurrency` calls run for each key.
     """
 
-    def __init__(self, compute: Callable[[K], Awaitable[T]]) -> None:
+    def __init__(self, compute: Callable[[K], Awaitable[T]], max_concurrency: int = 1) -> None:
         self._compute = compute
+        self._max_concurrency = max_concurrency
         self._queued: dict[K, asyncio.Task[T]] = {}
-        self._running: dict[K, asyncio.Task[T]] = {}
+        self._running: dict[K, list[asyncio.Task[T]]] = {}
 
     async def get(self, key: K) -> T:
         if key not in self._queued:
@@ -117,13 +119,16 @@ class Coalescer(Generic[K, T]):
         return await asyncio.shield(self._queued[key])
 
     async def _run_task(self, key: K) -> T:
-        if key in self._running:
-            await asyncio.wait([self._running[key]])
-        self._running[key] = self._queued.pop(key)
+        if len(self._running.get(key, ())) >= self._max_concurrency:
+            await asyncio.wait(self._running[key], return_when=asyncio.FIRST_COMPLETED)
+        running = self._running.setdefault(key, [])
+        running.append(task := self._queued.pop(key))
         try:
             return await self._compute(key)
         finally:
-            del self._running[key]
+            running.remove(task)
+            if not running:
+                del self._running[key]
 
 
 class Jobs(Generic[K]):

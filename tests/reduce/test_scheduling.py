@@ -105,12 +105,11 @@ def test_concurrent_polls_return_the_result_of_a_superset(tmp_path, records):
 
     async def run():
         async with cluster.start() as client:
-            return await asyncio.gather(
-                *(client.compute_result(s, "provisional", allows_superset=True) for s in selections)
-            )
+            return await asyncio.gather(*(client.poll_result(s, "provisional") for s in selections))
 
-    for index, result in enumerate(asyncio.run(run())):
+    for index, (result, superset) in enumerate(asyncio.run(run())):
         assert result in expected[index:]
+        assert result == expected[selections.index(superset)]
 
 
 def run_on_executor(main):

@@ -122,13 +122,14 @@ class SimulatedReducer:
         counts = [count_records(await self._read_records(item)) for item in request.selections]
         return [Progress(item.record_count, item.worker_count) for item in counts]
 
-    async def compute_document(self, request: reducer_messages.ComputeDocument) -> bytes:
+    async def compute_document(
+        self, request: reducer_messages.ComputeDocument
+    ) -> tuple[bytes, Selection]:
         records = await self._read_records(request.selection)
         counts = msgspec.structs.asdict(count_records(records))
         lost_disks = request.selection.lost_disks
-        return msgspec.json.encode(
-            {"state": request.state, **counts, "records": records, "lost_disks": lost_disks}
-        )
+        document = {"state": request.state, **counts, "records": records, "lost_disks": lost_disks}
+        return msgspec.json.encode(document), request.selection
 
     async def list_record_ids(self, request: reducer_messages.ListRecordIds) -> bytes:
         return b"".join(list_record_ids(await self._read_records(request.selection)))

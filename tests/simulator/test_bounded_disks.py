@@ -111,8 +111,8 @@ def test_archive_that_does_not_fit_is_built_again_only_with_more_space(monkeypat
 
     async def compute_small_document(reducer, request):
         """A simulated result lists its records, and would itself fill the disk."""
-        document = msgspec.json.decode(await compute_document(reducer, request))
-        return msgspec.json.encode(document | {"records": []})
+        body, selection = await compute_document(reducer, request)
+        return msgspec.json.encode(msgspec.json.decode(body) | {"records": []}), selection
 
     write, compute_document, written_paths = (
         SimulatedDisk.write,

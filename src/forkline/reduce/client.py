@@ -96,15 +96,16 @@ class ReducerClient:
         return await self._call_root(selection, FindMissingWorkers(selection, limit), bytes)
 
     async def compute_result(
-        self,
-        selection: Selection,
-        state: ResultState,
-        options: PoolingOptions | None = None,
-        *,
-        allows_superset: bool = False,
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        request = ComputeDocument(selection, "result", state, options, allows_superset)
-        return await self._call_root(selection, request, bytes)
+        body, _ = await self._compute_document(ComputeDocument(selection, "result", state, options))
+        return body
+
+    async def poll_result(
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
+    ) -> tuple[bytes, Selection]:
+        request = ComputeDocument(selection, "result", state, options, allows_superset=True)
+        return await self._compute_document(request)
 
     async def prepare_seal(self, selection: Selection, min_worker_count: int) -> None:
         await self._dispatcher.send_hint(selection.stream, PrepareSeal(selection, min_worker_count))
@@ -112,8 +113,9 @@ class ReducerClient:
     async def compute_explanation(
         self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        request = ComputeDocument(selection, "explanation", state, options)
-        return await self._call_root(selection, request, bytes)
+        request = ComputeDocument(selection, "explanation", state, options, allows_superset=True)
+        body, _ = await self._compute_document(request)
+        return body
 
     async def compute_comparison(
         self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()
@@ -179,6 +181,9 @@ class ReducerClient:
 
     async def verify_archive(self, path: str) -> str:
         return await self._call_local_archiver(VerifyArchive(path))
+
+    async def _compute_document(self, request: ComputeDocument) -> tuple[bytes, Selection]:
+        return await self._call_root(request.selection, request, tuple[bytes, Selection])
 
     async def _call_root(
         self, selection: Selection, request: PeerRequest, reply_type: type[R]

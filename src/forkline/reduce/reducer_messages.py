@@ -27,13 +27,13 @@ class CountParts(PeerRequest, frozen=True):
 
 
 class ComputeDocument(PeerRequest, frozen=True):
-    """Reply: the result or the explanation as JSON."""
+    """Reply: the result or the explanation as JSON, and the `Selection` of its records."""
 
     selection: Selection
     document: Literal["result", "explanation"]
     state: ResultState
     options: PoolingOptions | None = None  # None: those of the run
-    allows_superset: bool = False  # as in `Reducers.compute_result`
+    allows_superset: bool = False  # as in `Reducers.poll_result`
 
 
 class PrepareSeal(PeerRequest, frozen=True):

@@ -156,8 +156,17 @@ class Root:
             )
             await self._get_result(selection, selection.config.get_pooling_options(), "seal")
 
-    async def compute_document(self, request: ComputeDocument) -> bytes:
-        selection, state = request.selection, request.state
+    async def compute_document(self, request: ComputeDocument) -> tuple[bytes, Selection]:
+        selection = request.selection
+        if request.state != "provisional" or not request.allows_superset:
+            return await self._encode_document(request, selection), selection
+        options = request.options or selection.config.get_pooling_options()
+        key = selection.stream.stream_id, request.document, _compute_key(options)
+        async with self._polls.acquire_slot(key, selection) as superset:
+            return await self._encode_document(request, superset), superset
+
+    async def _encode_document(self, request: ComputeDocument, selection: Selection) -> bytes:
+        state = request.state
         run_options = selection.config.get_pooling_options()
         options = request.options or run_options
         explanation = None
@@ -168,10 +177,6 @@ class Root:
         elif state == "sealed" and not request.options:
             result = await self._verify_counts(selection, self._get_sealed_result(selection))
             self._cache.mark_sealed(selection.stream.stream_id)
-        elif state == "provisional" and request.allows_superset:
-            key = selection.stream.stream_id, _compute_key(options)
-            async with self._polls.acquire_slot(key, selection) as selection:
-                result = await self._get_result(selection, options, "poll")
         else:
             result = await self._get_result(selection, options, "poll")
         if options != run_options:  # the run's own metric may have yet to be reported

@@ -106,21 +106,22 @@ class Reducers(Protocol):
         """Return `MissingWorkers` as JSON, with at most `limit` IDs in each list."""
 
     async def compute_result(
-        self,
-        selection: Selection,
-        state: ResultState,
-        options: PoolingOptions | None = None,
-        *,
-        allows_superset: bool = False,
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
         """Return the result as a JSON object, with its run fields set.
 
-        Without `options`, those of the run apply, and every record set has a result. With
-        `allows_superset`, a provisional result may be that of a larger selection, which another
-        caller has passed with the same flag.
+        Without `options`, those of the run apply, and every record set has a result.
 
         Raises:
             InvalidRequestError: `options` do not fit the records.
+        """
+
+    async def poll_result(
+        self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
+    ) -> tuple[bytes, Selection]:
+        """Return a result as `compute_result` does, and the selection of its records.
+
+        A provisional result may be that of a larger selection, which a concurrent call has passed.
         """
 
     async def prepare_seal(self, selection: Selection, min_worker_count: int) -> None:
@@ -132,7 +133,7 @@ class Reducers(Protocol):
     async def compute_explanation(
         self, selection: Selection, state: ResultState, options: PoolingOptions | None = None
     ) -> bytes:
-        """Return the explanation as a JSON object."""
+        """Return the explanation as a JSON object, possibly of a superset as in `poll_result`."""
 
     async def compute_comparison(
         self, a: Selection, b: Selection, options: PoolingOptions, late: tuple[Selection, ...] = ()

@@ -71,6 +71,8 @@ Overrides = Mapping[str, object]
 NO_OVERRIDES: Overrides = MappingProxyType({})
 LABEL_READ_SECONDS = 2.0  # A comparison of open runs is served without the store.
 EXPORT_SEAL_WAIT_SECONDS = 1.0
+# For each run and query. A read waits for two reduces at the root, and for two more if queued here.
+MAX_CONCURRENT_RESULT_READS = 3
 
 
 class RunService:
@@ -87,7 +89,7 @@ class RunService:
         self._submissions = Submissions(self._lifecycle, pack_batch)
         self.restore_records = Submissions(self._lifecycle, pack_batch, is_restore=True).submit
         self._roster_writer = RosterWriter(self._lifecycle)
-        self._result_reads = Coalescer(self._read_result)
+        self._result_reads = Coalescer(self._read_result, MAX_CONCURRENT_RESULT_READS)
         self.submit = self._submissions.submit
         self.has_auto_seal = self._submissions.has_auto_seal
         self.send_appends = self._submissions.send_appends
@@ -378,12 +380,12 @@ class RunService:
         async with self._select_records(run_id) as (run, selection):
             options = _apply_overrides(run, json.loads(overrides))
             is_default = options == run.config.get_pooling_options()
-            result = (is_default and run.result) or await self._reducers.compute_result(
-                selection,
-                _get_state(run),
-                None if is_default else options,
-                allows_superset=not include_record_ids,
-            )
+            if is_default and run.result:
+                result = run.result
+            else:
+                result, selection = await self._reducers.poll_result(
+                    selection, _get_state(run), None if is_default else options
+                )
         if not include_record_ids:
             return result
         raw_ids = await self._reducers.list_record_ids(selection)

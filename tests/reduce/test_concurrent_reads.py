@@ -1,0 +1,89 @@
+"""Reads that arrive during a reduce of their run share the next reduce."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from forkline.metadata.model import Run
+from forkline.records.set_digest import hash_sorted_ids
+from forkline.reduce import dispatch
+from forkline.reduce.root import Root
+from forkline.service import run_service
+from forkline.service.run_service import RunService
+from tests.reduce.harness import ORIGINS, ReduceCluster, generate_records, wait_until
+
+READ_COUNT = 3
+
+
+def block_reduces(monkeypatch, directory) -> SimpleNamespace:
+    """Log each request and reduce as a line, and block the reduces until `release` exists."""
+    paths = SimpleNamespace(**{key: directory / key for key in ("requests", "reduces", "release")})
+    paths.requests.touch()
+    compute_document, run_method = Root.compute_document, Root._run_method
+
+    async def compute_logged_document(root, request):
+        with paths.requests.open("a") as file:
+            print(file=file)
+        return await compute_document(root, request)
+
+    async def run_blocked_method(root, reduction, method):
+        with paths.reduces.open("a") as file:
+            print(file=file)
+        await wait_until(paths.release.exists)
+        return await run_method(root, reduction, method)
+
+    monkeypatch.setattr(Root, "compute_document", compute_logged_document)
+    monkeypatch.setattr(Root, "_run_method", run_blocked_method)
+    monkeypatch.setattr(dispatch, "MIN_HEDGE_DELAY_SECONDS", 60)  # a hedge would reduce again
+    return paths
+
+
+def build_service(monkeypatch, client, selections) -> RunService:
+    """Return a service whose reads of an open run select `selections` in order."""
+    run, remaining = Mock(Run, result=None, config=selections[0].config), iter(selections)
+
+    async def read_selection(*_):
+        return run, next(remaining)
+
+    for name in ("Lifecycle", "Submissions", "require_all_streams"):
+        monkeypatch.setattr(run_service, name, Mock())
+    monkeypatch.setattr(RunService, "_read_selection", read_selection)
+    return RunService(client._context, client)
+
+
+async def read_result(service: RunService) -> dict:
+    return json.loads(await service.get_result("run", False))
+
+
+async def read_result_with_ids(service: RunService) -> dict:
+    result = json.loads(await service.get_result("run", True))
+    record_ids = bytes.fromhex("".join(result.pop("record_ids")))
+    assert hash_sorted_ids(record_ids) == result["record_set_digest"]
+    return result
+
+
+async def read_explained_result(service: RunService) -> dict:
+    return json.loads(await service.get_explanation("run"))["result"]
+
+
+@pytest.mark.parametrize("read", [read_result, read_result_with_ids, read_explained_result])
+def test_reads_during_a_reduce_share_the_next_reduce(tmp_path, monkeypatch, read):
+    paths = block_reduces(monkeypatch, tmp_path)
+    cluster = ReduceCluster(tmp_path, generate_records())
+    selections = [cluster.select({ORIGINS[0]: [0, index + 1]}) for index in range(READ_COUNT)]
+
+    async def read_concurrently():
+        async with cluster.start() as client:
+            service, reads = build_service(monkeypatch, client, selections), []
+            for _ in selections:
+                reads.append(asyncio.create_task(read(service)))
+                await wait_until(lambda: len(paths.requests.read_text()) == len(reads))
+            paths.release.touch()
+            return await asyncio.gather(*reads)
+
+    first, _, last = (json.loads(cluster.pool_offline(selection)) for selection in selections)
+    assert asyncio.run(read_concurrently()) == [first, last, last]
+    assert len(paths.reduces.read_text()) == 2
