@@ -170,3 +170,43 @@ def test_damaged_header_of_an_index_page_hides_no_key(tmp_path, key_count, is_re
         with closing(table), suppress(CorruptDataError):
             for key, value in entries.items():
                 assert table.scan(key, f"{key}\x01", 1) == {key: value}, bit_index
+
+
+@pytest.mark.parametrize("key_count", [3, 600], ids=["leaf", "interior"])
+def test_damaged_header_of_an_index_page_shortens_no_scan(tmp_path, key_count):
+    root_offset = 2 * 4096
+    entries = {f"i/sealed/{index:03}": b"" for index in range(key_count)}
+    for bit_index in range(16 * 8):
+        path = tmp_path / "table"
+        path.unlink(missing_ok=True)
+        verify_entries(table := SqliteTable(path))
+        table.write(entries)
+        content = bytearray(path.read_bytes())
+        content[root_offset + bit_index // 8] ^= 1 << bit_index % 8
+        path.write_bytes(content)
+        table._connection.execute("PRAGMA shrink_memory")  # evicts the intact page
+        with closing(table), suppress(CorruptDataError):
+            assert table.scan("i/", "j", 1000) == entries, bit_index
+
+
+def test_scans_between_writes_and_verification_steps_find_no_damage(tmp_path, monkeypatch):
+    monkeypatch.setattr(sorted_table, "VERIFICATION_PAGE_SIZE", 70)
+    rng, keys = random.Random(0), [f"{index:03}" for index in range(600)]
+    expected = dict.fromkeys(keys, b"")
+    with closing(SqliteTable(tmp_path / "table")) as table:
+        table.write(expected)
+        for step in range(600):
+            changes = {key: rng.choice([None, b"", b"1"]) for key in rng.sample(keys, 9)}
+            table.write(changes)
+            expected |= changes
+            start, end, limit = (
+                rng.choice(["", *keys]),
+                rng.choice(keys),
+                rng.choice([0, 1, 9, 999]),
+            )
+            items = [(k, v) for k, v in expected.items() if start <= k < end and v is not None]
+            assert list(table.scan(start, end, limit).items()) == items[:limit]
+            if step % 10 == 0:
+                table.verify_next_entries()
+            if step % 170 == 20:
+                table.close()

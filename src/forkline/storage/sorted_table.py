@@ -16,6 +16,7 @@ import xxhash
 from forkline.errors import CorruptDataError, StorageFullError
 from forkline.storage.key_hashes import KeyHashes
 from forkline.storage.os_errors import NO_SPACE_ERRNOS
+from forkline.storage.range_digests import END_KEY, RangeDigests
 from forkline.storage.sqlite_wal import find_wal_damage
 
 MAX_STATEMENT_ROWS = 48  # so few distinct statements all stay in the connection's cache
@@ -29,11 +30,13 @@ _CREATE = (
 _SELECT = "SELECT key, value, checksum FROM entries WHERE"
 _SCAN = f"{_SELECT} key >= ? AND key < ? ORDER BY key LIMIT ?"
 _SCAN_AFTER = f"{_SELECT} key > ? ORDER BY key LIMIT ?"
+_SCAN_RANGES = f"{_SELECT} key > ? AND key <= ? ORDER BY key"
 _SELECT_NEIGHBORS = (
     f"SELECT * FROM ({_SELECT} key < ? ORDER BY key DESC LIMIT 1)"
     f" UNION ALL SELECT * FROM ({_SELECT} key >= ? ORDER BY key LIMIT 1)"
 )
 VERIFICATION_PAGE_SIZE = 500
+RANGE_ROW_COUNT = 50
 _USER_VERSION_OFFSET = 60  # of a big-endian, signed 32-bit integer in the database header
 # SQLite quotes a damaged schema in its message, which Python then fails to decode.
 SQLITE_ERRORS = (sqlite3.Error, UnicodeDecodeError)
@@ -87,6 +90,7 @@ class SqliteTable:
         self._verified_key = ""  # up to which the current pass has read
         self._verified_digest = 0  # of the rows up to `_verified_key`
         self._known_keys = KeyHashes()  # of the rows with a value that a pass or a write has seen
+        self._ranges = RangeDigests()  # as far as the first pass has read
 
     def scan(self, start: str, end: str, limit: int) -> dict[str, bytes]:
         with self._use_connection() as connection:
@@ -96,6 +100,9 @@ class SqliteTable:
                 rows or connection.execute(_SELECT_NEIGHBORS, (start, start)).fetchall()
             )
             self._require_known_keys([start] if start < end and limit else [], rows)
+            last_key = rows[-1][0] if rows and len(rows) == limit else end
+            if limit and start < last_key:
+                self._require_all_rows(connection, start, last_key, rows)
         return {key: value for key, value, _ in rows}
 
     def write(self, changes: Mapping[str, bytes | None]) -> None:
@@ -121,6 +128,8 @@ class SqliteTable:
             self._digest, self._stored_digest = digest, digest or 0
             for key, value in changes.items():
                 self._known_keys.set_membership(key, bool(value))
+            for row in changed_rows:
+                self._ranges.toggle_row(row[0], _compute_digest([row]))
             self._verified_digest ^= _compute_digest(
                 row for row in changed_rows if row[0] <= self._verified_key
             )
@@ -142,6 +151,9 @@ class SqliteTable:
                 raise CorruptDataError(f"{self._path}: the index is out of order after {after!r}")
             for key in (key for key, value, _ in rows if value):
                 self._known_keys.set_membership(key, True)
+            if after == self._ranges.bounds[-1]:
+                last_key = keys[-1] if len(rows) == VERIFICATION_PAGE_SIZE else END_KEY
+                self._ranges.replace_ranges(after, _compute_range_digests(rows, last_key))
             digest = self._verified_digest ^ _compute_digest(rows)
             if len(rows) == VERIFICATION_PAGE_SIZE:
                 self._verified_key, self._verified_digest = keys[-1], digest
@@ -181,6 +193,19 @@ class SqliteTable:
         for key in {*keys}.difference(row[0] for row in rows):
             if key in self._known_keys:
                 raise CorruptDataError(f"{self._path}: the index hides the entry {key!r}")
+
+    def _require_all_rows(
+        self, connection: sqlite3.Connection, start: str, end: str, rows: list[_Row]
+    ) -> None:
+        """Raise unless `rows` has each entry with `start` <= key < `end` in the known ranges."""
+        after, last_key, expected_digest = self._ranges.find_cover(start, end)
+        covering_rows = connection.execute(_SCAN_RANGES, (after, last_key)).fetchall()
+        self._verify_rows(covering_rows)
+        missing_rows = {row for row in covering_rows if start <= row[0] < end}.difference(rows)
+        if missing_rows or _compute_digest(covering_rows) != expected_digest:
+            raise CorruptDataError(f"{self._path}: the index hides an entry after {after!r}")
+        if after < last_key:  # splits ranges that have grown, and merges those that have shrunk
+            self._ranges.replace_ranges(after, _compute_range_digests(covering_rows, last_key))
 
     def _reserve_space(self, connection: sqlite3.Connection) -> None:
         """SQLite reuses the pages of a deleted row, and never shrinks a persistent journal."""
@@ -238,6 +263,7 @@ class SqliteTable:
             connection.close()
             raise
         self._digest, self._verified_key, self._verified_digest = self._stored_digest or None, "", 0
+        self._ranges = RangeDigests()
         return connection
 
     def _set_journal_mode(self, connection: sqlite3.Connection) -> None:
@@ -277,3 +303,11 @@ def _compute_checksum(key: str, value: bytes) -> bytes:
 def _compute_digest(rows: Iterable[_Row]) -> int:
     """Return the XOR of the checksums' first 31 bits."""
     return functools.reduce(operator.xor, (int.from_bytes(row[2]) for row in rows), 0) >> 33
+
+
+def _compute_range_digests(rows: list[_Row], last_key: str) -> dict[str, int]:
+    """Return the digest of every `RANGE_ROW_COUNT` rows by upper bound. The last is `last_key`."""
+    starts = range(0, max(len(rows), 1), RANGE_ROW_COUNT)
+    *pages, last_page = (rows[start : start + RANGE_ROW_COUNT] for start in starts)
+    digests = {page[-1][0]: _compute_digest(page) for page in pages}
+    return digests | {last_key: _compute_digest(last_page)}
