@@ -1,16 +1,19 @@
-# A simulated run stays unavailable
+# A deletion needed `accept-loss` after two replacements in turn
 
-**Found by** the simulator.
+**Found by** the simulator: seed 48001136 at 1254d51 ended with "no progress: a request for run0 ends with unavailable".
+Two other seeds that stalled have [another cause](archive-waits-for-more-space-than-exists.md).
 
-**How it showed.** At 1254d51, seed 48001136 of the 20,000 from 48,000,000 ends with "no progress: a request for run0 ends with
-unavailable". No seed broke a safety check.
+**How it showed.** A deletion of an open run got 503 while one node was being replaced and another was cut off. The cluster healed and its status passed.
+After the replacement of a second disk, every request for the run asked for `accept-loss`. Nothing was lost.
 
-Of 500 seeds for each of 44 faults, 49015410 with `--fault fill_disk` and 49024282 with `--fault remove_segment` end with "no progress: n0 reports" its status.
+**Cause.** A replaced disk does not recover a deleted run, and only a client, or a node that held batches of the run, confirmed its tombstone.
+So the first replacement counted as damage for as long as nobody asked for the run, and the second made it a damaged majority.
 
-**Cause.** Unknown.
+**Fix.** A replica with a damaged copy treats the unconfirmed tombstone as pending work, and confirms it as soon as its peers answer.
 
-**Fix.** None has been tried.
+**Rejected.** Counting such streams in the simulator's damage budget would have excused the refusal. Counting them as recovering runs would fail
+`/readyz` on the nodes through which the operator has to accept a real loss.
 
-**Cost.** None.
+**Cost.** Such a replica repeats the confirmation at each poll until it succeeds.
 
-**Test.** The expected failure in `tests/known_issues/test_stalled_simulation.py`. If a change shifts that seed, reproduce it at 1254d51.
+**Test.** `test_replaced_replica_completes_a_deletion_before_the_next_disk_is_lost` in `tests/simulator/test_deletions.py`.

@@ -11,6 +11,7 @@ empty entries. In the quorum of a and c, neither node named the runs.
 **Fix.** The pass after each start stores a digest in memory for every 50 rows, and writes update those. A scan also reads the ranges
 that cover it, and compares their digests. So it reads its rows twice, and about 50 more; so does a lookup of an absent key.
 
-**Limit.** A scan is not checked until that pass has reached its keys. The pass then finds the damage.
+**Limit.** A scan is not checked until that pass has reached its keys. The pass then finds the damage. Refusing lists until then
+would make each restart an outage that grows with the number of runs. `tests/known_issues/test_unverified_index.py` shows the limit.
 
 **Test.** `test_damaged_header_of_an_index_page_shortens_no_scan` in `tests/storage/test_sorted_table.py`.

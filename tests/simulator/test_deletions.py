@@ -17,6 +17,7 @@ from tests.simulator.test_recovery_faults import (
     call_ingress,
     create_run,
     delete_files,
+    get_problems,
     list_paths,
     recover_store,
     remove_node,
@@ -118,6 +119,25 @@ def test_deletion_succeeds_despite_faults_of_the_replicas(fault):
         await assert_is_deleted(replicas[0], run_id)
 
     simulate(steps, node_count=6)
+
+
+def test_replaced_replica_completes_a_deletion_before_the_next_disk_is_lost():
+    async def steps(cluster):
+        first, second, third = cluster.machines
+        await create_run(first)
+        delete_files(second, "")
+        third.lose_power()
+        assert (await get_outcome(delete_run(first, RUN_ID))).startswith("unavailable")
+        await start_machines([second])
+        await start_machines([third])
+        await asyncio.sleep(10)
+        assert await get_problems(first) == []
+        delete_files(third, "")
+        await start_machines([third])
+        await asyncio.sleep(10)
+        await assert_is_deleted(first, RUN_ID)
+
+    simulate(steps)
 
 
 def test_deletion_does_not_count_a_clone_whose_original_still_acknowledges():

@@ -379,6 +379,15 @@ class Reconciler:
         """Confirming a value of an earlier release stores it again, in the current format."""
         return not run.has_checksum and self._witness.layout.is_home(self._replica.name, run.run_id)
 
+    def _needs_confirmation(self, run: Run) -> bool:
+        """A damaged disk never recovers a deleted run, so its damage counts until confirmation."""
+        replica = self._replica
+        streams = run.streams if run.is_deleted and run.is_unconfirmed else ()
+        return self._needs_checksum(run) or any(
+            replica.name in s.replicas and not s.is_final and replica.streams.is_damaged(s)
+            for s in streams
+        )
+
     def _follow_run(self, run: Run) -> None:
         self._mark_if_pending(run)
         if run.run_id in self._pending_versions and len(self._reconcile_jobs) < MAX_JOB_COUNT:
@@ -386,7 +395,8 @@ class Reconciler:
 
     def _mark_if_pending(self, run: Run) -> None:
         # A running job may yet install an archive that this version removes.
-        if run.run_id in self._pending_versions or self._has_work(run) or self._needs_checksum(run):
+        is_pending = run.run_id in self._pending_versions
+        if is_pending or self._has_work(run) or self._needs_confirmation(run):
             self._pending_versions[run.run_id] = max(
                 run.version, self._pending_versions.get(run.run_id, 0)
             )
@@ -480,7 +490,7 @@ class Reconciler:
             await self._reconcile_streams(run)
             if not self._witness.needs_copy(run):  # its last archive has left this disk
                 await self._witness.observe_runs([run])
-            if self._needs_checksum(run):
+            if self._needs_confirmation(run):
                 await self._runs.read_run(run_id)
         except ForklineError as error:
             level = logging.DEBUG if isinstance(error, UnavailableError) else logging.WARNING
