@@ -57,3 +57,13 @@ def test_rows_that_are_doubled_in_place_are_refused(tmp_path):
     table = draw_table(100, 2)
     with pytest.raises(InvalidRecordError, match="occur 2 times in a row"):
         pool_tables(tmp_path, table.loc[table.index.repeat(2)])
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+def test_appended_copies_of_unequally_many_attempts_are_refused(tmp_path, copy_count):
+    table = draw_table(100, 3)
+    earlier_pass_counts = table.groupby("test_id").score.cumsum() - table.score
+    retries = table[earlier_pass_counts == 0]
+    assert pool_tables(tmp_path, retries).estimate == pytest.approx(table.score[:100].mean())
+    with pytest.raises(InvalidRecordError, match=f"occur {copy_count} times"):
+        pool_tables(tmp_path, *[retries] * copy_count)

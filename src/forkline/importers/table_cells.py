@@ -4,6 +4,7 @@ import contextlib
 import csv
 import io
 import re
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import chain, islice
@@ -105,6 +106,13 @@ def _iterate_header_candidates(lines: list[str], delimiter: str) -> Iterator[tup
         title_width = max(title_width, width)
 
 
+def _build_length_error(position: str, width: int, cells: list[str]) -> InvalidRecordError:
+    return InvalidRecordError(
+        f"{position}: the header has {width} cells, but this row has "
+        f"{len(cells)}: {format_names(list(map(repr, cells)))}"
+    )
+
+
 def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]) -> Table:
     """Return a delimited table. Its header is the candidate that names the most known columns."""
     try:
@@ -126,6 +134,9 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
     rows: list[list[str]] = []
     table = Table(header, [], lambda index: _convert_text_cells(map(itemgetter(index), rows)))
     width = max(index for index, name in enumerate(header) if name) + 1
+    # Empty cells past the header are padding, unless the last column can be empty in a shorter row.
+    # An unquoted delimiter may then have shifted that column's cell there.
+    max_length, longest_position, longest_cells = sys.maxsize, "", header
     # The error about an unknown header is more useful than one about the rows below it.
     for indexes, cells in _iterate_text_rows(lines, delimiter) if known_count == 2 else ():
         # Concatenated files repeat the header.
@@ -135,10 +146,13 @@ def read_text_table(data: bytes, count_known_columns: Callable[[list[str]], int]
         if cells == [_END_MARKER]:
             raise InvalidRecordError(f"{position}: a quote is not closed")
         if len(cells) < width or any(cells[len(header) :]):
-            raise InvalidRecordError(
-                f"{position}: the header has {width} cells, but this row has "
-                f"{len(cells)}: {format_names(list(map(repr, cells)))}"
-            )
+            raise _build_length_error(position, width, cells)
+        if len(cells) > len(longest_cells):
+            longest_position, longest_cells = position, cells
+        if len(cells) < max_length and not any(cells[len(header) - 1 :]):
+            max_length = max(len(cells), len(header))
+        if len(longest_cells) > max_length:
+            raise _build_length_error(longest_position, width, longest_cells)
         if len(indexes) > 1:
             split_lines = [
                 lines[index].split(delimiter) for index in indexes if lines[index].strip()

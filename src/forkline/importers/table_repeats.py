@@ -140,6 +140,13 @@ def check_unnumbered_attempts(scores: Sequence[list[float | None]]) -> None:
     if len(varying) < _MIN_COPIED_TEST_COUNT:
         return
     advice = "delete the copies, or number the attempts in a column 'trial'"
+    # Whole copies, whose length may differ between tests.
+    for count in range(math.gcd(*map(len, scores)), 1, -1):
+        if all(repeats == repeats[: len(repeats) // count] * count for repeats in scores):
+            raise InvalidRecordError(
+                f"the scores of every test occur {count} times in the same order, as if the rows "
+                f"were appended again; {advice}"
+            )
     # The last copy may be partial, if enough varying tests have two whole periods.
     length = sorted(map(len, varying))[-_MIN_COPIED_TEST_COUNT]
     for period in range(2, min(length // 2 + 1, *map(len, scores))):
