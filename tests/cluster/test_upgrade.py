@@ -1,6 +1,7 @@
 """Data that earlier releases wrote, with fixtures/write_data_directory.py, opens whole."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 
@@ -8,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 import forkline
+from forkline.cli import main
+from forkline.cli.result_views import summarize_result
 from forkline.metadata import open_store
 from forkline.metadata.model import format_stream_id
 from forkline.metadata.registry import Registry
@@ -84,6 +87,15 @@ def test_recomputed_documents_name_the_current_method(client, runs):
     assert sealed.method == "forkline/1"
     assert explanation.sealed_result == sealed
     assert explanation.reference_intervals == compute_reference_intervals(sealed)
+
+
+@pytest.mark.parametrize("command", ["show", "explain"])
+def test_commands_name_the_method_of_the_sealed_result(cluster, client, capsys, command):
+    with contextlib.suppress(SystemExit):
+        main(["runs", command, "archived", "--url", cluster.urls[0]])
+    output = " ".join(capsys.readouterr().out.split())
+    assert "by forkline/1" in output
+    assert summarize_result(client.get_result("archived")) in output
 
 
 def test_an_open_run_continues(client, runs):

@@ -371,6 +371,33 @@ def test_fields_and_unknown_warnings_of_a_result_are_shown(cluster, page, run_id
     expect(page.get_by_text("An earlier release sealed the result above")).to_be_visible()
 
 
+def test_result_of_an_earlier_method_is_not_recommended(cluster, page, run_id):
+    """The node's reply is edited, because only an earlier release seals such a result."""
+    seal_run(cluster, run_id, {"worker_id": "w", "scores": {f"t{index}": 5 for index in range(10)}})
+    explanation = call_api(cluster, "GET", f"{run_id}/explanation")
+    interval = {"lower": 4.9, "upper": 5.1, "confidence": 0.95}
+    fields = {"method": "forkline-scores/2", "interval": interval, "warnings": []}
+    explanation["sealed_result"] = explanation["result"] | fields
+    page.route("**/explanation", lambda route: route.fulfill(json=explanation))
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    expect(page.locator(".statistics")).to_contain_text("[4.900, 5.100]")
+    assert "Use this one" not in get_card(page, "95% intervals").inner_text()
+    method_warning, spread_warning = page.locator("main .warning").all_inner_texts()
+    assert re.search(r"forkline-scores/2, may be wrong.* 5\.00 \[3\.45, 6\.55\]", method_warning)
+    assert "All scores are equal" in spread_warning
+
+
+def test_bidirectional_control_in_a_tag_is_escaped(cluster, page, run_id):
+    scores = {f"t{index}": index % 20 < 10 for index in range(400)}
+    tags = {test: {"repo\u202e": f"r{index % 20}"} for index, test in enumerate(scores)}
+    seal_run(cluster, run_id, {"worker_id": "w", "scores": scores, "tags": tags})
+    page.goto(f"{cluster.urls[0]}/#/runs/{run_id}")
+    expect(page.locator("main .warning")).to_contain_text("may mark clusters")
+    text = page.locator("main").inner_text()
+    assert r"The tag repo\u202e may" in text
+    assert "\u202e" not in text
+
+
 def test_trend_keeps_its_filters_and_separates_metrics(cluster, page, run_id, run_command):
     record = make_scored_record(5, 1, test_count=10)
     runs = [("m1", "x", "resolved"), ("m2", "x", "resolved"), ("m1", "y", "resolved")]

@@ -13,6 +13,8 @@ from forkline.cli.terminal import Cell, build_table, build_text
 from forkline.cli.text import format_count
 from forkline.pooling.reference_intervals import compute_reference_intervals
 from forkline.results import (
+    METHOD_VERSION,
+    SCORE_METHOD_VERSION,
     Branch,
     ChangedTest,
     Comparison,
@@ -104,6 +106,11 @@ def list_warnings(result: Result) -> list[str]:
             "if its values are fixed or describe outcomes"
         )
     warnings = [texts.get(name, name) for name in result.warnings]
+    if result.state == "sealed" and result.method not in (METHOD_VERSION, SCORE_METHOD_VERSION):
+        warnings.append(
+            f"this result is by {result.method}, a method of another release, and may be wrong; "
+            "gates and `runs explain` pool the records again"
+        )
     if 0 < result.unscored_record_count < result.record_count:
         count = format_count(result.unscored_record_count, "record")
         warnings.append(f"every record is pooled as a mean, because of {count} without scores")
@@ -305,6 +312,12 @@ class _Plot:
 def render_explanation(explanation: Explanation) -> list[RenderableType]:
     """Return the result, the causes of its width, and what would narrow it."""
     sections = render_result(explanation.result)
+    if sealed := explanation.sealed_result:
+        notice = (
+            f"The sealed result is {summarize_result(sealed)}, by {sealed.method}. "
+            f"The figures below are pooled again by {explanation.result.method}."
+        )
+        sections.insert(0, build_text(notice))
     shares, interval = explanation.variance_shares, explanation.result.interval
     if shares is None or interval is None:
         return sections

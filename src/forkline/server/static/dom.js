@@ -1,13 +1,21 @@
 // Element construction. Strings become text nodes; nothing is ever parsed as markup.
 
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+// Within a name, one of these would reorder the rest of the sentence.
+const BIDI_CONTROLS = /[\u202a-\u202e\u2066-\u2069]/g;
+
+function escapeBidiControls(child) {
+  if (typeof child !== "string") return child;
+  return child.replace(BIDI_CONTROLS, (control) => `\\u${control.charCodeAt(0).toString(16)}`);
+}
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") element.addEventListener(name, value);
     else if (value !== null) element.setAttribute(name, value);
   }
-  element.append(...children.flat(Infinity).filter((child) => child || child === 0));
+  const content = children.flat(Infinity).filter((child) => child || child === 0);
+  element.append(...content.map(escapeBidiControls));
   return element;
 }
 

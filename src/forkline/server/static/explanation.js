@@ -63,7 +63,7 @@ function renderSummary(result, metric) {
   );
 }
 
-function renderIntervals(result, references) {
+function renderIntervals(result, references, isSuperseded) {
   const { estimate, interval } = result;
   const createLabel = (name, description) => [name, createElement("small", {}, description)];
   const createWiderRow = (name, description, wider) =>
@@ -75,8 +75,9 @@ function renderIntervals(result, references) {
     notes: [reference.width_ratio ? `${formatSignificant(reference.width_ratio, 2)}×` : MISSING],
     radius: 1,
   });
+  const mainLabel = isSuperseded ? ["Sealed", `By ${result.method}`] : ["Honest", "Use this one"];
   const rows = [
-    { ...createWiderRow("Honest", "Use this one", interval), className: "honest", radius: 4 },
+    { ...createWiderRow(...mainLabel, interval), className: "honest", radius: 4 },
     createWiderRow(
       "Repeated looks",
       "Only if workers report in random order",
@@ -221,7 +222,7 @@ function renderCauses(explanation, selection) {
   return [
     sealed_result &&
       createNote(
-        `An earlier release sealed the result above. The rest is computed from the records by the current method, ${result.method}, whose interval is ${formatInterval(result.interval)}.`,
+        `An earlier release sealed the result above. The rest is computed from the records by the current method, ${result.method}.`,
       ),
     renderSlices(explanation, selection),
     createColumns(
@@ -238,9 +239,21 @@ function renderCauses(explanation, selection) {
   ];
 }
 
+/** Returns the warnings of the sealed result, and of the current method if its result differs. */
+function listExplanationWarnings(run, { result, sealed_result }) {
+  if (!sealed_result) return listWarnings(run, result);
+  const summary = result.interval
+    ? `${formatEstimate(result)} ${formatInterval(result.interval)}`
+    : "no estimate";
+  return [
+    `The sealed result, by ${sealed_result.method}, may be wrong. Pooled again by ${result.method}, the records give ${summary}.`,
+    ...new Set([...listWarnings(run, sealed_result), ...listWarnings(run, result)]),
+  ];
+}
+
 export function renderExplanation(run, explanation, selection) {
   const result = explanation.sealed_result ?? explanation.result;
-  const warnings = listWarnings(run, result).map((text) => createWarning(text));
+  const warnings = listExplanationWarnings(run, explanation).map((text) => createWarning(text));
   if (result.record_count === 0)
     return [warnings, createCard("No records yet", "The result appears with the first record.")];
   if (!result.interval)
@@ -258,7 +271,7 @@ export function renderExplanation(run, explanation, selection) {
   return [
     warnings,
     renderSummary(result, result.metric ?? selection.getMeansMetric([run], [result])),
-    renderIntervals(result, explanation.reference_intervals),
+    renderIntervals(result, explanation.reference_intervals, result !== explanation.result),
     renderMetrics(result, selection),
     renderPassRates(result),
     explanation.result.interval && renderCauses(explanation, selection),
