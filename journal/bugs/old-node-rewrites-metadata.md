@@ -18,3 +18,4 @@ run that 0.1.0 had created.
 be rewritten, which the nodes refuse as before.
 
 **Test.** `test_start_rewrites_all_intact_values_in_a_format_that_0_1_0_refuses` in `tests/simulator/test_metadata_damage.py`.
+`tests/simulator/test_old_release_node.py` imitates that node's reads and writes, and fails on 0.3.0.

@@ -1,6 +1,6 @@
 # A few private failures beside replicated shards gave an interval of 0.07 to 1
 
-**Found by** a developer, in the [fills of a gate](declared-attempts-had-no-weight.md). Release 0.3.0 does not have the bug.
+**Found by** a developer (a model), in the [fills of a gate](declared-attempts-had-no-weight.md). Release 0.3.0 does not have the bug.
 
 **Symptom.** Five workers on each of four shards of 60 tests had a width of 0.07. Two more tests that failed their only attempt made it 0.93.
 
