@@ -17,7 +17,7 @@ Other runs keep requests of 1 MB, which a default nginx accepts. The question is
 **Rejected, from the code.** One batch for a request or a worker: pings wait behind it, and a replica that is silent for 1 s counts as
 unreachable, so 64 MiB would fail on a link of 1 Gbit/s. A lease that delays `auto_seal`: it ends with the crash of its ingress.
 
-**Open.** A worker that exceeds the joined request is still cut, as are records of one worker that `submit_many` does not get in a row.
+**Open.** The last worker of a call is still cut if it exceeds the joined request.
 Joining cannot help there, because it would need unbounded memory in the node or the client. A node cannot know that another request
 follows unless the protocol marks a worker's last one. The submitter gets `run_sealed`, and gates on the run allow for the late records.
 `tests/known_issues/test_oversized_worker.py` shows it.
@@ -76,4 +76,4 @@ and stores nothing after an error. It can store them and block the seal, for goo
 
 **Not kept, from the code.** Two parts need no marks, but change what is stored after an error. Grouping a list by worker reorders its batches, so records
 long before an invalid one can be unsent; indexes, record IDs and `on_progress` all need a translation. Joining mixed forms withholds the batch of `Record`
-objects, which an invalid mapping after it then discards. Neither has been tried without marks.
+objects, which an invalid mapping after it then discards. Instead, the client now [withholds the newest worker](auto-seal-cuts-one-call.md).

@@ -50,6 +50,8 @@ def reply_with_stream(*chunks: bytes, is_complete: bool = True) -> Handler:
 def acknowledge(request: ReceivedRequest) -> bytes:
     if request.body.startswith(PARTIAL_MAGIC):
         records = [*map(Record.from_stored, split_partial(request.body))]
+    elif request.body == b"[]":  # the query for `auto_seal`
+        records = []
     else:
         records = [Record.from_dict(json.loads(line)) for line in request.body.splitlines()]
     return encode_reply(200, {"record_ids": [record.record_id for record in records]})

@@ -12,7 +12,7 @@ from tests.known_issues.expected_failures import assert_correct, xfail_with_trig
 @xfail_with_trigger("auto_seal takes a worker's first request for all of its records")
 def test_auto_seal_waits_for_all_records_of_one_call(cluster, run_id, monkeypatch, has_trigger):
     monkeypatch.setattr(batches, "MAX_BATCH_BYTES", 1)
-    monkeypatch.setattr(batches, "MAX_JOINED_JSON_BYTES", 1 if has_trigger else 1000)
+    monkeypatch.setattr(batches, "MAX_JOINED_PARTIAL_BYTES", 1 if has_trigger else 1000)
 
     def generate_records():
         for index in range(4):

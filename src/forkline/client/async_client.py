@@ -305,7 +305,7 @@ class AsyncClient:
                 if blocked_seconds > TARGET_LATENCY_SECONDS:  # as long as `batch` would stay unsent
                     acknowledged_count = await submission.drain()
                 run_caller_code(functools.partial(on_progress, acknowledged_count))
-            on_progress(await submission.drain())
+            on_progress(await submission.finish())
         except Exception:
             await submission.drain()  # the batches before a failure of the caller's code
             raise

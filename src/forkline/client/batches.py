@@ -5,15 +5,17 @@ import itertools
 import re
 import sys
 import time
+import unicodedata
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
-from dataclasses import dataclass
-from typing import Annotated, Any, TypeAlias, TypeVar
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
+from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
 
 from forkline.errors import InvalidRecordError, InvalidRequestError, RunSealedError
 from forkline.records import Record
+from forkline.records.canonical import read_path
 from forkline.records.encoding import deduplicate_records
 from forkline.records.formats.partial_format import (
     PARTIAL_MEDIA_TYPE,
@@ -30,7 +32,8 @@ T = TypeVar("T")
 RecordLike: TypeAlias = Record | Mapping[str, Any] | bytes  # the bytes of a stored record
 
 MAX_BATCH_BYTES = 10**6  # below 1 MiB, which is the default body limit of nginx
-# Of the request that has all records of one worker. Stored records can be several times their JSON.
+# Of the request that has all records of one worker. Stored records can be several times their JSON,
+# so more JSON than this is converted to a Partial, whose size is known.
 MAX_JOINED_PARTIAL_BYTES = MAX_BODY_SIZE // 2
 MAX_JOINED_JSON_BYTES = MAX_BODY_SIZE // 8
 DEFAULT_CONCURRENCY = 12
@@ -80,12 +83,37 @@ class RequestBatch:
     content_type: str = NDJSON_TYPE
     # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
     body_indexes: list[int] | None = None
-    is_continued: bool = False  # it has records of one worker, as has the start of the next batch
+    is_continued: bool = False  # the next batch may start with a worker that is not new in the call
+    newest_worker_id: str | None = None  # the last new worker in this batch or an earlier one
 
     def restore_order(self, items: list[T]) -> list[T]:
         """Return an item for each of the caller's records, given one for each of the body's."""
         indexes = self.body_indexes
         return items if indexes is None else [items[index] for index in indexes]
+
+
+class _EncodedRecord(NamedTuple):
+    input_index: int
+    content: bytes
+    is_json: bool  # False: `content` is a stored record
+
+
+class _SeenWorkers:
+    """The workers in the batches of one call so far."""
+
+    def __init__(self) -> None:
+        self._worker_ids: dict[str, None] = {}  # in the order of their first records
+
+    def annotate_batch(
+        self, batch: RequestBatch, worker_ids: Iterable[str], next_worker_id: str | None
+    ) -> RequestBatch:
+        """Add the `worker_ids` of `batch`. Return it with `is_continued` and `newest_worker_id`."""
+        self._worker_ids.update(dict.fromkeys(worker_ids))
+        return replace(
+            batch,
+            is_continued=next_worker_id in self._worker_ids,
+            newest_worker_id=next(reversed(self._worker_ids)),
+        )
 
 
 class _WorkerFields(msgspec.Struct, gc=False):
@@ -139,26 +167,24 @@ def _encode_groups(records: Iterable[RecordLike]) -> Iterator[RequestBatch]:
                 return
             yield record.to_stored()
 
-    yield from join_stored_records(iterate_stored(), MAX_BATCH_BYTES)
-    yield from join_lines(_encode_lines(itertools.chain(first_mapping, items)))
+    workers = _SeenWorkers()
+    for batch in _group_workers(iterate_stored(), MAX_BATCH_BYTES, workers, is_json=False):
+        yield replace(batch, is_continued=True) if first_mapping else batch
+    lines = _encode_lines(itertools.chain(first_mapping, items))
+    yield from _group_workers(lines, MAX_BATCH_BYTES, workers, is_json=True)
 
 
 def join_stored_records(stored_records: Iterable[bytes], max_size: int) -> Iterator[RequestBatch]:
     """Group stored records into batches of about `max_size` bytes."""
-    groups = _group_workers(
-        stored_records, max_size, lambda stored: Record.from_stored(stored).worker_id
-    )
-    return itertools.starmap(build_partial_batch, groups)
+    return _group_workers(stored_records, max_size, _SeenWorkers(), is_json=False)
 
 
-def build_partial_batch(stored_records: list[bytes], is_continued: bool = False) -> RequestBatch:
+def build_partial_batch(stored_records: list[bytes]) -> RequestBatch:
     """Return an encoded Partial, which is half the size of JSON, and is sorted and distinct."""
     distinct = deduplicate_records(stored_records)
     indexes_by_id = {stored[:RECORD_ID_SIZE]: index for index, stored in enumerate(distinct)}
     indexes = [indexes_by_id[stored[:RECORD_ID_SIZE]] for stored in stored_records]
-    return RequestBatch(
-        encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes, is_continued
-    )
+    return RequestBatch(encode_partial(distinct), len(distinct), PARTIAL_MEDIA_TYPE, indexes)
 
 
 def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
@@ -171,52 +197,67 @@ def _encode_lines(items: Iterable[tuple[int, RecordLike]]) -> Iterator[bytes]:
 
 def join_lines(lines: Iterable[bytes]) -> Iterator[RequestBatch]:
     """Group JSON records into batches of about `MAX_BATCH_BYTES`."""
-    groups = _group_workers(
-        lines, MAX_BATCH_BYTES, lambda line: _WORKER_DECODER.decode(line).worker_id
-    )
-    return (
-        RequestBatch(b"\n".join(group), len(group), is_continued=is_continued)
-        for group, is_continued in groups
-    )
+    return _group_workers(lines, MAX_BATCH_BYTES, _SeenWorkers(), is_json=True)
+
+
+def _read_worker_id(record: bytes, is_json: bool) -> str:
+    if is_json:
+        return unicodedata.normalize("NFC", _WORKER_DECODER.decode(record).worker_id)
+    return read_path(record)[-1]
+
+
+def _build_batch(records: list[bytes], is_json: bool) -> RequestBatch:
+    if is_json:
+        return RequestBatch(b"\n".join(records), len(records))
+    return build_partial_batch(records)
 
 
 def _group_workers(
-    records: Iterable[bytes], max_size: int, get_worker_id: Callable[[bytes], str]
-) -> Iterator[tuple[list[bytes], bool]]:
-    """Yield the records of each batch, and `is_continued`. If possible, a worker has one batch."""
+    records: Iterable[bytes], max_size: int, workers: _SeenWorkers, *, is_json: bool
+) -> Iterator[RequestBatch]:
+    """Yield batches of `records`. If possible, consecutive records of a worker share one."""
     group: list[bytes] = []
+    worker_ids: list[str] = []
     size = 0
     for record in records:
+        worker_id = _read_worker_id(record, is_json)
         while group and size + len(record) > max_size:
-            worker_id, end = get_worker_id(record), len(group)
-            while end and get_worker_id(group[end - 1]) == worker_id:
+            end = len(group)
+            while end and worker_ids[end - 1] == worker_id:
                 end -= 1
-            yield (group[:end], False) if end else (group, True)
-            group = group[end:] if end else []
+            end = end or len(group)
+            batch = _build_batch(group[:end], is_json)
+            yield workers.annotate_batch(batch, worker_ids[:end], worker_id)
+            group, worker_ids = group[end:], worker_ids[end:]
             size = sum(map(len, group))
         group.append(record)
+        worker_ids.append(worker_id)
         size += len(record)
     if group:
-        yield group, False
+        yield workers.annotate_batch(_build_batch(group, is_json), worker_ids, None)
 
 
-def _fits_one_request(batches: list[RequestBatch]) -> bool:
-    is_json = batches[0].content_type == NDJSON_TYPE
-    max_size = MAX_JOINED_JSON_BYTES if is_json else MAX_JOINED_PARTIAL_BYTES
-    return (
-        sum(len(batch.body) for batch in batches) <= max_size
-        and sum(batch.record_count or 0 for batch in batches) <= MAX_RECORDS_PER_BODY
-    )
+def _split_batch(batch: RequestBatch, first_index: int) -> list[_EncodedRecord]:
+    """Return the records of a batch from `_group_workers`, in the caller's order."""
+    is_json = batch.content_type == NDJSON_TYPE
+    contents = filter(None, batch.body.split(b"\n")) if is_json else split_partial(batch.body)
+    items = enumerate(batch.restore_order(list(contents)), first_index)
+    return [_EncodedRecord(index, content, is_json) for index, content in items]
 
 
-def _join_batches(batches: list[RequestBatch]) -> RequestBatch:
-    if len(batches) == 1:
-        return batches[0]
-    if batches[0].content_type == NDJSON_TYPE:
-        record_count = sum(batch.record_count or 0 for batch in batches)
-        return RequestBatch(b"\n".join(batch.body for batch in batches), record_count)
-    groups = (batch.restore_order(list(split_partial(batch.body))) for batch in batches)
-    return build_partial_batch(list(itertools.chain.from_iterable(groups)))
+async def _convert_to_stored(record: _EncodedRecord) -> _EncodedRecord:
+    if not record.is_json:
+        return record
+    await asyncio.sleep(0)  # Other requests share the event loop.
+    try:
+        stored = Record.from_dict(msgspec.json.decode(record.content)).to_stored()
+    except InvalidRecordError as error:
+        raise _add_index(error, record.input_index) from None
+    return _EncodedRecord(record.input_index, stored, is_json=False)
+
+
+def _sum_sizes(records: list[_EncodedRecord]) -> int:
+    return sum(len(record.content) for record in records)
 
 
 def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]]:
@@ -234,7 +275,7 @@ def group_by_size(items: Iterable[bytes], max_size: int) -> Iterator[list[bytes]
 
 
 def _locate_invalid_record(
-    error: InvalidRecordError, batch: RequestBatch, first_index: int
+    error: InvalidRecordError, batch: RequestBatch, input_indexes: Sequence[int]
 ) -> InvalidRecordError:
     """Restate a node's rejection of `batch` with the record's index in the caller's sequence."""
     lines = batch.body.splitlines() if batch.content_type == NDJSON_TYPE else []
@@ -242,11 +283,11 @@ def _locate_invalid_record(
         try:
             Record.from_dict(msgspec.json.decode(line))
         except InvalidRecordError as local_error:
-            return _add_index(local_error, first_index + offset)
+            return _add_index(local_error, input_indexes[offset])
         except msgspec.DecodeError:
             break
     offset = error.details.get("index", 0)
-    index = first_index + (batch.body_indexes.index(offset) if batch.body_indexes else offset)
+    index = input_indexes[batch.body_indexes.index(offset) if batch.body_indexes else offset]
     cause = _BODY_LOCATION_PATTERN.sub(r"\1", str(error))
     return _add_index(type(error)(cause, **error.details), index)
 
@@ -258,8 +299,9 @@ def _add_index(error: InvalidRecordError, index: int) -> InvalidRecordError:
 class BatchWindow:
     """Sends up to `concurrency` batches at once and collects their replies in order.
 
-    `auto_seal` takes a worker's first request for all of its records, so for such a run, continued
-    batches are joined.
+    `auto_seal` seals at the first request of the last expected worker. For such a run, from the
+    first continued batch on, the newest worker's records are withheld until a newer worker appears
+    or the call finishes. They then share one request.
     """
 
     def __init__(
@@ -276,28 +318,79 @@ class BatchWindow:
         self._send = send
         self._read_auto_seal = read_auto_seal
         self._has_auto_seal: bool | None = None  # until a batch is continued
-        self._unsent_batches: list[RequestBatch] = []
+        self._newest_worker_id: str | None = None
+        self._withheld_records: list[_EncodedRecord] = []  # of that worker, in one encoding
+        self._is_withholding = False  # False once that worker exceeds one request
         self._concurrency = concurrency
         self._window_limit = 1
         self._window: deque[tuple[RequestBatch, asyncio.Task[list[str]]]] = deque()
+        self._added_count = 0
         self._sent_count = 0
-        self._record_ids: list[str] = []
+        self._record_ids: list[str] = []  # in the order of sending
+        self._input_indexes: list[int] = []  # of the sent records, if `_has_auto_seal`
         self._late_record_ids: list[str] = []
 
     async def add(self, batch: RequestBatch) -> int:
         """Start sending `batch` once the window has room. Return the acknowledged record count."""
         if batch.is_continued and self._has_auto_seal is None:
             self._has_auto_seal = await self._read_auto_seal()
-        if self._unsent_batches and not _fits_one_request([*self._unsent_batches, batch]):
-            await self._start_request()
-        self._unsent_batches.append(batch)
-        if not (batch.is_continued and self._has_auto_seal):
-            await self._start_request()
+            self._input_indexes = list(range(self._added_count)) if self._has_auto_seal else []
+        if self._has_auto_seal:
+            await self._route_records(batch)
+        else:
+            await self._start_request(batch)
+        self._added_count += len(batch.body_indexes or ()) or batch.record_count or 0
         await asyncio.sleep(0)
         return len(self._record_ids)
 
-    async def _start_request(self) -> None:
-        batch, self._unsent_batches = _join_batches(self._unsent_batches), []
+    async def finish(self) -> int:
+        """Like `drain`, and then send the withheld records, whose request may seal the run."""
+        await self.drain()
+        await self._send_withheld_records()
+        return await self.drain()
+
+    async def _route_records(self, batch: RequestBatch) -> None:
+        """Withhold the newest worker's records of `batch`, and send the others."""
+        previous: list[_EncodedRecord] = []
+        newest: list[_EncodedRecord] = []
+        others: list[_EncodedRecord] = []
+        groups = {batch.newest_worker_id: newest, self._newest_worker_id: previous}
+        for record in _split_batch(batch, self._added_count):
+            groups.get(_read_worker_id(record.content, record.is_json), others).append(record)
+        await self._withhold_records(previous)
+        if batch.newest_worker_id != self._newest_worker_id:
+            await self._send_withheld_records()
+            self._newest_worker_id, self._is_withholding = batch.newest_worker_id, True
+        await self._send_records(others)
+        await self._withhold_records(newest)
+
+    async def _withhold_records(self, records: list[_EncodedRecord]) -> None:
+        if records and self._is_withholding:
+            joined = self._withheld_records + records
+            is_mixed = joined[0].is_json != joined[-1].is_json
+            if is_mixed or (joined[0].is_json and _sum_sizes(joined) > MAX_JOINED_JSON_BYTES):
+                joined = [await _convert_to_stored(record) for record in joined]
+            if (
+                _sum_sizes(joined) <= MAX_JOINED_PARTIAL_BYTES
+                and len(joined) <= MAX_RECORDS_PER_BODY
+            ):
+                self._withheld_records = joined
+                return
+            self._is_withholding = False
+            await self._send_withheld_records()
+        await self._send_records(records)
+
+    async def _send_withheld_records(self) -> None:
+        records, self._withheld_records = self._withheld_records, []
+        await self._send_records(records)
+
+    async def _send_records(self, records: list[_EncodedRecord]) -> None:
+        if records:
+            self._input_indexes += [record.input_index for record in records]
+            contents = [record.content for record in records]
+            await self._start_request(_build_batch(contents, records[0].is_json))
+
+    async def _start_request(self, batch: RequestBatch) -> None:
         while self._window and (
             len(self._window) >= self._window_limit or self._window[0][1].done()
         ):
@@ -325,14 +418,18 @@ class BatchWindow:
 
     def get_record_ids(self) -> list[str]:
         """Return all record IDs in order, or raise `RunSealedError` with all the late ones."""
+        record_ids = self._record_ids
+        if self._has_auto_seal:
+            pairs = sorted(zip(self._input_indexes, record_ids, strict=True))
+            record_ids = [record_id for _, record_id in pairs]
         if late_record_ids := list(dict.fromkeys(self._late_record_ids)):
             raise RunSealedError(
                 f"run {self._run_id!r} is sealed: {len(late_record_ids)} of "
                 f"{len(self._record_ids)} records are stored as late records, outside its result",
-                record_ids=self._record_ids,
+                record_ids=record_ids,
                 late_record_ids=late_record_ids,
             )
-        return self._record_ids
+        return record_ids
 
     async def _send_timed(self, batch: RequestBatch, first_index: int) -> list[str]:
         started_at = time.monotonic()
@@ -354,5 +451,7 @@ class BatchWindow:
         except Exception as error:
             await self.cancel()  # A later `drain` must not replace this error by a later batch's.
             if isinstance(error, InvalidRecordError):
-                raise _locate_invalid_record(error, batch, len(self._record_ids)) from None
+                indexes = self._input_indexes or range(sys.maxsize)
+                unacknowledged = indexes[len(self._record_ids) :]
+                raise _locate_invalid_record(error, batch, unacknowledged) from None
             raise

@@ -217,7 +217,7 @@ class Client:
         try:
             for batch in batches:
                 on_progress(_run_blocking(submission.add(batch)))
-            on_progress(_run_blocking(submission.drain()))
+            on_progress(_run_blocking(submission.finish()))
         except Exception:
             _run_blocking(submission.drain())  # the batches before a failure of the caller's code
             raise
