@@ -140,13 +140,28 @@ def test_library_verdict_reads_the_marks_of_every_format(
     assert verdict == ("inconclusive" if config else "a_higher")
 
 
-def test_archive_has_the_edited_gap_label(run_command):
+def test_archive_of_a_node_has_the_edited_gap_label_and_passes_no_gate(run_command):
     result = msgspec.structs.replace(forkline.pool(RECORDS), state="sealed")
-    for labels, exit_code in ({}, 0), ({GAP_LABEL: "a log is partial"}, 4):
+    for labels, gap in ({}, "late records"), ({GAP_LABEL: "a log is partial"}, "a log is partial"):
         run = msgspec.structs.replace(build_sealed_run(result, 1.0), edited_labels=labels)
         batches = [pack_raw_batch([item.to_stored() for item in RECORDS])]
-        write_archive(f"{exit_code}.archive", batches, describe_archive(run, run.streams[0]))
-        run_command("check", f"{exit_code}.archive", "--at-least", 0.5, exit_code=exit_code)
+        write_archive(
+            path := f"{len(labels)}.archive", batches, describe_archive(run, run.streams[0])
+        )
+        assert gap in run_command("check", path, "--at-least", 0.5, exit_code=4).stderr
+        run_command("check", path, "--at-least", 0.5, "--allow-incomplete")
+        document = json.loads(run_command("pool", path, "--json").stdout)
+        assert document["is_incomplete"] == bool(labels)
+
+
+def test_archive_of_late_records_has_the_options_of_its_run(run_command):
+    description = ArchiveDescription(
+        run_id="r", content="late_records", config=RunConfig(confidence=0.99), created_at=0
+    )
+    batches = [pack_raw_batch([item.to_stored() for item in RECORDS])]
+    write_archive("r.archive", batches, msgspec.json.encode(description))
+    document = json.loads(run_command("pool", "r.archive", "--json").stdout)
+    assert document["interval"]["confidence"] == 0.99
 
 
 def test_empty_archive_of_a_moved_run_is_no_gap(run_command):
@@ -154,7 +169,11 @@ def test_empty_archive_of_a_moved_run_is_no_gap(run_command):
     fields = {"run_id": "r", "content": "records", "config": RunConfig(), "created_at": 0}
     for index, batches in enumerate([[pack_raw_batch([item.to_stored() for item in RECORDS])], []]):
         part = ArchiveDescription(
-            **fields, result=msgspec.Raw(sealed), part_index=index, part_count=2
+            **fields,
+            result=msgspec.Raw(sealed),
+            part_index=index,
+            part_count=2,
+            shows_later_gaps=True,
         )
         write_archive(f"{index}.archive", batches, msgspec.json.encode(part))
     run_command("check", "0.archive", "1.archive", "--at-least", 0.5)

@@ -167,6 +167,7 @@ def _save_records(
         created_at=run.created_at,
         sealed_at=run.sealed_at,
         result=msgspec.Raw(result or b"null"),
+        shows_later_gaps=True,
     )
     min_count = run.received_count if run.state == "open" else None
     if is_late:

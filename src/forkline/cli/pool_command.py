@@ -29,7 +29,8 @@ def pool_files(
     from forkline.cli.sources import FileSource, resolve_local_arguments
 
     given = method.build_arguments(where)
-    with FileSource(files, selection.build_options(given, allow_incomplete)) as source:
+    options = selection.build_options(given, allow_incomplete)
+    with FileSource(files, options, allow_unknown_gaps=True) as source:
         arguments = resolve_local_arguments(given, [source])
         if explain:
             print_explanation(source.compute_explanation(arguments), as_json)

@@ -128,6 +128,7 @@ class FileSource:
         options: ImportOptions,
         allow_unused_options: bool = False,
         is_gated: bool = False,
+        allow_unknown_gaps: bool = False,
     ) -> None:
         gc.set_threshold(GC_THRESHOLD)
         self.name = format_names([get_file_name(path) for path in paths])
@@ -140,7 +141,7 @@ class FileSource:
         self._is_gated, self._streamed_records = is_gated, list[bytes]()
         self._survey = RecordSurvey()  # with `is_gated`, of the records that have been read
         if self.files.archive_paths:
-            self._add_archive_descriptions()
+            self._add_archive_descriptions(allow_unknown_gaps)
 
     def __enter__(self) -> "FileSource":
         return self
@@ -239,7 +240,7 @@ class FileSource:
         """Return `result`, marked as incomplete if there are `gaps`."""
         return msgspec.structs.replace(result, is_incomplete=bool(self.gaps), worker_layout=None)
 
-    def _add_archive_descriptions(self) -> None:
+    def _add_archive_descriptions(self, allow_unknown_gaps: bool) -> None:
         """Adopt the options and the gaps of each run whose records an archive holds."""
         from forkline.records.formats.archive import read_description  # loads Numba
         from forkline.records.formats.archive_description import (
@@ -253,6 +254,8 @@ class FileSource:
                 part = decode_description(read_description(path))
                 if part is not None and part.content == "records":
                     parts_by_run.setdefault((part.run_id, part.created_at), []).append(part)
+                elif part is not None and part.content == "late_records":
+                    self._configs.append(part.config)
         for (run_id, _), parts in parts_by_run.items():
             last = max(parts, key=lambda part: part.sealed_at is not None)
             self._configs.append(last.config)
@@ -261,6 +264,12 @@ class FileSource:
                 self._run_gaps[gap] = None
             if (count := len({part.part_index for part in parts})) < last.part_count:
                 gap = f"run {run_id!r} has {last.part_count} archives of records, not only {count}"
+                self._run_gaps[gap] = None
+            if not (gap or allow_unknown_gaps or last.shows_later_gaps):
+                gap = (
+                    f"this archive of run {run_id!r} does not show whether the run has late "
+                    "records, unlike an export or the archive in a new backup directory"
+                )
                 self._run_gaps[gap] = None
 
 

@@ -24,6 +24,8 @@ class ArchiveDescription(msgspec.Struct, frozen=True, kw_only=True):
     created_at: float
     sealed_at: float | None = None
     result: msgspec.Raw = msgspec.Raw(b"null")  # with `records`: the sealed reply, byte for byte
+    # Only a backup's labels show late records, and the other gaps that a run gains after its seal.
+    shows_later_gaps: bool = False
 
 
 def decode_description(data: bytes) -> ArchiveDescription | None:
