@@ -13,6 +13,7 @@ from forkline.errors import ConflictError, RunSealedError, UnavailableError
 from forkline.metadata.model import Node, encode_value
 from forkline.metadata.registry import CLUSTER_ID_KEY, NODES_PREFIX
 from forkline.metadata.store import Entry
+from forkline.replication.archive_manager import ArchiveManager
 from forkline.replication.recovery.checkpoints import HISTORIES_PREFIX
 from forkline.replication.recovery.local_checkpoint import SLOT_PATHS
 from forkline.replication.witness.confirmation import ConfirmedRuns
@@ -536,6 +537,23 @@ def test_open_run_whose_majority_an_earlier_release_removed_can_go_on(monkeypatc
         await asyncio.sleep(4)
         assert sum(bool(list_paths(machine, ".archive")) for machine in cluster.nodes.values()) >= 3
         assert await get_problems(other) == []
+
+    run_steps(steps, node_count=6)
+
+
+def test_closed_stream_is_archived_without_its_removed_majority(monkeypatch):
+    """A recovered store can have a stream as closed that was archived at the removals."""
+
+    async def steps(cluster):
+        with monkeypatch.context() as patch:
+            patch.setattr(ArchiveManager, "_confirm_archived", AsyncMock())
+            patch.setattr(cluster_service, "_require_remaining_majorities", Mock())
+            names, other = await destroy_replicas(cluster, 2, is_sealed=True)
+            for name in names:
+                await remove_node(other, name)
+        await asyncio.sleep(30)
+        assert await get_problems(other) == []
+        assert sum(bool(list_paths(machine, ".archive")) for machine in cluster.nodes.values()) == 3
 
     run_steps(steps, node_count=6)
 

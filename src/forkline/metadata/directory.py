@@ -5,10 +5,12 @@ import contextlib
 import math
 from collections.abc import Callable, Iterable
 
+from msgspec.structs import replace
+
 from forkline.concurrency import discard_outcome
 from forkline.errors import UnavailableError
 from forkline.metadata.history import includes_node
-from forkline.metadata.model import Node
+from forkline.metadata.model import Node, Stream
 from forkline.metadata.registry import Registry
 
 MAX_AGE_SECONDS = 0.25
@@ -44,6 +46,12 @@ class NodeDirectory:
 
     def list_removed_names(self) -> list[str]:
         return [name for name, node in self.nodes.items() if node.membership == "removed"]
+
+    def select_voters(self, stream: Stream) -> Stream:
+        """Return `stream`, without its removed replicas if the others are no majority."""
+        removed_names = self.list_removed_names()
+        remaining = tuple(name for name in stream.replicas if name not in removed_names)
+        return replace(stream, replicas=remaining) if len(remaining) < stream.majority else stream
 
     async def get_node(self, name: str) -> Node:
         """Return a recent entry of the node, or the cached one if the store is slow."""

@@ -500,7 +500,10 @@ class ArchiveManager:
 
     async def _confirm_archived(self, run: Run, stream: Stream) -> None:
         request = ObtainArchive(stream, self._replica.name)
-        await self._quorums.gather(stream, request, QuorumReply, CHECK_TIMEOUT_SECONDS)
+        # Only an archived stream can gain replicas in place of a removed majority.
+        voters = self._context.directory.select_voters(stream)
+        voters = voters if self._replica.name in voters.replicas else stream
+        await self._quorums.gather(voters, request, QuorumReply, CHECK_TIMEOUT_SECONDS)
         run = await self._context.registry.get_run(run.run_id)
         if run.is_unconfirmed or stream.kind != "records" or run.state != "sealed":
             run = await self._runs.confirm_run(run)  # another close may yet need the batches

@@ -310,12 +310,9 @@ class ConfirmedRuns:
     async def _send_to_replicas(
         self, stream: Stream, run: Run, timeout_seconds: float | None
     ) -> list[WitnessReply]:
-        removed_names = self._context.directory.list_removed_names()
-        remaining = tuple(name for name in stream.replicas if name not in removed_names)
-        if not remaining:
+        stream = self._context.directory.select_voters(stream)  # its loss must still be acceptable
+        if not stream.replicas:
             return []
-        if len(remaining) < stream.majority:  # its loss must still be acceptable
-            stream = replace(stream, replicas=remaining)
         request = WitnessRuns([run], stream.replicas)
         timeout_seconds = timeout_seconds or self._context.settings.request_timeout_seconds
         replies = await self._quorums.gather(stream, request, WitnessReply, timeout_seconds)
