@@ -6,7 +6,6 @@
 
 **Fix.** It accepts that mark, as `runs submit` does. A gate still refuses the run until it has the late records.
 
-**Open.** A table export beside its `--late` table is refused. A table has no column for the mark of late records, and has no row
-for a late record without scores.
+A table export beside its `--late` table was [refused too](table-export-beside-late-table.md).
 
-**Test.** `test_sandbox_command_copies_a_run_and_its_late_records`; `tests/known_issues/test_false_gaps.py`.
+**Test.** `test_sandbox_command_copies_a_run_and_its_late_records`.

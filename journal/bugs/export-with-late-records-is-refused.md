@@ -10,6 +10,6 @@ part of a split export.
 **Fix.** The mark has the run's ID and late count, and each late record has that ID. So many distinct records cancel it. `runs submit` accepts
 what a later gate will notice: that mark, which is stored, and a part with fewer workers than the run expects.
 
-**Cost.** The export of a run with late records first counts them. The mark in a table is not cancelled.
+**Cost.** The export of a run with late records first counts them.
 
 **Test.** `tests/cli/test_gate_downloads_and_late_records.py`.

@@ -20,7 +20,9 @@ from forkline.importers.table_columns import EXPORT_COLUMNS, has_conventional_ro
 from forkline.records.export_mark import (
     EXPORT_FIELDS,
     INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
     OPTIONS_EXPORT_FIELD,
+    is_late_gap,
     list_marked_gaps,
 )
 from forkline.records.record_layout import DEFAULT_METRIC
@@ -122,8 +124,10 @@ class _ExportSummary:
         self.marks: dict[str, str] = {}
         self.has_other_evidence = self._has_altered_text = False
         self.imports = ImportedRecords("the run")
-        if gaps := list_marked_gaps(map(self._add_record, map(_DECODER.decode, lines))):
-            self.marks = {INCOMPLETE_EXPORT_FIELD: gaps[0]} | self.marks
+        self._late_run_ids: set[str | None] = set()  # None: of a record that is not late
+        self.gaps = list_marked_gaps(map(self._add_record, map(_DECODER.decode, lines)))
+        if len(self._late_run_ids) == 1 and (run_id := self._late_run_ids.pop()):
+            self.marks[LATE_EXPORT_FIELD] = run_id
 
     def _add_record(self, record: _ScoredFields) -> dict[str, str]:
         """Return the export marks of `record`."""
@@ -135,6 +139,7 @@ class _ExportSummary:
                     self.conflicting_tags.add(name)
         self.counts[bool(record.scores)] += 1
         marks = {name: str(mark) for name in EXPORT_FIELDS if (mark := metadata.get(name))}
+        self._late_run_ids.add(marks.get(LATE_EXPORT_FIELD))
         if OPTIONS_EXPORT_FIELD in marks:
             self.marks[OPTIONS_EXPORT_FIELD] = marks[OPTIONS_EXPORT_FIELD]
         self.has_other_evidence |= bool(record.scores and _list_other_evidence(record))
@@ -167,9 +172,12 @@ def write_score_table(
     marks, tag_names = summary.marks, sorted(summary.tag_values)
     if not summary.counts[True]:
         raise InvalidRequestError("no record has scores, so export the run to a .jsonl file")
-    for omission in summary.list_omissions():
+    for omission in (omissions := summary.list_omissions()):
         on_notice(omission)
-        marks.setdefault(INCOMPLETE_EXPORT_FIELD, omission)
+    if gaps := summary.gaps + omissions:
+        # A table of late records cancels a late gap, which therefore must not stand for others.
+        gap = f"{gaps[1]}; {gaps[0]}" if len(gaps) > 1 and is_late_gap(gaps[0]) else gaps[0]
+        marks = {INCOMPLETE_EXPORT_FIELD: gap} | marks
     header, declared_tags = list(EXPORT_COLUMNS), {}
     for name in tag_names:
         column, used_names = name, (*header, *EXPORT_FIELDS, DETAILS_COLUMN)

@@ -305,6 +305,7 @@ class FileSet:
             if log.error is not None:
                 gaps = "; ".join(log.gaps)
                 raise ConflictError(f"{log.file_name}: {gaps}, and cannot be used: {log.error}")
+        self._remove_supplied_late_gaps()
         add_missing_samples(self.logs, self._options)
         assign_tags(self.logs)
         for log in self.logs:
@@ -334,6 +335,15 @@ class FileSet:
             if not any(cluster_by in tags for tags in log.tags.values()):
                 message = f"--cluster-by {cluster_by!r} is not a field of any sample"
                 raise InvalidRecordError(f"{log.file_name}: {message}", field="cluster_by")
+
+    def _remove_supplied_late_gaps(self) -> None:
+        """Remove the gap of each table export whose late records are all in the other tables."""
+        late_keys = {(log.late_run_id, log.worker_id, log.execution) for log in self.logs}
+        if marks := [{LATE_EXPORT_FIELD: run_id} for run_id, _, _ in late_keys if run_id]:
+            marks += [{INCOMPLETE_EXPORT_FIELD: gap} for log in self.logs for gap in log.gaps]
+            remaining_gaps = set(list_marked_gaps(marks))
+            for log in self.logs:
+                log.gaps = [gap for gap in log.gaps if gap in remaining_gaps]
 
     def _find_absent_tasks(self) -> None:
         """Add a gap for each harness run that is read as a whole, and lacks a samples file."""

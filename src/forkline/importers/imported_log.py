@@ -78,6 +78,7 @@ class ImportedLog:
     unit_metrics: set[str] = field(default_factory=set)  # whose type confines them to [0, 1]
     gaps: list[str] = field(default_factory=list)  # why the file is incomplete
     execution: str | None = None  # in a table export: which of the worker's records this is
+    late_run_id: str | None = None  # in a table export: the run whose seal that record missed
     exported_description: "ImportDescription | None" = None  # of that record
     evidence: dict[str, list[str]] | list[str] = field(default_factory=list)  # other than tests
     run_options: list[str] = field(default_factory=list)  # of exported runs, as JSON

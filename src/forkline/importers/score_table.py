@@ -34,7 +34,11 @@ from forkline.importers.table_scores import (
     parse_score,
 )
 from forkline.importers.table_selection import select_rows
-from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.export_mark import (
+    INCOMPLETE_EXPORT_FIELD,
+    LATE_EXPORT_FIELD,
+    OPTIONS_EXPORT_FIELD,
+)
 from forkline.records.record_layout import DEFAULT_METRIC
 from forkline.records.validation import build_field_error, prefix_error
 
@@ -367,6 +371,18 @@ def _read_export_marks(table: Table, name: str) -> list[str]:
     return list(dict.fromkeys(filter(None, map(format_cell, chain.from_iterable(columns)))))
 
 
+def _mark_late_logs(table: Table, logs: Sequence[ImportedLog]) -> None:
+    """Set `late_run_id` of each of the `logs` that is a late record in the export `table`."""
+    if TableHeader(table.header).is_export and LATE_EXPORT_FIELD in table.header:
+        worker_ids, executions, run_ids = (
+            map(format_cell, table.read_column(table.header.index(name)))
+            for name in ("worker_id", "execution", LATE_EXPORT_FIELD)
+        )
+        run_ids_by_key = dict(zip(zip(worker_ids, executions, strict=True), run_ids, strict=True))
+        for log in logs:
+            log.late_run_id = run_ids_by_key.get((log.worker_id, log.execution))
+
+
 def import_table(table: Table, options: ImportOptions, file_label: str) -> list[ImportedLog]:
     """Return the scores of each worker in `table`. `check_repeats` must accept their `rows`.
 
@@ -381,6 +397,7 @@ def import_table(table: Table, options: ImportOptions, file_label: str) -> list[
         return []  # Another file may have the rows.
     logs = _TableImport(selected, options).read_logs()
     export.complete_logs(logs)
+    _mark_late_logs(table, logs)
     logs[0].gaps += gaps
     logs[0].run_options += _read_export_marks(table, OPTIONS_EXPORT_FIELD)
     return logs
