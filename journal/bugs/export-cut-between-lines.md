@@ -21,3 +21,9 @@ and sealed a run with more starts than ends only with `allow_incomplete`. It was
 [undone](large-submission-is-stored-in-part.md#an-attempt-that-was-built-and-undone-submission-marks): after a retry with `runs submit` or `submit_many`,
 whose parsed records have no end delimiter, the run never sealed, and an export without its middle part still counted as whole.
 `tests/known_issues/test_unchecked_exports.py` shows the bug.
+
+**Attempt: a refusal at the node.** A node refused a body with a start and no end, as `forkline-submit` does. That closed the bug's test. On three nodes, it also refused
+the first request of every whole export that was posted in parts. Of 4,000 records, the run then held 3,903 from the chunks of `export_ndjson`, 3,500 from files of
+500 lines, and 3,999 from single lines. It was not kept. Those programs work with 0.3.0, and one that continues after an error would get the very
+partial run that the refusal is to prevent, because no later part has a start. A broken download never ends between two lines, so a cut body
+comes from a later step, and equals the first part of a split byte for byte.

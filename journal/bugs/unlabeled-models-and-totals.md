@@ -18,6 +18,10 @@ No such test can work. The method allows a sandbox any effect. Two models with t
 two sandboxes of one model whose effects differ by p - q, and a test refuses both equally often. A tolerance would only move the refusals to larger
 effects, such as that of a broken sandbox. The interval does allow for the difference: those 32 shards give 0.358 to 0.804.
 
+**Second failed attempt: refusals by shape.** Unnamed tables that shared a test had to declare `--repeat-column`, as those with numbered tests do, and a table was refused if each of
+20 or more tests had only equal, unnumbered attempts. That closed the tests of two models and of appended copies. It also refused every directory with one plain table for each
+sandbox, which 0.3.0 documents as replicates, and the repeats of a deterministic model; 24 tests of the importers failed. It was not kept.
+
 **Open.** Tables of two models need a model column. A rounded mean with an unknown label gives the same file
 as a test with that score; reading it as one moves the estimate by its rounding error over n. `tests/known_issues/test_undetected_imports.py` shows both.
 
