@@ -482,7 +482,10 @@ class _Delivery:
             and failure is not None
             and failure.is_reply
             and isinstance(failure.error, UnavailableError)
-            and self._failures.keys() >= set(self._list_busy_urls())
+            and all(
+                is_lost or url in self._failures or self._nodes.has_failed_since(url, sent_at)
+                for url, sent_at, is_lost in self._attempts.values()
+            )
             and time.monotonic() - self._started_at >= timeout_seconds
         )
 
