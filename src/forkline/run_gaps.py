@@ -90,11 +90,20 @@ def describe_run_gap(run: RunInfo, is_late: bool) -> str | None:
     return describe_gap(run.run_id, run, run.labels, is_late)
 
 
+def format_run_options(run: RunInfo | RunConfig) -> str:
+    """Return the options of the method that `run` has as JSON, or "" if all are the defaults."""
+    arguments = get_run_arguments(run)
+    if arguments.get("metric") == DEFAULT_METRIC:
+        del arguments["metric"]
+    options = MethodOptions(**arguments)
+    return "" if options == MethodOptions() else msgspec.json.encode(options).decode()
+
+
 def build_export_marks(
     run: RunInfo, is_late: bool, late_record_count: int | None
 ) -> dict[str, str]:
     """Return what the records of `run` do not say, and a gate on its export must know."""
-    gap, arguments = describe_gap(run.run_id, run, run.labels, is_late=True), get_run_arguments(run)
+    gap = describe_gap(run.run_id, run, run.labels, is_late=True)
     marks = {LATE_EXPORT_FIELD: run.run_id} if is_late else {}
     if all_gaps := describe_gap(run.run_id, run, run.labels, is_late):
         marks[INCOMPLETE_EXPORT_FIELD] = (
@@ -102,14 +111,10 @@ def build_export_marks(
             if gap or late_record_count is None
             else format_late_gap(run.run_id, late_record_count)
         )
-    if arguments.get("metric") == DEFAULT_METRIC:
-        del arguments["metric"]
-    options = MethodOptions(**arguments)
-    text = "" if options == MethodOptions() else msgspec.json.encode(options).decode()
     surplus = ""
     if run.expected_workers and not (gap or is_late):
         surplus = str(max(0, (run.worker_count or 0) - run.expected_workers))
-    return marks | {OPTIONS_EXPORT_FIELD: text, SURPLUS_EXPORT_FIELD: surplus}
+    return marks | {OPTIONS_EXPORT_FIELD: format_run_options(run), SURPLUS_EXPORT_FIELD: surplus}
 
 
 def list_omitted_options(

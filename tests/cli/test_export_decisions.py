@@ -11,6 +11,7 @@ import pytest
 import forkline
 from forkline.cli import sandbox_submit
 from forkline.importers import FileSet, read_records
+from forkline.records.encoding import encode_record
 from forkline.records.formats.archive_description import ArchiveDescription
 from forkline.records.formats.archive_writer import write_archive
 from forkline.records.formats.batch import pack_raw_batch
@@ -177,3 +178,32 @@ def test_empty_archive_of_a_moved_run_is_no_gap(run_command):
         )
         write_archive(f"{index}.archive", batches, msgspec.json.encode(part))
     run_command("check", "0.archive", "1.archive", "--at-least", 0.5)
+
+
+@pytest.mark.parametrize(
+    ("config", "is_backup", "reason"),
+    [
+        (RunConfig(), True, None),
+        (RunConfig(), False, "late records"),
+        (RunConfig(labels={GAP_LABEL: "a log is partial"}), True, "a log is partial"),
+        (RunConfig(cluster_by="repo"), True, "cluster_by"),
+    ],
+)
+def test_verdict_on_an_archive_allows_for_its_run(tmp_path, config, is_backup, reason):
+    records, path, notices = build_records(BETTER), tmp_path / "r.archive", []
+    result = msgspec.structs.replace(forkline.pool(records), state="sealed")
+    description = ArchiveDescription(
+        run_id="r",
+        content="records",
+        config=config,
+        created_at=0,
+        result=msgspec.Raw(msgspec.json.encode(result)),
+        shows_later_gaps=is_backup,
+    )
+    batches = [pack_raw_batch(list(map(encode_record, records)))]
+    write_archive(path, batches, msgspec.json.encode(description))
+    archived = read_records(path, on_notice=notices.append)
+    comparison = forkline.compare(archived, build_records(BASELINE))
+    assert comparison.a.record_set_digest == result.record_set_digest
+    assert comparison.verdict == ("inconclusive" if reason else "a_higher")
+    assert [reason in text for text in notices] == ([True] if reason else [])

@@ -22,7 +22,6 @@ from forkline.client import Client
 from forkline.documents import build_pooling_options
 from forkline.errors import (
     ConflictError,
-    CorruptDataError,
     InvalidRecordError,
     InvalidRequestError,
     RunIncompleteError,
@@ -56,7 +55,6 @@ from forkline.schema import (
     SIDE_OPTION_NAMES,
     MethodOptions,
     PoolingOptions,
-    RunConfig,
     RunInfo,
 )
 
@@ -134,14 +132,14 @@ class FileSource:
         self.name = format_names([get_file_name(path) for path in paths])
         self._print_diagnostic_once = functools.cache(print_diagnostic)
         self.files = FileSet(
-            paths, options, self._print_diagnostic_once, allow_unused_options=allow_unused_options
+            paths,
+            options,
+            self._print_diagnostic_once,
+            allow_unused_options=allow_unused_options,
+            allow_unknown_gaps=allow_unknown_gaps,
         )
-        self._run_gaps: dict[str, None] = {}  # of archives; an ordered set
-        self._configs: list[RunConfig] = []
         self._is_gated, self._streamed_records = is_gated, list[bytes]()
         self._survey = RecordSurvey()  # with `is_gated`, of the records that have been read
-        if self.files.archive_paths:
-            self._add_archive_descriptions(allow_unknown_gaps)
 
     def __enter__(self) -> "FileSource":
         return self
@@ -151,13 +149,14 @@ class FileSource:
 
     def list_declarations(self) -> list[dict[str, Any]]:
         """Return the options of the method that the logs declare, and those of each archive."""
-        return [self.files.get_pooling_arguments(), *map(get_run_arguments, self._configs)]
+        configs = self.files.archived_runs.configs
+        return [self.files.get_pooling_arguments(), *map(get_run_arguments, configs)]
 
     @property
     def gaps(self) -> list[str]:
         """Sentences on what the files lack. All are known once the records have been read."""
         empty_files = [f"{name} has no records" for name in self.files.empty_file_names]
-        return [*self.files.gaps, *self._run_gaps, *empty_files]
+        return [*self.files.gaps, *empty_files]
 
     @property
     def survey(self) -> SurveySummary:
@@ -239,38 +238,6 @@ class FileSource:
     def add_source_fields(self, result: Result) -> Result:
         """Return `result`, marked as incomplete if there are `gaps`."""
         return msgspec.structs.replace(result, is_incomplete=bool(self.gaps), worker_layout=None)
-
-    def _add_archive_descriptions(self, allow_unknown_gaps: bool) -> None:
-        """Adopt the options and the gaps of each run whose records an archive holds."""
-        from forkline.records.formats.archive import read_description  # loads Numba
-        from forkline.records.formats.archive_description import (
-            ArchiveDescription,
-            decode_description,
-        )
-
-        parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
-        for path in self.files.archive_paths:
-            with contextlib.suppress(CorruptDataError):  # Reading its records reports the damage.
-                part = decode_description(read_description(path))
-                if part is not None and part.content == "records":
-                    parts_by_run.setdefault((part.run_id, part.created_at), []).append(part)
-                elif part is not None and part.content == "late_records":
-                    self._configs.append(part.config)
-        for (run_id, _), parts in parts_by_run.items():
-            last = max(parts, key=lambda part: part.sealed_at is not None)
-            self._configs.append(last.config)
-            result = msgspec.json.decode(last.result, type=Result | None)
-            if gap := describe_gap(run_id, result, last.config.labels):
-                self._run_gaps[gap] = None
-            if (count := len({part.part_index for part in parts})) < last.part_count:
-                gap = f"run {run_id!r} has {last.part_count} archives of records, not only {count}"
-                self._run_gaps[gap] = None
-            if not (gap or allow_unknown_gaps or last.shows_later_gaps):
-                gap = (
-                    f"this archive of run {run_id!r} does not show whether the run has late "
-                    "records, unlike an export or the archive in a new backup directory"
-                )
-                self._run_gaps[gap] = None
 
 
 class RunSource:

@@ -12,6 +12,7 @@ from typing import Any, Self
 import msgspec
 
 from forkline.errors import ConflictError, InvalidRecordError, LimitExceededError
+from forkline.importers.archived_runs import read_archived_runs
 from forkline.importers.consistency import check_consistency, list_tables
 from forkline.importers.definition_checks import check_pooled_scores
 from forkline.importers.directories import expand_directory, list_sidecar_files
@@ -57,6 +58,7 @@ from forkline.records.export_mark import (
 )
 from forkline.records.ingest import encode_mapping
 from forkline.records.record_layout import DEFAULT_METRIC, RECORD_ID_SIZE
+from forkline.run_gaps import format_run_options
 
 # Pure Python encodes fewer scores in less time than Numba takes to load.
 _MIN_COMPILED_SCORE_COUNT = 50_000
@@ -91,6 +93,7 @@ class FileSet:
         on_notice: DiagnosticHandler | None = None,
         *,
         allow_unused_options: bool = False,
+        allow_unknown_gaps: bool = False,
     ) -> None:
         self._options, self._on_notice = options or ImportOptions(), on_notice or warnings.warn
         arguments = list(paths)
@@ -122,6 +125,7 @@ class FileSet:
             for path, _ in self._record_files[:1] if self.logs else ():
                 with name_file_in_errors(get_file_name(path)):
                     self._options.check_score_options("record file")
+            self.archived_runs = read_archived_runs(self.archive_paths, allow_unknown_gaps)
             self.logs = self._remove_superseded_logs()
             self._check_logs()
             self._stack = self._stack.pop_all()
@@ -150,6 +154,7 @@ class FileSet:
         The gaps of a JSON Lines export are known once `iterate_records` has ended.
         """
         gaps = [f"{log.file_name}: {gap}" for log in self.logs for gap in log.gaps]
+        gaps += self.archived_runs.gaps
         marked = list_marked_gaps(self._marks.values())
         gaps += [gap for gap in marked if not (self.allows_late_gaps and is_late_gap(gap))]
         if sum((counts := self._open_export_counts).values()) > 0:
@@ -504,7 +509,9 @@ def read_records(
         ):
             report_diagnostic(f"{path}: the log declares clusters; pool it with {cluster_by=}")
         file_set.remove_other_metrics()
-        yield from file_set.iterate_records()
+        for text in filter(None, map(format_run_options, file_set.archived_runs.configs)):
+            report_diagnostic(f"{path} is the archive of a run with options; pool it with {text}")
+        yield from file_set.archived_runs.mark_first_record(file_set.iterate_records())
         for gap in file_set.gaps[len(gaps) :]:
             report_diagnostic(gap)
         for text in sorted(file_set.run_options):

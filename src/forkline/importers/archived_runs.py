@@ -1,0 +1,65 @@
+"""What the descriptions of archives say about their runs, and their records do not."""
+
+import contextlib
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from forkline.errors import CorruptDataError
+from forkline.records.encoding import decode_record, encode_record
+from forkline.records.export_mark import INCOMPLETE_EXPORT_FIELD, OPTIONS_EXPORT_FIELD
+from forkline.records.formats.archive_description import ArchiveDescription, decode_description
+from forkline.results import Result
+from forkline.run_gaps import describe_gap, format_run_options
+from forkline.schema import RunConfig
+
+
+@dataclass
+class ArchivedRuns:
+    """The configuration of each run, and sentences on what its archives lack."""
+
+    configs: list[RunConfig] = field(default_factory=list)
+    gaps: list[str] = field(default_factory=list)
+
+    def mark_first_record(self, records: Iterator[bytes]) -> Iterator[bytes]:
+        """Yield the `records` of one archive, the first with the marks of an export."""
+        marks = {INCOMPLETE_EXPORT_FIELD: self.gaps[0]} if self.gaps else {}
+        for text in filter(None, map(format_run_options, self.configs)):
+            marks[OPTIONS_EXPORT_FIELD] = text
+        if marks and (stored := next(records, None)):
+            fields = decode_record(stored).to_dict()
+            yield encode_record(fields | {"metadata": (fields.get("metadata") or {}) | marks})
+        yield from records
+
+
+def read_archived_runs(paths: Sequence[Path], allow_unknown_gaps: bool) -> ArchivedRuns:
+    """Unless `allow_unknown_gaps`, an archive that cannot show late records has a gap."""
+    runs = ArchivedRuns()
+    parts_by_run: dict[tuple[str, float], list[ArchiveDescription]] = {}
+    for path in paths:
+        from forkline.records.formats.archive import read_description  # loads Numba
+
+        with contextlib.suppress(CorruptDataError):  # Reading its records reports the damage.
+            part = decode_description(read_description(path))
+            if part is not None and part.content == "records":
+                parts_by_run.setdefault((part.run_id, part.created_at), []).append(part)
+            elif part is not None and part.content == "late_records":
+                runs.configs.append(part.config)
+    for (run_id, _), parts in parts_by_run.items():
+        last = max(parts, key=lambda part: part.sealed_at is not None)
+        runs.configs.append(last.config)
+        result = msgspec.json.decode(last.result, type=Result | None)
+        gaps = [gap] if (gap := describe_gap(run_id, result, last.config.labels)) else []
+        if (count := len({part.part_index for part in parts})) < last.part_count:
+            gaps.append(
+                f"run {run_id!r} has {last.part_count} archives of records, not only {count}"
+            )
+        if not (gaps or allow_unknown_gaps or last.shows_later_gaps):
+            gaps.append(
+                f"this archive of run {run_id!r} does not show whether the run has late records, "
+                "unlike an export or the archive in a new backup directory"
+            )
+        runs.gaps += gaps
+    return runs
