@@ -387,6 +387,24 @@ def test_result_of_an_earlier_method_is_not_recommended(cluster, page, run_id):
     assert "All scores are equal" in spread_warning
 
 
+def test_open_comparison_follows_further_late_records(cluster, page, run_id):
+    def make_shards(pass_count):
+        return [
+            {"worker_id": f"w{w}", "scores": {f"t{w}-{t}": t < pass_count for t in range(20)}}
+            for w in range(20)
+        ]
+
+    for side, pass_count in ("a", 15), ("b", 12):
+        records = make_shards(pass_count)
+        seal_run(cluster, f"{run_id}-{side}", records, expected_workers=20, branch_depth=0)
+    call_api(cluster, "POST", f"{run_id}-a/records", make_shards(14)[0])
+    page.goto(f"{cluster.urls[0]}/#/compare?a={run_id}-a&b={run_id}-b")
+    expect(page.locator(".statistics")).to_contain_text("A is higher")
+    call_api(cluster, "POST", f"{run_id}-a/records", make_shards(0))
+    assert call_api(cluster, "GET", f"{run_id}-a/comparison/{run_id}-b")["verdict"] != "a_higher"
+    expect(page.locator(".statistics")).to_contain_text("Inconclusive")
+
+
 def test_bidirectional_control_in_a_tag_is_escaped(cluster, page, run_id):
     scores = {f"t{index}": index % 20 < 10 for index in range(400)}
     tags = {test: {"repo\u202e": f"r{index % 20}"} for index, test in enumerate(scores)}

@@ -63,7 +63,12 @@ export function createReduceFetcher() {
 }
 
 /** Returns a text that changes whenever the result of `run` can. */
-export const getRunVersion = (run) => `${run.state} ${run.received_count}`;
+export const getRunVersion = (run) => `${run.state} ${run.received_count} ${run.lost_disks}`;
+
+export async function fetchLateRecordCount(runId, signal) {
+  const path = `${getRunPath(runId)}/late_records/count`;
+  return (await fetchJson(path, signal, REDUCE_TIMEOUT_MS)).record_count;
+}
 
 export function rememberNodes(urls) {
   for (const url of urls) if (/^https?:\/\//.test(url)) nodeUrls.add(url);

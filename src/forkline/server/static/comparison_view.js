@@ -1,6 +1,13 @@
 // The difference between two runs, a minus b, as the cluster computes it.
 
-import { createReduceFetcher, fetchJson, getRunPath, getRunVersion, rememberNodes } from "./api.js";
+import {
+  createReduceFetcher,
+  fetchJson,
+  fetchLateRecordCount,
+  getRunPath,
+  getRunVersion,
+  rememberNodes,
+} from "./api.js";
 import {
   createActionButton,
   createCard,
@@ -239,6 +246,14 @@ function createRunForm(a, b, selection) {
   );
 }
 
+/** Returns values that change whenever a verdict on `run` can. */
+async function fetchVerdictVersion(run, signal) {
+  // If the count fails, the comparison's reply says why it has no verdict.
+  const lateRecordCount =
+    run.has_late_records && (await fetchLateRecordCount(run.run_id, signal).catch(() => null));
+  return [getRunVersion(run), run.labels, lateRecordCount];
+}
+
 export function createComparisonView(parameters, restartPolling) {
   const [a, b] = [parameters.get("a"), parameters.get("b")];
   const selection = createSelection(parameters, (entries) => getComparisonLink(a, b, entries));
@@ -274,8 +289,7 @@ export function createComparisonView(parameters, restartPolling) {
       ["changed_test_limit", page.limit],
     ]);
     const path = `${getRunPath(a)}/comparison/${encodeURIComponent(b)}${query}`;
-    // The verdict also depends on labels and late records.
-    const versions = runs.map((run) => [getRunVersion(run), run.labels, run.has_late_records]);
+    const versions = await Promise.all(runs.map((run) => fetchVerdictVersion(run, signal)));
     region.update(runs, await fetchComparison(path, JSON.stringify(versions), signal), page);
     shownPage = page;
   }

@@ -1,10 +1,10 @@
 // One run: its description, its explanation, and the workers that are missing or late.
 
 import {
-  REDUCE_TIMEOUT_MS,
   createReduceFetcher,
   fetchFirstLines,
   fetchJson,
+  fetchLateRecordCount,
   getRunPath,
   getRunVersion,
   rememberNodes,
@@ -174,12 +174,8 @@ export function createRunView(runId, parameters, restartPolling) {
     await refreshExplanation(run, signal);
     if (run.has_late_records && performance.now() >= nextLateRecordsTime) {
       const records = await fetchFirstLines(`${path}/late_records`, limits.lateRecords, signal);
-      const { record_count } = await fetchJson(
-        `${path}/late_records/count`,
-        signal,
-        REDUCE_TIMEOUT_MS,
-      );
-      lateRecords.update(record_count, records, metric, run.metric ?? UNNAMED_METRIC);
+      const recordCount = await fetchLateRecordCount(runId, signal);
+      lateRecords.update(recordCount, records, metric, run.metric ?? UNNAMED_METRIC);
       nextLateRecordsTime = performance.now() + LATE_RECORDS_POLL_MS;
     }
   }
