@@ -85,13 +85,17 @@ class RecordSurvey:
     def build_summary(self) -> SurveySummary:
         """Return what a gate needs of records that were not imported."""
         sizes: dict[bytes, int] = {}
+        sample_counts: dict[bytes, int] = {}
         for row in (rows := self._rows.values()):
             sizes[row.path] = max(sizes.get(row.path, 0), row.test_count)
+            count = min(row.sample_count, row.test_count)
+            sample_counts[row.path] = max(sample_counts.get(row.path, 0), count)
         return SurveySummary(
             marked_gaps=list_marked_gaps(dict(row.marks) for row in rows if row.marks),
             has_imports=any(row.imported_record for row in rows),
             min_worker_test_count=min(sizes.values(), default=0),
             total_test_count=sum(row.test_count for row in rows),
+            total_sample_count=sum(sample_counts.values()),
             has_unscored_ids=any(row.sample_count < row.test_count for row in rows)
             and any(row.sample_count > 1 for row in rows),
             has_equal_tests=bool(rows) and self._has_equal_tests,

@@ -64,6 +64,25 @@ def _may_omit_suite_attempts(run: GateInput, other: GateInput) -> bool:
     )
 
 
+def _check_sample_counts(run: GateInput, other: GateInput) -> None:
+    """Refuse means that have fewer samples than `other`, in a design that is otherwise equal.
+
+    A flat list's IDs beyond its `sample_count` may be observations, but here some are tests.
+    """
+    own, expected = run.survey, other.survey
+    if (
+        own.has_unscored_ids
+        and run.result.worker_count == other.result.worker_count
+        and own.min_worker_test_count == expected.min_worker_test_count
+        and own.total_sample_count < expected.total_sample_count
+    ):
+        raise RunIncompleteError(
+            f"the means of {run.name} name more IDs than their {own.total_sample_count:,} samples, "
+            f"and as many workers of {other.name} have {expected.total_sample_count:,} samples; "
+            "pass --expected-worker-tests, or --allow-different-tests if that is by design"
+        )
+
+
 @dataclass
 class FilledGate:
     """Fills one run, or both sides of a comparison, which were pooled with `options`."""
@@ -104,6 +123,8 @@ class FilledGate:
             survey = run.survey
             may_omit = survey.min_worker_test_count < expected_count or survey.has_unscored_ids
         else:
+            if not (assumptions.allow_different_tests or assumptions.allow_incomplete):
+                _check_sample_counts(run, other)
             may_omit = (
                 _may_omit_suite_attempts(run, other) and not assumptions.allow_different_tests
             )

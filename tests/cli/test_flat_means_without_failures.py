@@ -1,0 +1,35 @@
+"""A comparison sees the samples that flat means name, omit, and have on the other side."""
+
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from forkline import Record, compare
+
+SCORES = np.random.default_rng(0).integers(0, 2, (20, 50))
+
+
+def build_records(omitted_count, other_ids):
+    return [
+        Record.from_scores(
+            np.sort(row)[omitted_count:].tolist(),
+            [*(f"t{index}-{offset}" for offset in range(len(row))), *other_ids],
+            worker_id=f"w{index}",
+        )
+        for index, row in enumerate(SCORES)
+    ]
+
+
+@pytest.mark.parametrize("other_ids", [[], ["model"]])
+def test_omitted_failures_win_no_comparison(run_command, other_ids):
+    sides = {"a.json": build_records(15, other_ids), "b.json": build_records(0, other_ids)}
+    for name, records in sides.items():
+        Path(name).write_text(json.dumps([item.to_dict() for item in records]))
+    assert compare(*sides.values()).verdict == "inconclusive"
+    gate = ["compare", *sides, "--at-least", 0]
+    assert "their 700 samples" in run_command(*gate, exit_code=4).stderr
+    run_command(*gate, "--expected-worker-tests", 50, exit_code=3)
+    run_command(*gate, "--allow-different-tests")
+    run_command("compare", "b.json", "b.json", "--at-least", -0.2)
