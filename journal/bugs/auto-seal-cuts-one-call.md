@@ -22,8 +22,8 @@ Single trials on three nodes:
 | 40,000 workers with one record each | All, 0.6 s | All, 0.6 s |
 | One worker of 100 MB | 512 of 1,700 | 928 of 1,700 |
 
-**Cost.** After an error, the withheld worker is not stored, so the run stays open until the call is repeated. The count of `on_progress` omits
-that worker, and is then no prefix of an interleaved input. Its request can exceed 1 MB. The conversion runs on the client's event loop, one record at a time.
+**Cost.** After an error, the withheld worker is not stored, so the run stays open until the call is repeated. The count of `on_progress` [stops
+at that worker's first record](progress-count-skips-withheld-records.md). Its request can exceed 1 MB. The conversion runs on the client's event loop, one record at a time.
 A call keeps the IDs of its workers. One with mixed forms or interleaved workers asks once for `auto_seal`.
 
 **Open.** The last worker can exceed one request. A refusal was rejected from the code: a client cannot tell whether other processes have yet to report, so it

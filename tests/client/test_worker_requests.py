@@ -50,7 +50,7 @@ def build_inputs(worker_ids, record_object_count=0):
     return [*map(Record.from_dict, mappings[:record_object_count]), *mappings[record_object_count:]]
 
 
-def submit_and_log(records, monkeypatch):
+def submit_and_log(records, monkeypatch, on_progress=lambda count, events: None):
     """Return the IDs from `submit_many`, and the requests as (is_acknowledgement, worker IDs)."""
     client, events = AsyncClient("http://127.0.0.1:1", use_run_nodes=False), []
 
@@ -67,14 +67,16 @@ def submit_and_log(records, monkeypatch):
 
     monkeypatch.setattr(client, "submit_batch", submit_batch)
     monkeypatch.setattr(client, "_fetch_document", fetch_document)
-    return asyncio.run(client.submit_many("r1", iter(records))), events
+    call = client.submit_many("r1", iter(records), on_progress=lambda n: on_progress(n, events))
+    return asyncio.run(call), events
 
 
 @pytest.mark.parametrize("max_batch_bytes", [1, 100, 300])
 @pytest.mark.parametrize("max_json_bytes", [1, 10_000])
 @pytest.mark.parametrize("record_object_count", [0, 1, 5, 100])
 @pytest.mark.parametrize(
-    "worker_ids", ["aaaaaaaa", "abcabcabc", "abaaaaac", "abcdbdaaab", ["é", "e\u0301"] * 4]
+    "worker_ids",
+    ["aaaaaaaa", "abcabcabc", "abaaaaac", "abcdbdaaab", "aabbcb", ["é", "e\u0301"] * 4],
 )
 def test_last_worker_reports_in_one_request_after_all_others_are_acknowledged(
     monkeypatch, worker_ids, record_object_count, max_json_bytes, max_batch_bytes
@@ -91,6 +93,22 @@ def test_last_worker_reports_in_one_request_after_all_others_are_acknowledged(
     if not all(1 in map(counts.get, ids) for ids in requests):
         assert events[-2:] == [(False, requests[-1]), (True, requests[-1])]
         assert 1 in map(counts.get, requests[-1])
+
+
+@pytest.mark.parametrize("max_batch_bytes", [1, 100, 300])
+@pytest.mark.parametrize("worker_ids", ["abc" * 20, "ab" * 15 + "cab" * 10, sorted("abcdef" * 9)])
+def test_progress_counts_only_an_acknowledged_prefix(monkeypatch, worker_ids, max_batch_bytes):
+    monkeypatch.setattr(batches, "MAX_BATCH_BYTES", max_batch_bytes)
+    counts = []
+
+    def check_progress(count, events):
+        acknowledged = [ids for is_acknowledgement, ids in events if is_acknowledgement]
+        assert Counter(worker_ids[:count]) <= sum(map(Counter, acknowledged), Counter())
+        counts.append(count)
+
+    submit_and_log(build_inputs(worker_ids), monkeypatch, check_progress)
+    assert counts == sorted(counts)
+    assert 0 < counts[-2] < counts[-1] == len(worker_ids)
 
 
 def test_worker_of_several_requests_is_acknowledged_before_the_next_one_reports(monkeypatch):

@@ -267,8 +267,9 @@ class AsyncClient:
     ) -> list[str]:
         """Send `records` in concurrent batches. Return their record IDs in order.
 
-        Batches are acknowledged separately. After an error the earlier ones are stored, and
-        sending all of `records` again is safe.
+        Batches are acknowledged separately. After an error the earlier ones are stored, except for
+        the newest worker of a run with `auto_seal`, and sending all of `records` again is safe.
+        `on_progress` receives the length of the prefix of `records` that is acknowledged.
 
         Raises:
             InvalidRecordError: `details["index"]` is the index of an invalid record.

@@ -83,7 +83,8 @@ class RequestBatch:
     content_type: str = NDJSON_TYPE
     # For each of the caller's records, its index in `body`. None: `body` is in the caller's order.
     body_indexes: list[int] | None = None
-    is_continued: bool = False  # the next batch may start with a worker that is not new in the call
+    # It has a worker of an earlier batch, or the next batch may start with one that is not new.
+    is_continued: bool = False
     newest_worker_id: str | None = None  # the last new worker in this batch or an earlier one
 
     def restore_order(self, items: list[T]) -> list[T]:
@@ -105,13 +106,14 @@ class _SeenWorkers:
         self._worker_ids: dict[str, None] = {}  # in the order of their first records
 
     def annotate_batch(
-        self, batch: RequestBatch, worker_ids: Iterable[str], next_worker_id: str | None
+        self, batch: RequestBatch, worker_ids: Sequence[str], next_worker_id: str | None
     ) -> RequestBatch:
         """Add the `worker_ids` of `batch`. Return it with `is_continued` and `newest_worker_id`."""
+        has_earlier_worker = not self._worker_ids.keys().isdisjoint(worker_ids)
         self._worker_ids.update(dict.fromkeys(worker_ids))
         return replace(
             batch,
-            is_continued=next_worker_id in self._worker_ids,
+            is_continued=has_earlier_worker or next_worker_id in self._worker_ids,
             newest_worker_id=next(reversed(self._worker_ids)),
         )
 
@@ -331,7 +333,7 @@ class BatchWindow:
         self._late_record_ids: list[str] = []
 
     async def add(self, batch: RequestBatch) -> int:
-        """Start sending `batch` once the window has room. Return the acknowledged record count."""
+        """Start sending `batch` once the window has room. Return the acknowledged prefix length."""
         if batch.is_continued and self._has_auto_seal is None:
             self._has_auto_seal = await self._read_auto_seal()
             self._input_indexes = list(range(self._added_count)) if self._has_auto_seal else []
@@ -341,7 +343,15 @@ class BatchWindow:
             await self._start_request(batch)
         self._added_count += len(batch.body_indexes or ()) or batch.record_count or 0
         await asyncio.sleep(0)
-        return len(self._record_ids)
+        return self._count_acknowledged_prefix()
+
+    def _count_acknowledged_prefix(self) -> int:
+        """Return how many records precede the first unacknowledged one in the caller's order."""
+        if not self._has_auto_seal:
+            return len(self._record_ids)
+        indexes = self._input_indexes[len(self._record_ids) :]
+        indexes += [record.input_index for record in self._withheld_records[:1]]
+        return min(indexes, default=self._added_count)
 
     async def finish(self) -> int:
         """Like `drain`, and then send the withheld records, whose request may seal the run."""
@@ -399,10 +409,10 @@ class BatchWindow:
         self._sent_count += batch.record_count or 0
 
     async def drain(self) -> int:
-        """Wait for every batch in flight. Return the acknowledged record count."""
+        """Wait for every batch in flight. Return the acknowledged prefix length."""
         while self._window:
             await self._collect_oldest()
-        return len(self._record_ids)
+        return self._count_acknowledged_prefix()
 
     async def cancel(self) -> None:
         """Abandon the batches in flight."""
