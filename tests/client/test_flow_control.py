@@ -8,6 +8,7 @@ import pytest
 
 import forkline
 from forkline import AsyncClient
+from forkline.client.delivery import ClientSession
 from forkline.client.flow_control import MAX_HEDGE_BURST, CongestionWindow, HedgeBudget
 from tests.client.scripted_node import encode_reply
 
@@ -86,7 +87,16 @@ def test_outage_causes_no_storm_and_every_call_succeeds_after_it(reply, run_coun
     asyncio.run(scenario())
 
 
-def test_expired_calls_are_never_sent():
+def test_expired_calls_are_never_sent(monkeypatch):
+    compute_deadline, deadlines = ClientSession._compute_deadline, []
+
+    def compute_staggered_deadline(session, request):
+        """A pause of the process between two calls would leave the later one time to be sent."""
+        deadlines.append(deadlines[-1] + 4e-4 if deadlines else compute_deadline(session, request))
+        return deadlines[-1]
+
+    monkeypatch.setattr(ClientSession, "_compute_deadline", compute_staggered_deadline)
+
     async def scenario():
         nodes = CountingNodes(lambda node_index, run_id: asyncio.Future())
         options = {"max_concurrency": 4, "timeout_seconds": 1, "failover_seconds": 60}
